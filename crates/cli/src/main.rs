@@ -1,0 +1,37 @@
+//! The `allmend` command. Each subcommand lives in a file of its name.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+/// A cluster file system for peers that share one disk.
+#[derive(Parser)]
+#[command(name = "allmend", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+impl Command {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        match self {}
+    }
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_env("ALLMEND_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_target(false)
+        .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
+        .with_writer(std::io::stderr)
+        .init();
+    Cli::try_parse().unwrap_or_else(|error| error.exit()).command.run().unwrap_or_else(|error| {
+        eprintln!("allmend: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,1 @@
+//! The `cluster` layer of Allmend.

@@ -1,0 +1,1 @@
+//! The `format` layer of Allmend.

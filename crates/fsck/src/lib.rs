@@ -1,0 +1,1 @@
+//! The `fsck` layer of Allmend.

@@ -1,0 +1,1 @@
+//! The `iscsi` layer of Allmend.

@@ -1,0 +1,1 @@
+//! The `locks` layer of Allmend.

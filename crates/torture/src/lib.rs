@@ -1,0 +1,1 @@
+//! The `torture` layer of Allmend.
