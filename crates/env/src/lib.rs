@@ -1,1 +1,25 @@
-//! The `env` layer of Allmend.
+//! The seam between the file system and the world: time, randomness, tasks and the network.
+//!
+//! Code that reaches these only through this crate runs unchanged in two places: on a single-threaded
+//! tokio runtime ([`block_on`]), and, with the feature `sim`, in a deterministic simulator where one
+//! seed decides everything. Which of the two answers a call depends on the calling thread.
+
+mod faults;
+pub mod net;
+#[cfg(feature = "sim")]
+pub mod sim;
+mod task;
+mod time;
+
+pub use faults::{Bug, failpoint, planted, reached};
+pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
+pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
+
+/// A random number: unguessable in a real process, drawn from the seed in the simulator.
+pub fn random() -> u64 {
+    #[cfg(feature = "sim")]
+    if let Some(number) = sim::try_with(|world| world.random.next()) {
+        return number;
+    }
+    rand::random()
+}

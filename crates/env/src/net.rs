@@ -1,0 +1,226 @@
+//! TCP, real or simulated. Nagle's algorithm is always off: callers batch their own writes.
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+#[cfg(feature = "sim")]
+use crate::sim::socket;
+
+/// Room for every node of a large cluster to connect at once.
+const BACKLOG: u32 = 4096;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Declares an enum that holds either the real thing or its simulated twin.
+macro_rules! backends {
+    ($name:ident, $real:ty, $simulated:ty) => {
+        enum $name {
+            Real($real),
+            #[cfg(feature = "sim")]
+            Simulated($simulated),
+        }
+    };
+}
+
+/// Evaluates the same expression on whichever backend there is.
+macro_rules! either {
+    ($name:ident, $value:expr, $inner:ident => $body:expr) => {
+        match $value {
+            $name::Real($inner) => $body,
+            #[cfg(feature = "sim")]
+            $name::Simulated($inner) => $body,
+        }
+    };
+}
+
+backends!(Acceptor, TcpListener, socket::Listener);
+backends!(Reader, OwnedReadHalf, socket::Reader);
+backends!(Writer, OwnedWriteHalf, socket::Writer);
+
+fn new_socket(addr: SocketAddr) -> io::Result<TcpSocket> {
+    if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// A listening socket.
+pub struct Listener {
+    acceptor: Acceptor,
+    local: SocketAddr,
+}
+
+impl Listener {
+    /// Listens on `addr`. Port 0 picks a free one.
+    pub async fn bind(addr: SocketAddr) -> io::Result<Self> {
+        #[cfg(feature = "sim")]
+        if crate::sim::is_running() {
+            let (listener, local) = socket::Listener::bind(addr)?;
+            return Ok(Self { acceptor: Acceptor::Simulated(listener), local });
+        }
+        let socket = new_socket(addr)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(addr)?;
+        let listener = socket.listen(BACKLOG)?;
+        Ok(Self { local: listener.local_addr()?, acceptor: Acceptor::Real(listener) })
+    }
+
+    /// The address that it listens on.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    /// The next connection, and where it comes from. Rides out errors, which all pass. Cancel-safe.
+    pub async fn accept(&self) -> (Stream, SocketAddr) {
+        loop {
+            let accepted = match &self.acceptor {
+                Acceptor::Real(listener) => {
+                    listener.accept().await.and_then(|(stream, peer)| Stream::real(stream, peer))
+                }
+                #[cfg(feature = "sim")]
+                Acceptor::Simulated(listener) => Ok(Stream::simulated(listener.accept().await)),
+            };
+            match accepted {
+                Ok(stream) => {
+                    let peer = stream.peer;
+                    return (stream, peer);
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection on {}: {error}", self.local);
+                    crate::sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+}
+
+/// Connects to `to`, from the local address `from` if one is given.
+pub async fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<Stream> {
+    #[cfg(feature = "sim")]
+    if crate::sim::is_running() {
+        return socket::connect(to).await.map(Stream::simulated);
+    }
+    let socket = new_socket(to)?;
+    if let Some(ip) = from {
+        socket.bind(SocketAddr::new(ip, 0))?;
+    }
+    let stream = Stream::real(socket.connect(to).await?, to)?;
+    // Retrying a closed local port can end in TCP connecting a socket to itself.
+    if stream.local == to {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+/// A connection.
+pub struct Stream {
+    read: ReadHalf,
+    write: WriteHalf,
+    local: SocketAddr,
+    peer: SocketAddr,
+}
+
+/// The receiving half of a [`Stream`].
+pub struct ReadHalf(Reader);
+
+/// The sending half of a [`Stream`]. Dropping it ends the stream for the peer.
+pub struct WriteHalf(Writer);
+
+impl Stream {
+    fn real(stream: TcpStream, peer: SocketAddr) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let local = stream.local_addr()?;
+        let (read, write) = stream.into_split();
+        Ok(Self { read: ReadHalf(Reader::Real(read)), write: WriteHalf(Writer::Real(write)), local, peer })
+    }
+
+    #[cfg(feature = "sim")]
+    fn simulated(socket::Stream { reader, writer, local, peer }: socket::Stream) -> Self {
+        let (read, write) = (ReadHalf(Reader::Simulated(reader)), WriteHalf(Writer::Simulated(writer)));
+        Self { read, write, local, peer }
+    }
+
+    /// This end's address.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    /// The other end's address.
+    pub fn peer_addr(&self) -> SocketAddr {
+        self.peer
+    }
+
+    /// Splits it, so that one task can read while another writes.
+    pub fn into_split(self) -> (ReadHalf, WriteHalf) {
+        (self.read, self.write)
+    }
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl AsyncRead for ReadHalf {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Polled<()> {
+        either!(Reader, &mut self.0, reader => Pin::new(reader).poll_read(cx, buffer))
+    }
+}
+
+impl AsyncWrite for WriteHalf {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Polled<usize> {
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_write(cx, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Polled<usize> {
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_write_vectored(cx, parts))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Polled<()> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled<()> {
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_shutdown(cx))
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Polled<()> {
+        Pin::new(&mut self.read).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Polled<usize> {
+        Pin::new(&mut self.write).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Polled<usize> {
+        Pin::new(&mut self.write).poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Polled<()> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled<()> {
+        Pin::new(&mut self.write).poll_shutdown(cx)
+    }
+}
