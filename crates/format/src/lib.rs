@@ -1,1 +1,32 @@
-//! The `format` layer of Allmend.
+//! Every structure that Allmend keeps on disk. Nothing here does I/O.
+//!
+//! The mount, `mkfs` and `fsck` share this crate and nothing else of each other. Whatever comes
+//! from the disk enters through a verifier, after which no accessor can panic. All integers are
+//! little-endian. `docs/format.md` draws the layouts.
+
+mod block;
+pub mod group;
+mod ids;
+pub mod inode;
+pub mod item;
+pub mod ledger;
+pub mod node;
+mod superblock;
+
+pub use block::{Block, BlockKind, Damage};
+pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
+pub use superblock::{Plan, PlanError, Superblock, SuperblockError};
+
+/// The unit of allocation, and the size of every metadata block.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// The most that the disk writes whole or not at all.
+pub const SECTOR_BYTES: usize = 512;
+
+/// The most nodes that can mount one volume.
+pub const SLOTS_MAX: u16 = 1024;
+
+/// The CRC32C of `bytes`.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,0 +1,177 @@
+//! The inode: one to a block, its attributes followed by the root of its tree.
+
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{I64, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::block::{view, view_mut};
+use crate::{Block, Damage, FileId, node};
+
+/// The largest size of a file.
+pub const SIZE_MAX: u64 = i64::MAX as u64;
+
+/// The bits of a mode that are not the file's kind.
+pub const PERMISSION_BITS: u32 = 0o7777;
+
+/// The attributes of a file.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Inode {
+    /// Kind and permissions, as in `st_mode`.
+    pub mode: U32,
+    /// The owner.
+    pub uid: U32,
+    /// The group.
+    pub gid: U32,
+    /// Its names; for a directory, two more than its subdirectories. Zero for an unlinked file.
+    pub links: U32,
+    /// The device that a device file stands for.
+    pub device: U32,
+    flags: U32,
+    /// In bytes; for a directory, in entries.
+    pub size: U64,
+    /// The blocks that the file owns besides this one: data and tree nodes.
+    pub blocks: U64,
+    /// Set only on request: reading does not write.
+    pub accessed: Time,
+    /// When the contents last changed.
+    pub modified: Time,
+    /// When anything last changed.
+    pub changed: Time,
+    /// When the file was made.
+    pub born: Time,
+    /// A directory's parent. The root is its own.
+    pub parent: FileId,
+    /// The block's version at the last change of a file's contents. Unlike a time, nobody can set it.
+    pub content_version: U64,
+    reserved: [u8; 16],
+}
+
+/// A fact about a file.
+#[derive(Clone, Copy, Debug)]
+pub enum Flag {
+    /// Its bytes are chunks in the tree, not blocks. They cover exactly its size.
+    Inline = 1,
+    /// It has been given a hole. Without this flag, written blocks cover its whole size.
+    Sparse = 2,
+    /// It was shortened and blocks past its size are still mapped, with old contents. A ledger
+    /// lists it, and it is trimmed before it grows again.
+    Trimming = 4,
+}
+
+impl Inode {
+    /// Whether `flag` is set.
+    pub fn has(&self, flag: Flag) -> bool {
+        self.flags.get() & flag as u32 != 0
+    }
+
+    /// Sets or clears `flag`.
+    pub fn set(&mut self, flag: Flag, on: bool) {
+        self.flags = (self.flags.get() & !(flag as u32) | if on { flag as u32 } else { 0 }).into();
+    }
+
+    /// What sort of file this is.
+    pub fn kind(&self) -> FileKind {
+        FileKind::from_mode(self.mode.get()).expect("the verifier saw a kind")
+    }
+}
+
+/// What sort of file an inode is. The numbers are those of `d_type`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "POSIX names them")]
+pub enum FileKind {
+    Fifo = 1,
+    CharDevice = 2,
+    Directory = 4,
+    BlockDevice = 6,
+    Regular = 8,
+    Symlink = 10,
+    Socket = 12,
+}
+
+impl FileKind {
+    /// The kind that `mode` names.
+    pub fn from_mode(mode: u32) -> Option<Self> {
+        use FileKind::*;
+        [Regular, Directory, Symlink, Fifo, CharDevice, BlockDevice, Socket]
+            .into_iter()
+            .find(|kind| kind.mode_bits() == mode & !PERMISSION_BITS)
+    }
+
+    /// The kind's part of a mode.
+    pub fn mode_bits(self) -> u32 {
+        (self as u32) << 12
+    }
+}
+
+/// A moment, counted from the start of 1970.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+    Unaligned,
+)]
+#[repr(C)]
+pub struct Time {
+    seconds: I64,
+    nanos: U32,
+}
+
+impl Time {
+    /// The moment `nanos` after the second `seconds`.
+    pub fn new(seconds: i64, nanos: u32) -> Self {
+        Self { seconds: seconds.into(), nanos: nanos.into() }
+    }
+
+    /// The whole seconds.
+    pub fn seconds(self) -> i64 {
+        self.seconds.get()
+    }
+
+    /// The rest, always under a second.
+    pub fn nanos(self) -> u32 {
+        self.nanos.get().min(999_999_999)
+    }
+}
+
+impl From<std::time::SystemTime> for Time {
+    fn from(time: std::time::SystemTime) -> Self {
+        let since = time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
+        Self::new(since.as_secs() as i64, since.subsec_nanos())
+    }
+}
+
+impl Block {
+    /// The attributes in an inode's block.
+    pub fn inode(&self) -> &Inode {
+        view(self.body())
+    }
+
+    /// The attributes in an inode's block, to change.
+    pub fn inode_mut(&mut self) -> &mut Inode {
+        view_mut(self.body_mut())
+    }
+}
+
+pub(crate) fn verify(block: &Block) -> Result<(), Damage> {
+    let inode = block.inode();
+    if FileKind::from_mode(inode.mode.get()).is_none() {
+        return Err(Damage::Malformed("its mode names no kind of file"));
+    }
+    if inode.size.get() > if inode.has(Flag::Inline) { crate::BLOCK_BYTES as u64 } else { SIZE_MAX } {
+        return Err(Damage::Malformed("its size is impossible"));
+    }
+    if block.owner().as_file().block() != block.addr() {
+        return Err(Damage::Misplaced);
+    }
+    node::verify(block.node())
+}
