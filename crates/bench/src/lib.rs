@@ -1,1 +1,29 @@
-//! The `bench` layer of Allmend.
+//! A load driver for any shared file system: it takes one directory a node, makes only POSIX
+//! calls, times each one and checks each answer. `docs/bench.md` defines what it reports.
+//!
+//! A [`workload`] turns ticket numbers into steps. The `pool` runs each step when it is due,
+//! through a `client` that times its calls. A `ledger` says which answers are right. [`run`]
+//! returns a [`Record`]; the records of several machines merge, and a [`Report`] sums one up.
+
+mod call;
+mod client;
+mod content;
+mod histogram;
+mod ledger;
+mod log;
+mod marks;
+mod node;
+mod pool;
+mod random;
+mod record;
+mod recorder;
+mod report;
+mod run;
+mod shelf;
+mod svg;
+mod table;
+pub mod workload;
+
+pub use record::Record;
+pub use report::Report;
+pub use run::{Config, Part, Progress, run};

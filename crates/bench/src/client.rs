@@ -1,0 +1,248 @@
+//! The system calls that workloads make, each timed, and each noted as a touch of its directory.
+//!
+//! A call that fails ends its step. It is counted as an error unless its mount turns out to be dead.
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir};
+use rustix::io::Errno;
+
+use crate::call::Call;
+use crate::node::{DirId, Incarnation, Mount, Node};
+use crate::random::Dice;
+use crate::recorder::{Observation, Recorder};
+
+/// A step's calls are due this far apart. They run as soon as they can, and each is charged its own
+/// time or the time since it was due, whichever is longer. So a stall is charged to the rest of
+/// its step, while ordinary waits do not add up.
+const CALL_SPACING: Duration = Duration::from_millis(1);
+
+const LISTING_BUFFER_BYTES: usize = 32 << 10;
+
+/// The step cannot go on. Whatever should be counted has been.
+#[derive(Debug)]
+pub struct Abandoned;
+
+pub type Outcome<T = ()> = Result<T, Abandoned>;
+
+/// What all the threads of a run share.
+pub struct Site {
+    pub nodes: Vec<Arc<Node>>,
+    pub recorder: Recorder,
+}
+
+/// What one thread keeps from step to step.
+pub struct Worker {
+    number: usize,
+    buffer: Vec<u8>,
+    sampler: Dice,
+}
+
+impl Worker {
+    pub fn new(number: usize) -> Worker {
+        Worker { number, buffer: Vec::new(), sampler: Dice(number as u64) }
+    }
+}
+
+pub struct Client<'a> {
+    pub site: &'a Site,
+    pub mount: Arc<Mount>,
+    /// The directory that the calls are made in.
+    pub directory: DirId,
+    pub dice: Dice,
+    worker: &'a mut Worker,
+    due: Option<Instant>,
+}
+
+impl<'a> Client<'a> {
+    /// `None` while the node is down.
+    pub fn new(site: &'a Site, worker: &'a mut Worker, node: usize, due: Option<Instant>) -> Option<Self> {
+        Some(Client { site, mount: site.nodes[node].mount()?, directory: 0, dice: Dice(0), worker, due })
+    }
+
+    pub fn me(&self) -> Incarnation {
+        self.mount.incarnation
+    }
+
+    /// Goes on with the step on the next healthy node after `node`.
+    pub fn move_past(&mut self, node: usize) -> Outcome {
+        let nodes = &self.site.nodes;
+        let next = (1..=nodes.len()).find_map(|hop| nodes[(node + hop) % nodes.len()].mount());
+        self.mount = next.ok_or(Abandoned)?;
+        Ok(())
+    }
+
+    /// Whether `writer` has crashed, and so may have lost what nobody had confirmed.
+    pub fn may_have_lost(&self, writer: Incarnation) -> bool {
+        self.site.nodes.get(usize::from(writer.node)).is_some_and(|node| node.crashed(writer.mount))
+    }
+
+    pub fn wrong(&self, path: &str, what: std::fmt::Arguments) -> Abandoned {
+        self.site.recorder.count(|counts| counts.wrong_answers += 1);
+        self.site.recorder.example(format!("node {}: wrong answer: {path} {what}", self.me().node));
+        Abandoned
+    }
+
+    /// Makes a call, for which a missing name is an answer.
+    fn attempt<T>(
+        &mut self,
+        call: Call,
+        path: &str,
+        make: impl FnOnce(BorrowedFd, &mut Vec<u8>) -> Result<T, Errno>,
+    ) -> Outcome<Option<T>> {
+        self.mount.touch(self.directory);
+        let began = Instant::now();
+        let result = make(self.mount.root.as_fd(), &mut self.worker.buffer);
+        let ended = Instant::now();
+        let wait = ended - self.due.map_or(began, |due| due.min(began));
+        self.due = self.due.map(|due| due + CALL_SPACING);
+
+        let (call, answer) = match result {
+            Ok(value) => (call, Ok(Some(value))),
+            Err(Errno::NOENT) => (Call::FailedLookup, Ok(None)),
+            Err(errno) => (call, Err(self.failed(call, path, errno))),
+        };
+        let (directory, healthy) = (self.directory, self.mount.healthy());
+        let observation = Observation { call, directory, healthy, began, ended, wait };
+        self.site.recorder.observe(self.worker.number, self.worker.sampler.roll(), observation);
+        answer
+    }
+
+    /// Makes a call on a name that must be there.
+    fn call<T>(
+        &mut self,
+        call: Call,
+        path: &str,
+        make: impl FnOnce(BorrowedFd, &mut Vec<u8>) -> Result<T, Errno>,
+    ) -> Outcome<T> {
+        self.attempt(call, path, make)?.ok_or_else(|| self.wrong(path, format_args!("is missing at {}", call.name())))
+    }
+
+    fn failed(&self, call: Call, path: &str, errno: Errno) -> Abandoned {
+        let node = self.me().node;
+        if !self.site.nodes[usize::from(node)].is_dead(&self.mount) {
+            self.site.recorder.count(|counts| counts.errors += 1);
+            self.site.recorder.example(format!("node {node}: {} {path}: {errno}", call.name()));
+        }
+        Abandoned
+    }
+
+    /// The size, or `None` if there is no such file.
+    pub fn stat(&mut self, path: &str) -> Outcome<Option<u64>> {
+        self.attempt(Call::Stat, path, |root, _| Ok(fs::statat(root, path, AtFlags::empty())?.st_size as u64))
+    }
+
+    pub fn expect_size(&mut self, path: &str, expected: Option<u64>) -> Outcome {
+        match self.stat(path)? {
+            size if size == expected => Ok(()),
+            size => Err(self.wrong(path, format_args!("has size {size:?}, not {expected:?}"))),
+        }
+    }
+
+    pub fn open(&mut self, path: &str, flags: OFlags) -> Outcome<Option<OwnedFd>> {
+        self.attempt(Call::Open, path, |root, _| fs::openat(root, path, flags | OFlags::CLOEXEC, Mode::empty()))
+    }
+
+    pub fn create(&mut self, path: &str) -> Outcome<OwnedFd> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        self.call(Call::Create, path, |root, _| fs::openat(root, path, flags, Mode::from(0o644)))
+    }
+
+    /// Reads up to `length` bytes; fewer only at the end of the file.
+    pub fn read(&mut self, path: &str, file: &OwnedFd, offset: u64, length: usize) -> Outcome<&[u8]> {
+        self.buffer(length);
+        let got = self.call(Call::Read, path, |_, buffer| rustix::io::pread(file, &mut buffer[..length], offset))?;
+        self.site.recorder.moved(self.worker.number, Call::Read, got, Instant::now());
+        Ok(&self.worker.buffer[..got])
+    }
+
+    /// The bytes that the next `write` sends.
+    pub fn buffer(&mut self, length: usize) -> &mut [u8] {
+        if self.worker.buffer.len() < length {
+            self.worker.buffer.resize(length, 0);
+        }
+        &mut self.worker.buffer[..length]
+    }
+
+    pub fn write(&mut self, path: &str, file: &OwnedFd, length: usize) -> Outcome {
+        self.call(Call::Write, path, |_, buffer| {
+            let mut rest = &buffer[..length];
+            while !rest.is_empty() {
+                rest = match rustix::io::write(file, rest)? {
+                    0 => return Err(Errno::IO),
+                    written => &rest[written..],
+                };
+            }
+            Ok(())
+        })?;
+        self.site.recorder.moved(self.worker.number, Call::Write, length, Instant::now());
+        Ok(())
+    }
+
+    /// `call` is [`Call::CloseWritten`] or [`Call::CloseRead`].
+    pub fn close(&mut self, call: Call, path: &str, file: OwnedFd) -> Outcome {
+        self.call(call, path, |_, _| close(file))
+    }
+
+    /// Lists a directory as one operation, giving `each` every name but `.` and `..`.
+    pub fn list(&mut self, path: &str, mut each: impl FnMut(&[u8])) -> Outcome {
+        self.call(Call::List, path, |root, _| {
+            let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let mut buffer = [MaybeUninit::uninit(); LISTING_BUFFER_BYTES];
+            let mut entries = RawDir::new(fs::openat(root, path, flags, Mode::empty())?, &mut buffer);
+            while let Some(entry) = entries.next() {
+                match entry?.file_name().to_bytes() {
+                    b"." | b".." => {}
+                    name => each(name),
+                }
+            }
+            Ok(())
+        })
+    }
+
+    pub fn readlink(&mut self, path: &str) -> Outcome<Vec<u8>> {
+        self.call(Call::Readlink, path, |root, _| Ok(fs::readlinkat(root, path, Vec::new())?.into_bytes()))
+    }
+
+    pub fn symlink(&mut self, target: &str, path: &str) -> Outcome {
+        self.call(Call::Create, path, |root, _| fs::symlinkat(target, root, path))
+    }
+
+    pub fn rename(&mut self, from: &str, to: &str) -> Outcome {
+        self.call(Call::Rename, from, |root, _| fs::renameat(root, from, root, to))
+    }
+
+    /// Whether there was such a file.
+    pub fn try_unlink(&mut self, path: &str) -> Outcome<bool> {
+        Ok(self.attempt(Call::Unlink, path, |root, _| fs::unlinkat(root, path, AtFlags::empty()))?.is_some())
+    }
+
+    pub fn unlink(&mut self, path: &str) -> Outcome {
+        self.call(Call::Unlink, path, |root, _| fs::unlinkat(root, path, AtFlags::empty()))
+    }
+
+    pub fn chmod(&mut self, path: &str, mode: u32) -> Outcome {
+        self.call(Call::Setattr, path, |root, _| fs::chmodat(root, path, Mode::from(mode), AtFlags::empty()))
+    }
+
+    pub fn mkdir(&mut self, path: &str) -> Outcome {
+        self.call(Call::Mkdir, path, |root, _| fs::mkdirat(root, path, Mode::from(0o755)))
+    }
+
+    pub fn rmdir(&mut self, path: &str) -> Outcome {
+        self.call(Call::Rmdir, path, |root, _| fs::unlinkat(root, path, AtFlags::REMOVEDIR))
+    }
+}
+
+/// Dropping a descriptor discards the error, and close is where a write is confirmed.
+#[allow(unsafe_code)]
+fn close(file: OwnedFd) -> Result<(), Errno> {
+    // SAFETY: we own the descriptor, and give it up here whatever the result.
+    match unsafe { libc::close(file.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
+}

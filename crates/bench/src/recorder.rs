@@ -1,0 +1,155 @@
+//! Where the worker threads put what they observe, sharded so that they seldom share a cache line.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::call::Call;
+use crate::histogram::{Histogram, LiveHistogram, raise};
+use crate::node::DirId;
+use crate::record::{Counts, Record, SAMPLE_EVERY, SLOW_US, Sample, TICKS_PER_SECOND, Tick};
+
+const SHARDS: usize = 32;
+const EXAMPLES_KEPT: usize = 8;
+
+/// A call that takes longer than a dead node's recovery may is counted as hung.
+pub const HUNG: Duration = Duration::from_secs(30);
+
+pub struct Observation {
+    pub call: Call,
+    pub directory: DirId,
+    pub healthy: bool,
+    pub began: Instant,
+    pub ended: Instant,
+    pub wait: Duration,
+}
+
+#[repr(align(128))]
+struct Shard {
+    calls: [LiveHistogram; Call::ALL.len()],
+    /// Operations, and the longest wait in microseconds.
+    ticks: Box<[(AtomicU64, AtomicU32)]>,
+    samples: Mutex<Vec<Sample>>,
+    bytes_read: AtomicU64,
+    bytes_written: AtomicU64,
+}
+
+pub struct Recorder {
+    /// The end of the warm-up. Calls that end before it are checked but not timed.
+    start: OnceLock<Instant>,
+    length: Duration,
+    shards: Vec<Shard>,
+    unhealthy: LiveHistogram,
+    counts: Mutex<Counts>,
+    examples: Mutex<Vec<String>>,
+}
+
+impl Recorder {
+    pub fn new(length: Duration) -> Recorder {
+        let ticks = (length.as_secs_f64() * TICKS_PER_SECOND as f64).ceil() as usize;
+        let shard = |_| Shard {
+            calls: std::array::from_fn(|_| LiveHistogram::new()),
+            ticks: (0..ticks).map(|_| Default::default()).collect(),
+            samples: Mutex::default(),
+            bytes_read: 0.into(),
+            bytes_written: 0.into(),
+        };
+        Recorder {
+            start: OnceLock::new(),
+            length,
+            shards: (0..SHARDS).map(shard).collect(),
+            unhealthy: LiveHistogram::new(),
+            counts: Mutex::default(),
+            examples: Mutex::default(),
+        }
+    }
+
+    pub fn start_at(&self, start: Instant) {
+        self.start.set(start).expect("a recorder starts once");
+    }
+
+    fn elapsed(&self, now: Instant) -> Option<Duration> {
+        now.checked_duration_since(*self.start.get()?)
+    }
+
+    /// `draw` is a random number, which decides whether a short wait is kept as a sample.
+    pub fn observe(&self, worker: usize, draw: u64, observation: Observation) {
+        let Observation { call, directory, healthy, began, ended, wait } = observation;
+        let Some(elapsed) = self.elapsed(ended) else { return };
+        let wait_us = wait.as_micros().try_into().unwrap_or(u32::MAX);
+        if !healthy {
+            return self.unhealthy.add(wait_us);
+        }
+        if ended - began > HUNG {
+            self.count(|counts| counts.hung_calls += 1);
+        }
+        let shard = &self.shards[worker % SHARDS];
+        shard.calls[call as usize].add(wait_us);
+        let end_ms = elapsed.as_millis() as u64;
+        if let Some((operations, longest_us)) = shard.ticks.get((end_ms * TICKS_PER_SECOND / 1000) as usize) {
+            operations.fetch_add(call.is_operation().into(), Relaxed);
+            raise(longest_us, wait_us);
+        }
+        if wait_us >= SLOW_US || draw.is_multiple_of(SAMPLE_EVERY) {
+            shard.samples.lock().push(Sample(end_ms as u32, wait_us, directory as u32));
+        }
+    }
+
+    pub fn moved(&self, worker: usize, call: Call, bytes: usize, now: Instant) {
+        if self.elapsed(now).is_some_and(|elapsed| elapsed < self.length) {
+            let shard = &self.shards[worker % SHARDS];
+            let total = if call == Call::Read { &shard.bytes_read } else { &shard.bytes_written };
+            total.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    pub fn count(&self, change: impl FnOnce(&mut Counts)) {
+        change(&mut self.counts.lock());
+    }
+
+    pub fn counts(&self) -> Counts {
+        *self.counts.lock()
+    }
+
+    pub fn example(&self, text: String) {
+        let at = self.elapsed(Instant::now()).map(|at| format!("at {:.2} s, ", at.as_secs_f64()));
+        let mut examples = self.examples.lock();
+        if examples.len() < EXAMPLES_KEPT {
+            examples.push(at.unwrap_or_default() + &text);
+        }
+    }
+
+    pub fn examples(&self) -> Vec<String> {
+        self.examples.lock().clone()
+    }
+
+    pub fn tick(&self, index: usize) -> Tick {
+        let cells = self.shards.iter().filter_map(|shard| shard.ticks.get(index));
+        cells.fold(Tick::default(), |sum, (operations, longest_us)| Tick {
+            operations: sum.operations + operations.load(Relaxed),
+            longest_us: sum.longest_us.max(longest_us.load(Relaxed)),
+        })
+    }
+
+    /// The timings so far. The caller fills in the rest of the record.
+    pub fn timings(&self) -> Record {
+        let mut record = Record {
+            seconds: self.length.as_secs_f64(),
+            calls: vec![Histogram::default(); Call::ALL.len()],
+            unhealthy: self.unhealthy.snapshot(),
+            ticks: (0..self.shards[0].ticks.len()).map(|index| self.tick(index)).collect(),
+            ..Record::default()
+        };
+        for shard in &self.shards {
+            record.calls.iter_mut().zip(&shard.calls).for_each(|(sum, live)| sum.merge(&live.snapshot()));
+            record.samples.append(&mut shard.samples.lock());
+            self.count(|counts| {
+                counts.bytes_read += shard.bytes_read.swap(0, Relaxed);
+                counts.bytes_written += shard.bytes_written.swap(0, Relaxed);
+            });
+        }
+        record
+    }
+}

@@ -1,0 +1,329 @@
+//! One run, start to finish: set up, warm up, measure, audit, clean up.
+//!
+//! The thread that calls [`run`] follows the marks and reports progress. Once the setup has begun
+//! it makes no call into a mount, so it ends the run even if a mount hangs.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::client::{Client, Site, Worker};
+use crate::marks::{Event, Marks};
+use crate::node::{Node, unix_seconds};
+use crate::pool::{Pool, Schedule};
+use crate::record::{Record, TICKS_PER_SECOND};
+use crate::recorder::{HUNG, Recorder};
+use crate::workload::{self, Kind, Layout, Workload};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const CHORE_THREADS_PER_NODE: usize = 4;
+
+/// How long a setup or audit may go without finishing a unit, and how long other drivers may take.
+const CHORE_PATIENCE: Duration = Duration::from_secs(600);
+
+/// Which of several drivers this is. Each has the same number of nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// From 0.
+    pub index: usize,
+    /// How many drivers there are.
+    pub count: usize,
+}
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// One directory a node, all showing the same files.
+    pub mounts: Vec<PathBuf>,
+    /// The directory to make and work in, under each of them.
+    pub name: String,
+    /// The shape of the load.
+    pub workload: Kind,
+    /// Metadata operations a second over all drivers; `None` for flat out.
+    pub rate: Option<f64>,
+    /// Threads for each node when flat out; `None` for the workload's default.
+    pub threads_per_node: Option<usize>,
+    /// Load that is checked but not timed.
+    pub warm_up: Duration,
+    /// How long to measure.
+    pub duration: Duration,
+    /// Multiplies the numbers of jobs and files.
+    pub scale: f64,
+    /// Decides all names, sizes and contents.
+    pub seed: u64,
+    /// This driver's share.
+    pub part: Part,
+    /// The file in which faults are announced.
+    pub marks: Option<PathBuf>,
+    /// Whether to leave the files behind. Several drivers always do.
+    pub keep: bool,
+}
+
+/// Where a run has got to.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum Progress {
+    SettingUp { done: usize, units: usize },
+    WarmingUp,
+    /// At the start, and then each second, with that second's figures.
+    Measuring { second: u64, operations: u64, longest: Duration, problems: u64 },
+    Auditing { done: usize, units: usize },
+    CleaningUp,
+}
+
+/// Runs a workload. Wrong answers and failed calls are part of the record, not errors.
+pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record> {
+    ensure!(!config.mounts.is_empty(), "name at least one directory to run in");
+    ensure!(!config.duration.is_zero(), "the duration must be above zero");
+    ensure!(config.rate.is_none_or(|rate| rate >= 1.0), "the rate must be at least 1; leave it out to run flat out");
+    let layout = Layout { nodes: config.mounts.len(), part: config.part, seed: config.seed, scale: config.scale };
+    match config.workload {
+        Kind::Farm => drive(config, layout, workload::farm::Farm::new(layout), progress),
+        Kind::Hotdir => drive(config, layout, workload::hotdir::Hotdir::new(layout), progress),
+        Kind::Private => drive(config, layout, workload::private::Private::new(layout), progress),
+        Kind::Stream => drive(config, layout, workload::stream::Stream::new(layout), progress),
+    }
+}
+
+fn drive<W: Workload>(
+    config: &Config,
+    layout: Layout,
+    workload: W,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Record> {
+    let mut files = getrlimit(Resource::Nofile);
+    files.current = files.maximum;
+    setrlimit(Resource::Nofile, files).context("cannot raise the limit on open files")?;
+
+    let marks = config.marks.as_deref().map(|path| Marks::follow(path, layout.nodes)).transpose()?;
+    let site = Arc::new(open_site(config, &workload)?);
+    let mut run = Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
+    run.set_up()?;
+    let mut record = run.measure()?;
+    if run.site.recorder.counts().hung_calls == 0 {
+        run.audit()?;
+    }
+    record.counts = run.site.recorder.counts();
+    record.examples = run.site.recorder.examples();
+    let outages = |node: &Arc<Node>| node.outages(record.start_unix_s, config.part.index * layout.nodes);
+    record.outages = run.site.nodes.iter().flat_map(outages).collect();
+    record.outages.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    record.notes = run.notes.drain(..).map(|(at, text)| (at - record.start_unix_s, text)).collect();
+
+    // After a failure the files are the evidence.
+    let failures = record.counts.wrong_answers + record.counts.errors + record.counts.hung_calls;
+    if !config.keep && config.part.count == 1 && failures == 0 {
+        run.clean_up()?;
+    }
+    Ok(record)
+}
+
+/// Makes the run's directory and its upper levels, and opens it on every node.
+fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
+    let root = config.mounts[0].join(&config.name);
+    if config.part.index == 0 {
+        match fs::create_dir(&root) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                bail!("{} is left from an earlier run: remove it, or give another --name", root.display())
+            }
+            made => made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?,
+        }
+        workload.skeleton().iter().try_for_each(|path| fs::create_dir(root.join(path)))?;
+    }
+    meet(config, "opened")?;
+
+    let mut nodes = Vec::new();
+    for (index, mount) in config.mounts.iter().enumerate() {
+        let node = Node::new(index, mount.join(&config.name), workload.directories());
+        node.attach(false).with_context(|| {
+            format!("{} does not show {}: name mounts of one file system", mount.display(), root.display())
+        })?;
+        nodes.push(node);
+    }
+    Ok(Site { nodes, recorder: Recorder::new(config.duration) })
+}
+
+/// Waits for all the drivers to get this far. They meet in the file system under test.
+fn meet(config: &Config, stage: &str) -> Result<()> {
+    if config.part.count == 1 {
+        return Ok(());
+    }
+    let root = config.mounts[0].join(&config.name);
+    let deadline = Instant::now() + CHORE_PATIENCE;
+    let wait_for = |path: PathBuf| {
+        while !path.exists() {
+            ensure!(Instant::now() < deadline, "{} never appeared: start every --part of the run", path.display());
+            thread::sleep(4 * POLL_INTERVAL);
+        }
+        Ok(())
+    };
+    wait_for(root.clone())?;
+    fs::File::create_new(root.join(format!("{stage}.{}", config.part.index)))
+        .with_context(|| format!("cannot join the run in {}: give all parts a new --name", root.display()))?;
+    (0..config.part.count).try_for_each(|part| wait_for(root.join(format!("{stage}.{part}"))))
+}
+
+struct Run<'a, W> {
+    config: &'a Config,
+    layout: Layout,
+    site: Arc<Site>,
+    workload: Arc<W>,
+    marks: Option<Marks>,
+    notes: Vec<(f64, String)>,
+    progress: &'a mut dyn FnMut(Progress),
+}
+
+impl<W: Workload> Run<'_, W> {
+    fn set_up(&mut self) -> Result<()> {
+        let (workload, part) = (self.workload.clone(), self.config.part);
+        let units = workload.units().saturating_sub(part.index).div_ceil(part.count);
+        let set_up = move |client: &mut Client, unit| {
+            let _counted = workload.set_up(client, unit * part.count + part.index);
+        };
+        let finished = self.share_out(units, set_up, |done| Progress::SettingUp { done, units })?;
+        ensure!(finished, "the setup made no progress for {CHORE_PATIENCE:?}: look for a hung mount");
+        if let Some(problem) = self.site.recorder.examples().first() {
+            bail!("the setup failed, so nothing was measured: {problem}");
+        }
+        let died = self.site.nodes.iter().position(|node| node.known_crashed(0));
+        ensure!(died.is_none(), "node {} died during the setup: see its log", died.unwrap_or_default());
+        meet(self.config, "ready")
+    }
+
+    fn measure(&mut self) -> Result<Record> {
+        let (config, site) = (self.config, self.site.clone());
+        let start = Instant::now() + config.warm_up;
+        let (start_unix_s, end) = (unix_seconds() + config.warm_up.as_secs_f64(), start + config.duration);
+        site.recorder.start_at(start);
+        let per_step = self.workload.operations_per_step() * config.part.count as f64;
+        let schedule = Schedule { start: start - config.warm_up, end, steps_per_second: config.rate.map(|rate| rate / per_step) };
+        let threads = config.threads_per_node.unwrap_or(W::THREADS_PER_NODE) * self.layout.nodes;
+        (self.progress)(Progress::WarmingUp);
+        let pool = Pool::start(site.clone(), self.workload.clone(), self.layout, schedule, threads);
+
+        self.watch(start, || false)?;
+        let cpu_before = cpu_time();
+        for second in 0..=config.duration.as_secs() {
+            self.watch(start + Duration::from_secs(second), || false)?;
+            let ticks = second.saturating_sub(1) * TICKS_PER_SECOND..second * TICKS_PER_SECOND;
+            let ticks: Vec<_> = ticks.map(|tick| site.recorder.tick(tick as usize)).collect();
+            let counts = site.recorder.counts();
+            (self.progress)(Progress::Measuring {
+                second,
+                operations: ticks.iter().map(|tick| tick.operations).sum(),
+                longest: Duration::from_micros(ticks.iter().map(|tick| tick.longest_us).max().unwrap_or(0).into()),
+                problems: counts.wrong_answers + counts.errors,
+            });
+        }
+        self.watch(end, || false)?;
+        let cpu = cpu_time() - cpu_before;
+
+        // Steps on a node that is down may hang for ever, so only healthy nodes are waited for.
+        let stuck = || site.nodes.iter().map(|node| node.steps_running() as u64).sum::<u64>();
+        let settled = || pool.is_drained() || (end.elapsed() > PROGRESS_INTERVAL && stuck() == 0);
+        self.watch(end + HUNG, settled)?;
+        site.recorder.count(|counts| {
+            counts.hung_calls += stuck();
+            counts.steps_behind += pool.steps_behind();
+            counts.peak_threads = pool.threads() as u64;
+            counts.driver_cpu_ms = cpu.as_millis() as u64;
+        });
+        Ok(Record {
+            workload: config.workload.to_string(),
+            nodes: self.layout.nodes,
+            target_rate: config.rate,
+            start_unix_s,
+            ..site.recorder.timings()
+        })
+    }
+
+    fn audit(&mut self) -> Result<()> {
+        let (workload, units) = (self.workload.clone(), self.workload.units());
+        let audit = move |client: &mut Client, unit| workload.audit(client, unit);
+        if !self.share_out(units, audit, |done| Progress::Auditing { done, units })? {
+            self.site.recorder.count(|counts| counts.hung_calls += 1);
+        }
+        Ok(())
+    }
+
+    fn clean_up(&mut self) -> Result<()> {
+        (self.progress)(Progress::CleaningUp);
+        let mounts: Vec<_> = self.site.nodes.iter().filter_map(|node| node.mount()).collect();
+        mounts.iter().for_each(|mount| mount.held.lock().clear());
+        let Some(mount) = mounts.first() else { return Ok(()) };
+        let root = self.config.mounts[usize::from(mount.incarnation.node)].join(&self.config.name);
+        if let Err(error) = fs::remove_dir_all(&root) {
+            eprintln!("cannot remove {} ({error}): remove it by hand", root.display());
+        }
+        Ok(())
+    }
+
+    /// Does `units` pieces of work on threads of their own, unit `n` on node `n` or the next one
+    /// that is up. Returns false if they stop making progress.
+    fn share_out(
+        &mut self,
+        units: usize,
+        work: impl Fn(&mut Client, usize) + Send + Sync + 'static,
+        describe: impl Fn(usize) -> Progress,
+    ) -> Result<bool> {
+        (self.progress)(describe(0));
+        let shared = Arc::new((work, AtomicUsize::new(0), AtomicUsize::new(0)));
+        for number in 0..units.min(CHORE_THREADS_PER_NODE * self.layout.nodes) {
+            let (shared, site) = (shared.clone(), self.site.clone());
+            thread::spawn(move || {
+                let ((work, next, done), mut worker) = (&*shared, Worker::new(number));
+                let nodes = site.nodes.len();
+                for unit in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&unit| unit < units) {
+                    let up = (unit..unit + nodes).find(|node| site.nodes[node % nodes].mount().is_some());
+                    if let Some(mut client) = up.and_then(|node| Client::new(&site, &mut worker, node % nodes, None)) {
+                        work(&mut client, unit);
+                    }
+                    done.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        let done = || shared.2.load(Relaxed);
+        let mut deadline = Instant::now() + CHORE_PATIENCE;
+        while done() < units && Instant::now() < deadline {
+            let before = done();
+            self.watch(Instant::now() + PROGRESS_INTERVAL, || done() == units)?;
+            (self.progress)(describe(done()));
+            if done() > before {
+                deadline = Instant::now() + CHORE_PATIENCE;
+            }
+        }
+        Ok(done() == units)
+    }
+
+    /// Acts on marks until `deadline`, or until `finished`.
+    fn watch(&mut self, deadline: Instant, finished: impl Fn() -> bool) -> Result<()> {
+        loop {
+            while let Some((at, event)) = self.marks.as_mut().map(Marks::poll).transpose()?.flatten() {
+                match event {
+                    Event::Crash { cause, node } => self.site.nodes[node].marked(&cause, at),
+                    Event::Leave(node) => self.site.nodes[node].leave(at),
+                    Event::Up { node, same_mount } => self.site.nodes[node].reattach(same_mount),
+                    Event::Note(text) => self.notes.push((at, text)),
+                }
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            if left.is_zero() || finished() {
+                return Ok(());
+            }
+            thread::sleep(left.min(POLL_INTERVAL));
+        }
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,292 @@
+//! A directory of versioned files: the calls that change and read them, checked against a [`Ledger`].
+//!
+//! A file's first word is its version. The rest follows from its name and that version.
+
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+use crate::call::Call;
+use crate::client::{Client, Outcome};
+use crate::content::{self, WORD_BYTES};
+use crate::ledger::{Entry, FIRST_VERSION, Ledger, SIZE_CYCLE, Seen, Version};
+use crate::node::DirId;
+use crate::random::{Dice, mix};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub enum Sizes {
+    Fixed(u64),
+    /// The first version is an empty placeholder, and later ones have this size.
+    Placeholders(u64),
+    /// 1 to 256 KiB, even on a log scale, and a little different at each version so that stat shows it.
+    Assets,
+}
+
+pub struct Shelf {
+    pub id: DirId,
+    pub path: String,
+    key: u64,
+    sizes: Sizes,
+    ledger: Mutex<Ledger>,
+}
+
+/// Writes a new file and closes it.
+pub fn write_file(client: &mut Client, path: &str, key: u64, version: Version, size: u64) -> Outcome {
+    let file = client.create(path)?;
+    for offset in (0..size).step_by(CHUNK_BYTES as usize) {
+        let length = (size - offset).min(CHUNK_BYTES) as usize;
+        let chunk = client.buffer(length);
+        content::fill(mix(key, version.into()), offset, chunk);
+        if offset == 0 {
+            chunk[..WORD_BYTES].copy_from_slice(&u64::from(version).to_le_bytes());
+        }
+        client.write(path, &file, length)?;
+    }
+    client.close(Call::CloseWritten, path, file)
+}
+
+/// Reads a whole file and checks that it is some one version of `key`. `None` if it is missing.
+pub fn read_file(client: &mut Client, path: &str, key: u64, sizes: Sizes) -> Outcome<Option<Version>> {
+    let Some(file) = client.open(path, OFlags::RDONLY)? else { return Ok(None) };
+    // Asking for more than there should be shows, in the same call, that the file ends there.
+    let length = (sizes.largest(key) + WORD_BYTES as u64).min(CHUNK_BYTES) as usize;
+    let (mut version, mut offset) = (FIRST_VERSION, 0);
+    loop {
+        let mut chunk = client.read(path, &file, offset, length)?;
+        let (end, last) = (offset + chunk.len() as u64, chunk.len() < length);
+        if offset == 0
+            && let Some((header, body)) = chunk.split_first_chunk()
+        {
+            version = u64::from_le_bytes(*header).try_into().unwrap_or(0);
+            (chunk, offset) = (body, WORD_BYTES as u64);
+        }
+        if !content::matches(mix(key, version.into()), offset, chunk) {
+            return Err(client.wrong(path, format_args!("is corrupt in bytes {offset}..{end}")));
+        }
+        offset = end;
+        if last {
+            break;
+        }
+    }
+    if offset != sizes.of(key, version) {
+        return Err(client.wrong(path, format_args!("ends at byte {offset}, where version {version} does not")));
+    }
+    client.close(Call::CloseRead, path, file)?;
+    Ok(Some(version))
+}
+
+impl Sizes {
+    fn largest(self, key: u64) -> u64 {
+        match self {
+            Sizes::Fixed(size) | Sizes::Placeholders(size) => size,
+            Sizes::Assets => {
+                let size = (1024.0 * 256f64.powf(Dice(key).fraction())) as u64;
+                size.next_multiple_of(WORD_BYTES as u64).max(1024 + u64::from(SIZE_CYCLE) * WORD_BYTES as u64)
+            }
+        }
+    }
+
+    fn of(self, key: u64, version: Version) -> u64 {
+        match self {
+            Sizes::Placeholders(_) if version == FIRST_VERSION => 0,
+            Sizes::Assets => self.largest(key) - u64::from(version % SIZE_CYCLE) * WORD_BYTES as u64,
+            _ => self.largest(key),
+        }
+    }
+}
+
+impl Shelf {
+    pub fn new(id: DirId, path: String, seed: u64, sizes: Sizes, entries: Vec<Entry>) -> Shelf {
+        Shelf { id, path, key: mix(seed, id as u64), sizes, ledger: Mutex::new(Ledger::new(entries)) }
+    }
+
+    fn name(&self, index: usize) -> String {
+        format!("{}/f{index:04}.exr", self.path)
+    }
+
+    fn part_name(&self, index: usize, version: Version) -> String {
+        format!("{}/f{index:04}.{version}.part", self.path)
+    }
+
+    fn key(&self, index: usize) -> u64 {
+        mix(self.key, index as u64)
+    }
+
+    fn write(&self, client: &mut Client, path: &str, index: usize, version: Version) -> Outcome {
+        write_file(client, path, self.key(index), version, self.sizes.of(self.key(index), version))
+    }
+
+    /// Writes the first version of these names, into a directory that exists.
+    pub fn stock(&self, client: &mut Client, mut indexes: impl Iterator<Item = usize>) -> Outcome {
+        client.directory = self.id;
+        client.mount.touch(self.id);
+        indexes.try_for_each(|index| self.write(client, &self.name(index), index, FIRST_VERSION))
+    }
+
+    pub fn latest(&self) -> usize {
+        self.ledger.lock().latest
+    }
+
+    /// The first name from `start` on that is thought to hold a file.
+    pub fn present_from(&self, start: usize) -> usize {
+        self.ledger.lock().find(start, Entry::present).unwrap_or(start)
+    }
+
+    /// Starts a change of the first idle name from `start` on that is `wanted`.
+    fn claim(
+        &self,
+        client: &Client,
+        start: usize,
+        wanted: fn(&Entry) -> bool,
+        present: bool,
+    ) -> Option<(usize, Entry, Version)> {
+        let mut ledger = self.ledger.lock();
+        let index = ledger.find(start, |entry| entry.idle() && wanted(entry))?;
+        Some((index, ledger.entries[index], ledger.start(index, present, client.me())))
+    }
+
+    fn finish(&self, client: &Client, index: usize, before: &Entry, outcome: Outcome) -> Outcome {
+        // To replace another node's version is to have been shown it, unless that node died first.
+        let writer = before.completed_by;
+        let nodes = &client.site.nodes;
+        let shown = writer != client.me()
+            && nodes.get(usize::from(writer.node)).is_some_and(|node| !node.known_crashed(writer.mount));
+        match outcome {
+            Ok(()) => self.ledger.lock().complete(index, shown.then_some(before.completed)),
+            Err(_) => self.ledger.lock().abandon(index),
+        }
+        outcome
+    }
+
+    /// Writes a `.part` file, closes it, perhaps sets its mode, and renames it to a `wanted` name.
+    pub fn publish(
+        &self,
+        client: &mut Client,
+        start: usize,
+        wanted: fn(&Entry) -> bool,
+        chmod: bool,
+    ) -> Outcome<Option<usize>> {
+        let Some((index, before, version)) = self.claim(client, start, wanted, true) else { return Ok(None) };
+        let part = self.part_name(index, version);
+        let outcome = self.write(client, &part, index, version).and_then(|()| {
+            if chmod {
+                client.chmod(&part, 0o664)?;
+            }
+            client.rename(&part, &self.name(index))
+        });
+        self.finish(client, index, &before, outcome).map(|()| Some(index))
+    }
+
+    /// Writes a file under a name that is surely free, and stats it. Readers must keep away meanwhile.
+    /// If it fails the name is never used again, since it may hold part of a file.
+    pub fn create(&self, client: &mut Client, start: usize) -> Outcome {
+        let free = |entry: &Entry| !entry.present() && entry.started == entry.completed;
+        let Some((index, before, version)) = self.claim(client, start, free, true) else { return Ok(()) };
+        let name = self.name(index);
+        if before.completed_by != client.me() && before.safe < before.completed {
+            client.try_unlink(&name)?; // The node's last mount may have died with the unlink.
+        }
+        self.write(client, &name, index, version)?;
+        let outcome = client.expect_size(&name, Some(self.sizes.of(self.key(index), version)));
+        self.ledger.lock().complete(index, Some(version));
+        outcome
+    }
+
+    /// Unlinks the first idle file from `start` on.
+    pub fn remove(&self, client: &mut Client, start: usize) -> Outcome {
+        let Some((index, before, _)) = self.claim(client, start, Entry::present, false) else { return Ok(()) };
+        let outcome = client.try_unlink(&self.name(index)).and_then(|existed| match existed {
+            true => Ok(()),
+            false => self.judge(client, index, &before, &before, Seen::Absent).map(drop),
+        });
+        self.finish(client, index, &before, outcome)
+    }
+
+    pub fn stat(&self, client: &mut Client, index: usize) -> Outcome {
+        self.look(client, index, |client, name| Ok(client.stat(name)?.map_or(Seen::Absent, Seen::Size)))
+    }
+
+    pub fn read(&self, client: &mut Client, index: usize) -> Outcome {
+        self.look(client, index, |client, name| {
+            Ok(read_file(client, name, self.key(index), self.sizes)?.map_or(Seen::Absent, Seen::Version))
+        })
+    }
+
+    fn look(&self, client: &mut Client, index: usize, ask: impl FnOnce(&mut Client, &str) -> Outcome<Seen>) -> Outcome {
+        let before = self.ledger.lock().entries[index];
+        let seen = ask(client, &self.name(index))?;
+        let after = self.ledger.lock().entries[index];
+        let version = self.judge(client, index, &before, &after, seen)?;
+        if version > after.safe {
+            self.ledger.lock().entries[index].shown(version, client.me());
+        }
+        Ok(())
+    }
+
+    /// Returns a version that the answer shows the name to have reached.
+    fn judge(&self, client: &mut Client, index: usize, before: &Entry, after: &Entry, seen: Seen) -> Outcome<Version> {
+        let explain = |floor| after.explain(seen, floor, |version| self.sizes.of(self.key(index), version));
+        let at_least = explain(before.safe);
+        match (explain(before.floor()), at_least) {
+            (Some(_), Some(version)) => Ok(version),
+            (None, Some(version)) if client.may_have_lost(before.completed_by) => {
+                client.site.recorder.count(|counts| counts.excused_answers += 1);
+                if before.present() {
+                    // The rename may be lost, but the file was closed before it.
+                    let size = self.sizes.of(self.key(index), before.completed);
+                    client.expect_size(&self.part_name(index, before.completed), Some(size))?;
+                }
+                Ok(version)
+            }
+            _ => {
+                let (version, writer) = (before.floor(), before.completed_by.node);
+                let state = if before.present() { "written" } else { "unlinked" };
+                let by = if version == FIRST_VERSION { "the setup".into() } else { format!("node {writer}") };
+                let what = format_args!("shows {seen:?} after version {version} was {state} by {by}");
+                Err(client.wrong(&self.name(index), what))
+            }
+        }
+    }
+
+    pub fn list(&self, client: &mut Client) -> Outcome {
+        let (since, names) = {
+            let ledger = self.ledger.lock();
+            (ledger.clock, ledger.entries.len())
+        };
+        let (mut times_listed, mut stranger) = (vec![0u8; names], None);
+        client.list(&self.path, |name| match index_of(name).and_then(|index| times_listed.get_mut(index)) {
+            Some(times) => *times = times.saturating_add(1),
+            None if name.ends_with(b".part") => {}
+            None => stranger = Some(String::from_utf8_lossy(name).into_owned()),
+        })?;
+        if let Some(name) = stranger {
+            return Err(client.wrong(&self.path, format_args!("lists {name}, which nobody made")));
+        }
+        let surprises = self.ledger.lock().compare(&times_listed, since, client.me());
+        for (index, entry) in surprises {
+            match times_listed[index] {
+                0 => self.judge(client, index, &entry, &entry, Seen::Absent)?,
+                1 => self.judge(client, index, &entry, &entry, Seen::Listed)?,
+                _ => return Err(client.wrong(&self.name(index), format_args!("is listed twice"))),
+            };
+        }
+        Ok(())
+    }
+
+    /// Reads every name that the run changed, each on another node than its last writer's.
+    pub fn audit(&self, client: &mut Client) {
+        client.directory = self.id;
+        let entries = self.ledger.lock().entries.clone();
+        for (index, entry) in entries.iter().enumerate() {
+            if entry.idle() && entry.started > FIRST_VERSION && client.move_past(entry.completed_by.node.into()).is_ok() {
+                let _counted = self.read(client, index);
+            }
+        }
+    }
+}
+
+fn index_of(name: &[u8]) -> Option<usize> {
+    let digits = name.strip_prefix(b"f")?.strip_suffix(b".exr").filter(|digits| digits.len() == 4)?;
+    digits.iter().try_fold(0, |index, &digit| Some(index * 10 + char::from(digit).to_digit(10)? as usize))
+}

@@ -1,0 +1,105 @@
+//! A report as text for a person. The figures that matter most come last.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::pool::THREADS_MAX;
+use crate::report::{Report, Waits};
+
+/// A wait in milliseconds, to about three figures.
+pub fn wait(ms: f64) -> String {
+    match ms {
+        ..1.0 => format!("{:.0} us", ms * 1e3),
+        ..10.0 => format!("{ms:.2} ms"),
+        ..1000.0 => format!("{ms:.1} ms"),
+        _ => format!("{:.2} s", ms / 1e3),
+    }
+}
+
+/// A whole number with its thousands set apart.
+pub fn thousands(number: f64) -> String {
+    let digits = format!("{number:.0}");
+    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
+    groups.join(",")
+}
+
+fn row(f: &mut Formatter, name: &str, percent: Option<f64>, waits: &Waits) -> fmt::Result {
+    let share = percent.map_or(String::new(), |percent| format!("{percent:.1}%"));
+    let [p50, p99, p999, longest] = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.longest_ms].map(wait);
+    let count = thousands(waits.count as f64);
+    writeln!(f, "{name:<16}{count:>12}{share:>8}{p50:>10}{p99:>10}{p999:>10}{longest:>10}")
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        self.write_calls(f)?;
+        self.write_faults(f)?;
+        self.examples.iter().try_for_each(|example| writeln!(f, "{example}"))?;
+        writeln!(f)?;
+        self.write_summary(f)
+    }
+}
+
+impl Report {
+    pub(crate) fn title(&self) -> String {
+        let pace = self.target_rate.map_or("flat out".into(), |rate| format!("at {} a second", thousands(rate)));
+        format!("{} on {} nodes, {pace}, for {} s", self.workload, self.nodes, self.seconds)
+    }
+
+    fn write_calls(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "healthy nodes          calls     mix       p50       p99     p99.9   longest")?;
+        self.calls.iter().try_for_each(|call| row(f, call.call, call.percent, &call.waits))?;
+        let share = 100.0 * self.mutations.count as f64 / self.operations.count.max(1) as f64;
+        row(f, "mutations", Some(share), &self.mutations)?;
+        row(f, "all operations", None, &self.operations)?;
+        if self.calls_on_down_nodes.count > 0 {
+            row(f, "on down nodes", None, &self.calls_on_down_nodes)?;
+        }
+        Ok(())
+    }
+
+    fn write_faults(&self, f: &mut Formatter) -> fmt::Result {
+        if !self.faults.is_empty() {
+            writeln!(f, "\n      at  fault  back after   touched: calls   longest   untouched: calls   longest  nodes")?;
+        }
+        self.faults.iter().try_for_each(|fault| {
+            let back = fault.back_at_s.map_or("never".into(), |at| format!("{:.1} s", at - fault.at_s));
+            write!(f, "{:>6.1} s  {:<6}{back:>11}", fault.at_s, fault.cause)?;
+            for (aftermath, width) in [(&fault.touched, 17), (&fault.untouched, 19)] {
+                write!(f, "{:>width$}{:>10}", thousands(aftermath.calls as f64), wait(aftermath.longest_ms))?;
+            }
+            writeln!(f, "  {:?}", fault.nodes)
+        })
+    }
+
+    fn write_summary(&self, f: &mut Formatter) -> fmt::Result {
+        let counts = &self.counts;
+        writeln!(f, "{}", self.title())?;
+        writeln!(f, "rate          {:.0} operations/s", self.rate)?;
+        writeln!(f, "p99           {} for all, {} for mutations", wait(self.operations.p99_ms), wait(self.mutations.p99_ms))?;
+        write!(f, "longest wait  {} on a healthy node", wait(self.longest_ms))?;
+        if !self.faults.is_empty() {
+            let untouched = wait(self.longest_untouched_ms);
+            write!(f, ", {untouched} for untouched files, over {} faults", self.faults.len())?;
+        }
+        write!(f, "\ndata          {:.0} MiB/s written, {:.0} MiB/s read", self.written_mib_s, self.read_mib_s)?;
+        if let Some(raw) = self.raw_disk_mib_s {
+            write!(f, ", {:.0}% of the raw disk's rate", 100.0 * (self.written_mib_s + self.read_mib_s) / raw)?;
+        }
+        let cores = counts.driver_cpu_ms as f64 / 1e3 / self.seconds;
+        writeln!(f, "\ndriver        {cores:.1} cores with its system calls, {} threads", counts.peak_threads)?;
+        if counts.peak_threads >= THREADS_MAX as u64 {
+            writeln!(f, "              it ran out of threads, so a stall may have spread to untouched files")?;
+        }
+        if counts.steps_behind > 0 {
+            writeln!(f, "behind        {} steps were due and never started", counts.steps_behind)?;
+        }
+        if self.unplanned_outages > 0 {
+            writeln!(f, "unplanned     {} mounts died with no fault marked", self.unplanned_outages)?;
+        }
+        write!(f, "checks        {} wrong answers, {} errors, {} hung calls", counts.wrong_answers, counts.errors, counts.hung_calls)?;
+        if counts.excused_answers > 0 {
+            write!(f, " ({} answers lacked a dead node's unconfirmed change)", counts.excused_answers)?;
+        }
+        writeln!(f)
+    }
+}

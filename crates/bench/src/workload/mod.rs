@@ -1,0 +1,143 @@
+//! The shapes of load.
+//!
+//! A workload is a set of jobs, each on one node, that take turns. A job's turn is a *step*: a few
+//! calls in one directory. No step waits for another, even of the same job, so a stall in one
+//! directory is never charged to calls in a different one.
+
+pub(crate) mod farm;
+pub(crate) mod hotdir;
+pub(crate) mod private;
+pub(crate) mod stream;
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::client::{Client, Outcome};
+use crate::ledger::Entry;
+use crate::node::DirId;
+use crate::random::{Dice, mix};
+use crate::run::Part;
+
+/// A workload, by name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// A render farm's traffic.
+    Farm,
+    /// All nodes publish into one directory and delete from it, while a tenth of them list it.
+    Hotdir,
+    /// Each node creates, stats and deletes small files in directories of its own.
+    Private,
+    /// Each node writes 64 MiB frames, and another reads them.
+    Stream,
+}
+
+impl Kind {
+    /// Every workload.
+    pub const ALL: &[Kind] = &[Kind::Farm, Kind::Hotdir, Kind::Private, Kind::Stream];
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Kind {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Kind, String> {
+        let names: Vec<_> = Kind::ALL.iter().map(Kind::to_string).collect();
+        let place = names.iter().position(|known| known == name);
+        place.map(|place| Kind::ALL[place]).ok_or_else(|| format!("choose one of {}", names.join(", ")))
+    }
+}
+
+pub(crate) trait Workload: Send + Sync + 'static {
+    type Action;
+
+    /// When flat out.
+    const THREADS_PER_NODE: usize = 4;
+
+    /// This driver's jobs.
+    fn jobs(&self) -> usize;
+
+    fn directories(&self) -> usize;
+
+    /// On average; it turns a rate of operations into a schedule of steps.
+    fn operations_per_step(&self) -> f64;
+
+    /// Directories to make before the setup, parents first.
+    fn skeleton(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// The setup and the audit are split into this many independent units, over all drivers.
+    fn units(&self) -> usize;
+
+    fn set_up(&self, client: &mut Client, unit: usize) -> Outcome;
+
+    /// Says what a turn will do. It makes no call, and always gives the same answer.
+    fn plan(&self, turn: Turn) -> Step<Self::Action>;
+
+    fn run(&self, client: &mut Client, turn: Turn, action: Self::Action) -> Outcome;
+
+    /// After the run, checks what this driver wrote, from other nodes.
+    fn audit(&self, client: &mut Client, unit: usize);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    /// Numbered over all drivers.
+    pub job: usize,
+    /// Among this driver's nodes.
+    pub node: usize,
+    /// Counts the job's turns.
+    pub round: u64,
+}
+
+pub(crate) struct Step<Action> {
+    pub turn: Turn,
+    pub directory: DirId,
+    pub action: Action,
+}
+
+/// The facts that a workload is built from.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    /// This driver's nodes.
+    pub nodes: usize,
+    pub part: Part,
+    pub seed: u64,
+    pub scale: f64,
+}
+
+impl Layout {
+    /// Jobs are dealt to drivers and then to nodes as units of setup are, so that unit `n` is set
+    /// up on job `n`'s node.
+    pub fn turn(&self, ticket: u64, jobs: usize) -> Turn {
+        let local = (ticket % jobs as u64) as usize;
+        Turn { job: local * self.part.count + self.part.index, node: local % self.nodes, round: ticket / jobs as u64 }
+    }
+
+    pub fn all_nodes(&self) -> usize {
+        self.nodes * self.part.count
+    }
+
+    pub fn dice(&self, ticket: u64) -> Dice {
+        Dice(mix(mix(self.seed, self.part.index as u64), ticket))
+    }
+
+    pub fn scaled(&self, count: usize) -> usize {
+        ((count as f64 * self.scale).round() as usize).max(1)
+    }
+
+    /// Entries for the names in a directory that all drivers write, each name belonging to one
+    /// of them. The first `present` start with a file; if all do, none may be removed.
+    pub fn shared_entries(&self, directory: DirId, names: usize, present: usize) -> Vec<Entry> {
+        let entry = |index| match (directory + index) % self.part.count == self.part.index {
+            true => Entry::new(index < present),
+            false => Entry::foreign(present < names),
+        };
+        (0..names).map(entry).collect()
+    }
+}
