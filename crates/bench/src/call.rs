@@ -24,8 +24,21 @@ use Call::*;
 impl Call {
     /// In the order of declaration, so `call as usize` indexes a table built from this.
     pub const ALL: [Call; 15] = [
-        Stat, Open, FailedLookup, List, Readlink, Create, CloseWritten, Unlink, Rename, Setattr, Mkdir, Rmdir,
-        Read, Write, CloseRead,
+        Stat,
+        Open,
+        FailedLookup,
+        List,
+        Readlink,
+        Create,
+        CloseWritten,
+        Unlink,
+        Rename,
+        Setattr,
+        Mkdir,
+        Rmdir,
+        Read,
+        Write,
+        CloseRead,
     ];
 
     pub fn is_operation(self) -> bool {

@@ -118,7 +118,8 @@ impl<'a> Client<'a> {
         path: &str,
         make: impl FnOnce(BorrowedFd, &mut Vec<u8>) -> Result<T, Errno>,
     ) -> Outcome<T> {
-        self.attempt(call, path, make)?.ok_or_else(|| self.wrong(path, format_args!("is missing at {}", call.name())))
+        self.attempt(call, path, make)?
+            .ok_or_else(|| self.wrong(path, format_args!("is missing at {}", call.name())))
     }
 
     fn failed(&self, call: Call, path: &str, errno: Errno) -> Abandoned {
@@ -143,7 +144,9 @@ impl<'a> Client<'a> {
     }
 
     pub fn open(&mut self, path: &str, flags: OFlags) -> Outcome<Option<OwnedFd>> {
-        self.attempt(Call::Open, path, |root, _| fs::openat(root, path, flags | OFlags::CLOEXEC, Mode::empty()))
+        self.attempt(Call::Open, path, |root, _| {
+            fs::openat(root, path, flags | OFlags::CLOEXEC, Mode::empty())
+        })
     }
 
     pub fn create(&mut self, path: &str) -> Outcome<OwnedFd> {
@@ -154,7 +157,8 @@ impl<'a> Client<'a> {
     /// Reads up to `length` bytes; fewer only at the end of the file.
     pub fn read(&mut self, path: &str, file: &OwnedFd, offset: u64, length: usize) -> Outcome<&[u8]> {
         self.buffer(length);
-        let got = self.call(Call::Read, path, |_, buffer| rustix::io::pread(file, &mut buffer[..length], offset))?;
+        let got =
+            self.call(Call::Read, path, |_, buffer| rustix::io::pread(file, &mut buffer[..length], offset))?;
         self.site.recorder.moved(self.worker.number, Call::Read, got, Instant::now());
         Ok(&self.worker.buffer[..got])
     }

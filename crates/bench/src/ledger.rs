@@ -153,7 +153,9 @@ impl Ledger {
             }
             if times != u8::from(entry.present()) {
                 surprises.push((index, *entry));
-            } else if entry.safe + 1 == entry.completed && (entry.safe..=entry.completed).contains(&entry.absence) {
+            } else if entry.safe + 1 == entry.completed
+                && (entry.safe..=entry.completed).contains(&entry.absence)
+            {
                 // The name came or went, which a listing shows. It does not show a replacement.
                 entry.shown(entry.completed, reader);
             }

@@ -80,11 +80,14 @@ impl Log {
 
     fn stat(&self, client: &mut Client) -> Outcome<u64> {
         let before = *self.lengths.lock();
-        let size = client.stat(&self.path)?.ok_or_else(|| client.wrong(&self.path, format_args!("is missing")))?;
+        let size =
+            client.stat(&self.path)?.ok_or_else(|| client.wrong(&self.path, format_args!("is missing")))?;
         let possible = (before.safe..=self.lengths.lock().started).contains(&size);
         if !possible || (size < before.completed && !client.may_have_lost(before.writer)) {
             let expected = before.completed.max(before.safe);
-            return Err(client.wrong(&self.path, format_args!("has {size} bytes after {expected} were written")));
+            return Err(
+                client.wrong(&self.path, format_args!("has {size} bytes after {expected} were written"))
+            );
         }
         if size < before.completed {
             client.site.recorder.count(|counts| counts.excused_answers += 1);
@@ -105,7 +108,9 @@ impl Log {
         if to > from {
             let lines = client.read(&self.path, &file, from, (to - from) as usize)?;
             if lines.len() as u64 != to - from || !content::matches(self.key, from, lines) {
-                return Err(client.wrong(&self.path, format_args!("is short or corrupt in bytes {from}..{to}")));
+                return Err(
+                    client.wrong(&self.path, format_args!("is short or corrupt in bytes {from}..{to}"))
+                );
             }
             let mut lengths = self.lengths.lock();
             lengths.followed = lengths.followed.max(to.min(lengths.safe));

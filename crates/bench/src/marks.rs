@@ -44,7 +44,9 @@ impl Marks {
         }
         let line = std::mem::take(&mut self.line);
         self.parse(line.trim()).map(Some).with_context(|| {
-            format!("bad mark {line:?}: write `UNIX_SECONDS kill|stop|leave|up|resume NODE` or `.. note TEXT`")
+            format!(
+                "bad mark {line:?}: write `UNIX_SECONDS kill|stop|leave|up|resume NODE` or `.. note TEXT`"
+            )
         })
     }
 

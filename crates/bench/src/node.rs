@@ -107,7 +107,10 @@ impl Node {
         if let Some(last) = state.endings.last_mut() {
             last.back_at = Some(unix_seconds());
             if same_mount {
-                touched.iter().zip(&*last.touched).for_each(|(new, old)| new.store(old.load(Relaxed), Relaxed));
+                touched
+                    .iter()
+                    .zip(&*last.touched)
+                    .for_each(|(new, old)| new.store(old.load(Relaxed), Relaxed));
             }
         }
         let held = Mutex::default();

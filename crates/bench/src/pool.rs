@@ -60,7 +60,13 @@ pub struct Pool<W> {
 
 impl<W: Workload> Pool<W> {
     /// `threads` is how many run flat out; on a schedule the pool finds its own size.
-    pub fn start(site: Arc<Site>, workload: Arc<W>, layout: Layout, schedule: Schedule, threads: usize) -> Arc<Self> {
+    pub fn start(
+        site: Arc<Site>,
+        workload: Arc<W>,
+        layout: Layout,
+        schedule: Schedule,
+        threads: usize,
+    ) -> Arc<Self> {
         let threads = if schedule.steps_per_second.is_some() { READY_MAX } else { threads };
         let pool = Arc::new(Pool {
             lanes: (0..workload.directories()).map(|_| Mutex::default()).collect(),

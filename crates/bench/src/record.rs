@@ -128,7 +128,8 @@ impl Record {
             whole.longest_us = whole.longest_us.max(part.longest_us);
         }
         let late_ms = (late_s * 1e3) as u32;
-        let delay = |Sample(end_ms, wait_us, directory)| Sample(end_ms.saturating_add(late_ms), wait_us, directory);
+        let delay =
+            |Sample(end_ms, wait_us, directory)| Sample(end_ms.saturating_add(late_ms), wait_us, directory);
         self.samples.extend(part.samples.into_iter().map(delay));
         self.outages.extend(part.outages.into_iter().map(|outage| Outage {
             at_s: outage.at_s + late_s,

@@ -102,7 +102,13 @@ fn milliseconds(microseconds: u32) -> f64 {
 impl From<&Histogram> for Waits {
     fn from(histogram: &Histogram) -> Waits {
         let [p50_ms, p99_ms, p999_ms] = [0.5, 0.99, 0.999].map(|q| milliseconds(histogram.quantile_us(q)));
-        Waits { count: histogram.count(), p50_ms, p99_ms, p999_ms, longest_ms: milliseconds(histogram.longest_us) }
+        Waits {
+            count: histogram.count(),
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            longest_ms: milliseconds(histogram.longest_us),
+        }
     }
 }
 
@@ -136,7 +142,12 @@ impl Report {
             read_mib_s: record.counts.bytes_read as f64 / MIB / record.seconds,
             written_mib_s: record.counts.bytes_written as f64 / MIB / record.seconds,
             raw_disk_mib_s: None,
-            calls: Call::ALL.into_iter().zip(&record.calls).filter(|(_, h)| h.count() > 0).map(call_waits).collect(),
+            calls: Call::ALL
+                .into_iter()
+                .zip(&record.calls)
+                .filter(|(_, h)| h.count() > 0)
+                .map(call_waits)
+                .collect(),
             operations,
             mutations: sum(Call::is_mutation),
             calls_on_down_nodes: (&record.unhealthy).into(),
@@ -172,7 +183,9 @@ impl Report {
         }
         if !touched {
             self.longest_untouched_ms = self.longest_untouched_ms.max(wait_ms);
-            if let Some(moment) = self.timeline.get_mut((u64::from(end_ms) * TICKS_PER_SECOND / 1000) as usize) {
+            if let Some(moment) =
+                self.timeline.get_mut((u64::from(end_ms) * TICKS_PER_SECOND / 1000) as usize)
+            {
                 moment.longest_untouched_ms = moment.longest_untouched_ms.max(wait_ms);
             }
         }
@@ -198,7 +211,8 @@ mod tests {
 
     #[test]
     fn a_wait_is_touched_only_in_a_dead_nodes_directory_and_soon_after_its_death() {
-        let outage = Outage { node: 3, cause: "kill".into(), at_s: 5.0, back_at_s: None, touched: vec![0b10] };
+        let outage =
+            Outage { node: 3, cause: "kill".into(), at_s: 5.0, back_at_s: None, touched: vec![0b10] };
         let untouched_ms = |sample| {
             let record = Record { outages: vec![outage.clone()], samples: vec![sample], ..Record::default() };
             Report::new(&record).longest_untouched_ms

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::client::{Client, Site, Worker};
@@ -25,6 +25,7 @@ use crate::workload::{self, Kind, Layout, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const OPEN_FILES_MAX: u64 = 1 << 15;
 const CHORE_THREADS_PER_NODE: usize = 4;
 
 /// How long a setup or audit may go without finishing a unit, and how long other drivers may take.
@@ -72,11 +73,22 @@ pub struct Config {
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub enum Progress {
-    SettingUp { done: usize, units: usize },
+    SettingUp {
+        done: usize,
+        units: usize,
+    },
     WarmingUp,
     /// At the start, and then each second, with that second's figures.
-    Measuring { second: u64, operations: u64, longest: Duration, problems: u64 },
-    Auditing { done: usize, units: usize },
+    Measuring {
+        second: u64,
+        operations: u64,
+        longest: Duration,
+        problems: u64,
+    },
+    Auditing {
+        done: usize,
+        units: usize,
+    },
     CleaningUp,
 }
 
@@ -84,8 +96,12 @@ pub enum Progress {
 pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record> {
     ensure!(!config.mounts.is_empty(), "name at least one directory to run in");
     ensure!(!config.duration.is_zero(), "the duration must be above zero");
-    ensure!(config.rate.is_none_or(|rate| rate >= 1.0), "the rate must be at least 1; leave it out to run flat out");
-    let layout = Layout { nodes: config.mounts.len(), part: config.part, seed: config.seed, scale: config.scale };
+    ensure!(
+        config.rate.is_none_or(|rate| rate >= 1.0),
+        "the rate must be at least 1; leave it out to run flat out"
+    );
+    let layout =
+        Layout { nodes: config.mounts.len(), part: config.part, seed: config.seed, scale: config.scale };
     match config.workload {
         Kind::Farm => drive(config, layout, workload::farm::Farm::new(layout), progress),
         Kind::Hotdir => drive(config, layout, workload::hotdir::Hotdir::new(layout), progress),
@@ -100,13 +116,11 @@ fn drive<W: Workload>(
     workload: W,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Record> {
-    let mut files = getrlimit(Resource::Nofile);
-    files.current = files.maximum;
-    setrlimit(Resource::Nofile, files).context("cannot raise the limit on open files")?;
-
+    make_room_for_files().context("cannot raise the limit on open files")?;
     let marks = config.marks.as_deref().map(|path| Marks::follow(path, layout.nodes)).transpose()?;
     let site = Arc::new(open_site(config, &workload)?);
-    let mut run = Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
+    let mut run =
+        Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
     run.set_up()?;
     let mut record = run.measure()?;
     if run.site.recorder.counts().hung_calls == 0 {
@@ -127,6 +141,16 @@ fn drive<W: Workload>(
     Ok(record)
 }
 
+/// Each time the kernel grows a process's descriptor table, every open in every thread waits about
+/// 20 ms for a grace period. That would be charged to the file system, so grow it once, now.
+fn make_room_for_files() -> rustix::io::Result<()> {
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+    let highest = limit.map_or(OPEN_FILES_MAX, |limit| limit.min(OPEN_FILES_MAX)) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32).ok();
+    Ok(())
+}
+
 /// Makes the run's directory and its upper levels, and opens it on every node.
 fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
     let root = config.mounts[0].join(&config.name);
@@ -135,7 +159,9 @@ fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 bail!("{} is left from an earlier run: remove it, or give another --name", root.display())
             }
-            made => made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?,
+            made => {
+                made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?
+            }
         }
         workload.skeleton().iter().try_for_each(|path| fs::create_dir(root.join(path)))?;
     }
@@ -161,7 +187,11 @@ fn meet(config: &Config, stage: &str) -> Result<()> {
     let deadline = Instant::now() + CHORE_PATIENCE;
     let wait_for = |path: PathBuf| {
         while !path.exists() {
-            ensure!(Instant::now() < deadline, "{} never appeared: start every --part of the run", path.display());
+            ensure!(
+                Instant::now() < deadline,
+                "{} never appeared: start every --part of the run",
+                path.display()
+            );
             thread::sleep(4 * POLL_INTERVAL);
         }
         Ok(())
@@ -205,7 +235,11 @@ impl<W: Workload> Run<'_, W> {
         let (start_unix_s, end) = (unix_seconds() + config.warm_up.as_secs_f64(), start + config.duration);
         site.recorder.start_at(start);
         let per_step = self.workload.operations_per_step() * config.part.count as f64;
-        let schedule = Schedule { start: start - config.warm_up, end, steps_per_second: config.rate.map(|rate| rate / per_step) };
+        let schedule = Schedule {
+            start: start - config.warm_up,
+            end,
+            steps_per_second: config.rate.map(|rate| rate / per_step),
+        };
         let threads = config.threads_per_node.unwrap_or(W::THREADS_PER_NODE) * self.layout.nodes;
         (self.progress)(Progress::WarmingUp);
         let pool = Pool::start(site.clone(), self.workload.clone(), self.layout, schedule, threads);
@@ -220,7 +254,9 @@ impl<W: Workload> Run<'_, W> {
             (self.progress)(Progress::Measuring {
                 second,
                 operations: ticks.iter().map(|tick| tick.operations).sum(),
-                longest: Duration::from_micros(ticks.iter().map(|tick| tick.longest_us).max().unwrap_or(0).into()),
+                longest: Duration::from_micros(
+                    ticks.iter().map(|tick| tick.longest_us).max().unwrap_or(0).into(),
+                ),
                 problems: counts.wrong_answers + counts.errors,
             });
         }
@@ -282,9 +318,13 @@ impl<W: Workload> Run<'_, W> {
             thread::spawn(move || {
                 let ((work, next, done), mut worker) = (&*shared, Worker::new(number));
                 let nodes = site.nodes.len();
-                for unit in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&unit| unit < units) {
+                for unit in
+                    std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&unit| unit < units)
+                {
                     let up = (unit..unit + nodes).find(|node| site.nodes[node % nodes].mount().is_some());
-                    if let Some(mut client) = up.and_then(|node| Client::new(&site, &mut worker, node % nodes, None)) {
+                    if let Some(mut client) =
+                        up.and_then(|node| Client::new(&site, &mut worker, node % nodes, None))
+                    {
                         work(&mut client, unit);
                     }
                     done.fetch_add(1, Relaxed);

@@ -70,7 +70,9 @@ pub fn read_file(client: &mut Client, path: &str, key: u64, sizes: Sizes) -> Out
         }
     }
     if offset != sizes.of(key, version) {
-        return Err(client.wrong(path, format_args!("ends at byte {offset}, where version {version} does not")));
+        return Err(
+            client.wrong(path, format_args!("ends at byte {offset}, where version {version} does not"))
+        );
     }
     client.close(Call::CloseRead, path, file)?;
     Ok(Some(version))
@@ -195,7 +197,9 @@ impl Shelf {
 
     /// Unlinks the first idle file from `start` on.
     pub fn remove(&self, client: &mut Client, start: usize) -> Outcome {
-        let Some((index, before, _)) = self.claim(client, start, Entry::present, false) else { return Ok(()) };
+        let Some((index, before, _)) = self.claim(client, start, Entry::present, false) else {
+            return Ok(());
+        };
         let outcome = client.try_unlink(&self.name(index)).and_then(|existed| match existed {
             true => Ok(()),
             false => self.judge(client, index, &before, &before, Seen::Absent).map(drop),
@@ -213,7 +217,12 @@ impl Shelf {
         })
     }
 
-    fn look(&self, client: &mut Client, index: usize, ask: impl FnOnce(&mut Client, &str) -> Outcome<Seen>) -> Outcome {
+    fn look(
+        &self,
+        client: &mut Client,
+        index: usize,
+        ask: impl FnOnce(&mut Client, &str) -> Outcome<Seen>,
+    ) -> Outcome {
         let before = self.ledger.lock().entries[index];
         let seen = ask(client, &self.name(index))?;
         let after = self.ledger.lock().entries[index];
@@ -225,7 +234,14 @@ impl Shelf {
     }
 
     /// Returns a version that the answer shows the name to have reached.
-    fn judge(&self, client: &mut Client, index: usize, before: &Entry, after: &Entry, seen: Seen) -> Outcome<Version> {
+    fn judge(
+        &self,
+        client: &mut Client,
+        index: usize,
+        before: &Entry,
+        after: &Entry,
+        seen: Seen,
+    ) -> Outcome<Version> {
         let explain = |floor| after.explain(seen, floor, |version| self.sizes.of(self.key(index), version));
         let at_least = explain(before.safe);
         match (explain(before.floor()), at_least) {
@@ -255,10 +271,12 @@ impl Shelf {
             (ledger.clock, ledger.entries.len())
         };
         let (mut times_listed, mut stranger) = (vec![0u8; names], None);
-        client.list(&self.path, |name| match index_of(name).and_then(|index| times_listed.get_mut(index)) {
-            Some(times) => *times = times.saturating_add(1),
-            None if name.ends_with(b".part") => {}
-            None => stranger = Some(String::from_utf8_lossy(name).into_owned()),
+        client.list(&self.path, |name| {
+            match index_of(name).and_then(|index| times_listed.get_mut(index)) {
+                Some(times) => *times = times.saturating_add(1),
+                None if name.ends_with(b".part") => {}
+                None => stranger = Some(String::from_utf8_lossy(name).into_owned()),
+            }
         })?;
         if let Some(name) = stranger {
             return Err(client.wrong(&self.path, format_args!("lists {name}, which nobody made")));
@@ -279,7 +297,10 @@ impl Shelf {
         client.directory = self.id;
         let entries = self.ledger.lock().entries.clone();
         for (index, entry) in entries.iter().enumerate() {
-            if entry.idle() && entry.started > FIRST_VERSION && client.move_past(entry.completed_by.node.into()).is_ok() {
+            if entry.idle()
+                && entry.started > FIRST_VERSION
+                && client.move_past(entry.completed_by.node.into()).is_ok()
+            {
                 let _counted = self.read(client, index);
             }
         }

@@ -54,7 +54,10 @@ impl Timeline<'_> {
 
     fn curve(&self, f: &mut Formatter, colour: &str, y: impl Fn(&Moment) -> f64) -> fmt::Result {
         write!(f, r#"<polyline fill="none" stroke="{colour}" stroke-width="1.2" points=""#)?;
-        self.0.timeline.iter().try_for_each(|moment| write!(f, "{:.1},{:.1} ", self.x(moment.at_s), y(moment)))?;
+        self.0
+            .timeline
+            .iter()
+            .try_for_each(|moment| write!(f, "{:.1},{:.1} ", self.x(moment.at_s), y(moment)))?;
         writeln!(f, r#""/>"#)
     }
 
@@ -62,7 +65,9 @@ impl Timeline<'_> {
         let highest = self.0.timeline.iter().map(|moment| moment.rate).fold(4.0, f64::max);
         let step = round_up(highest / 4.0);
         let y = |rate: f64| RATE_TOP + PANEL_HEIGHT * (1.0 - rate / (4.0 * step));
-        (0..=4).map(|line| f64::from(line) * step).try_for_each(|rate| grid_line(f, y(rate), &thousands(rate)))?;
+        (0..=4)
+            .map(|line| f64::from(line) * step)
+            .try_for_each(|rate| grid_line(f, y(rate), &thousands(rate)))?;
         text(f, (LEFT, RATE_TOP - 24.0), "start", GREY, "operations a second")?;
         self.curve(f, BLUE, |moment| y(moment.rate))
     }
@@ -84,7 +89,10 @@ impl Timeline<'_> {
         let mut mark = |from_s, to_s, colour, label: &str| {
             let (x, height) = (self.x(from_s), BOTTOM - RATE_TOP);
             let width = self.x(to_s) - x;
-            writeln!(f, r#"<path d="M{x:.1} {RATE_TOP}h{width:.1}v{height}H{x:.1}" fill="{colour}" opacity="0.08"/>"#)?;
+            writeln!(
+                f,
+                r#"<path d="M{x:.1} {RATE_TOP}h{width:.1}v{height}H{x:.1}" fill="{colour}" opacity="0.08"/>"#
+            )?;
             writeln!(f, r#"<path d="M{x:.1} {RATE_TOP}V{BOTTOM}" stroke="{colour}" stroke-dasharray="3"/>"#)?;
             text(f, (x, RATE_TOP - 6.0), "middle", colour, label)
         };
@@ -98,7 +106,10 @@ impl Timeline<'_> {
 impl Display for Timeline<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         write!(f, r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}""#)?;
-        writeln!(f, r#" font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>"#)?;
+        writeln!(
+            f,
+            r#" font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>"#
+        )?;
         text(f, (WIDTH / 2.0, 22.0), "middle", "black", &self.0.title())?;
         self.rates(f)?;
         self.waits(f)?;

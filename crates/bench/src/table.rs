@@ -41,7 +41,8 @@ impl Display for Report {
 
 impl Report {
     pub(crate) fn title(&self) -> String {
-        let pace = self.target_rate.map_or("flat out".into(), |rate| format!("at {} a second", thousands(rate)));
+        let pace =
+            self.target_rate.map_or("flat out".into(), |rate| format!("at {} a second", thousands(rate)));
         format!("{} on {} nodes, {pace}, for {} s", self.workload, self.nodes, self.seconds)
     }
 
@@ -59,7 +60,10 @@ impl Report {
 
     fn write_faults(&self, f: &mut Formatter) -> fmt::Result {
         if !self.faults.is_empty() {
-            writeln!(f, "\n      at  fault  back after   touched: calls   longest   untouched: calls   longest  nodes")?;
+            writeln!(
+                f,
+                "\n      at  fault  back after   touched: calls   longest   untouched: calls   longest  nodes"
+            )?;
         }
         self.faults.iter().try_for_each(|fault| {
             let back = fault.back_at_s.map_or("never".into(), |at| format!("{:.1} s", at - fault.at_s));
@@ -75,20 +79,40 @@ impl Report {
         let counts = &self.counts;
         writeln!(f, "{}", self.title())?;
         writeln!(f, "rate          {:.0} operations/s", self.rate)?;
-        writeln!(f, "p99           {} for all, {} for mutations", wait(self.operations.p99_ms), wait(self.mutations.p99_ms))?;
+        writeln!(
+            f,
+            "p99           {} for all, {} for mutations",
+            wait(self.operations.p99_ms),
+            wait(self.mutations.p99_ms)
+        )?;
         write!(f, "longest wait  {} on a healthy node", wait(self.longest_ms))?;
         if !self.faults.is_empty() {
             let untouched = wait(self.longest_untouched_ms);
             write!(f, ", {untouched} for untouched files, over {} faults", self.faults.len())?;
         }
-        write!(f, "\ndata          {:.0} MiB/s written, {:.0} MiB/s read", self.written_mib_s, self.read_mib_s)?;
+        write!(
+            f,
+            "\ndata          {:.0} MiB/s written, {:.0} MiB/s read",
+            self.written_mib_s, self.read_mib_s
+        )?;
         if let Some(raw) = self.raw_disk_mib_s {
-            write!(f, ", {:.0}% of the raw disk's rate", 100.0 * (self.written_mib_s + self.read_mib_s) / raw)?;
+            write!(
+                f,
+                ", {:.0}% of the raw disk's rate",
+                100.0 * (self.written_mib_s + self.read_mib_s) / raw
+            )?;
         }
         let cores = counts.driver_cpu_ms as f64 / 1e3 / self.seconds;
-        writeln!(f, "\ndriver        {cores:.1} cores with its system calls, {} threads", counts.peak_threads)?;
+        writeln!(
+            f,
+            "\ndriver        {cores:.1} cores with its system calls, {} threads",
+            counts.peak_threads
+        )?;
         if counts.peak_threads >= THREADS_MAX as u64 {
-            writeln!(f, "              it ran out of threads, so a stall may have spread to untouched files")?;
+            writeln!(
+                f,
+                "              it ran out of threads, so a stall may have spread to untouched files"
+            )?;
         }
         if counts.steps_behind > 0 {
             writeln!(f, "behind        {} steps were due and never started", counts.steps_behind)?;
@@ -96,7 +120,11 @@ impl Report {
         if self.unplanned_outages > 0 {
             writeln!(f, "unplanned     {} mounts died with no fault marked", self.unplanned_outages)?;
         }
-        write!(f, "checks        {} wrong answers, {} errors, {} hung calls", counts.wrong_answers, counts.errors, counts.hung_calls)?;
+        write!(
+            f,
+            "checks        {} wrong answers, {} errors, {} hung calls",
+            counts.wrong_answers, counts.errors, counts.hung_calls
+        )?;
         if counts.excused_answers > 0 {
             write!(f, " ({} answers lacked a dead node's unconfirmed change)", counts.excused_answers)?;
         }

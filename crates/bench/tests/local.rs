@@ -89,7 +89,12 @@ fn every_workload_is_clean_on_a_coherent_file_system_and_leaves_nothing() {
 #[test]
 fn farm_makes_the_documented_mix_at_the_rate_asked_for() {
     let dir = scratch();
-    let config = Config { rate: Some(10_000.0), duration: Duration::from_secs(4), scale: 0.1, ..config(&dir, Kind::Farm) };
+    let config = Config {
+        rate: Some(10_000.0),
+        duration: Duration::from_secs(4),
+        scale: 0.1,
+        ..config(&dir, Kind::Farm)
+    };
     let report = run_and(&config, |_| {});
     assert_clean(&report);
     let percent = |name: &str| {
@@ -135,7 +140,9 @@ fn revert_after(dir: &TempDir, events: &[&str]) -> Value {
         let (mut first, mut reverted) = (Vec::new(), false);
         let mut meddle = |progress| match progress {
             Progress::WarmingUp => first = fs::read(top_asset(dir)).unwrap(),
-            Progress::Measuring { second, .. } if second == seconds => events.iter().for_each(|event| mark(dir, event)),
+            Progress::Measuring { second, .. } if second == seconds => {
+                events.iter().for_each(|event| mark(dir, event))
+            }
             Progress::Auditing { done: 0, .. } if !reverted => {
                 // A file's first byte is the low byte of its version.
                 reverted = fs::read(top_asset(dir)).unwrap()[0] > first[0] + 1;
@@ -189,12 +196,15 @@ fn nodes_go_down_and_come_back_as_marked() {
 #[test]
 fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
     let dir = scratch();
-    let config = Config { rate: Some(10_000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
+    let config =
+        Config { rate: Some(10_000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
     // A lease makes every open of the file wait until it is given up.
     let (mut leased, mut operations_while_stuck) = (None, 0);
     let mut meddle = |progress| match progress {
         Progress::Measuring { second: 0, .. } => leased = Some(lease(&top_asset(&dir))),
-        Progress::Measuring { second: 3, operations, .. } => (operations_while_stuck, leased) = (operations, None),
+        Progress::Measuring { second: 3, operations, .. } => {
+            (operations_while_stuck, leased) = (operations, None)
+        }
         _ => {}
     };
     let report = summary(&run(&config, &mut meddle).unwrap());

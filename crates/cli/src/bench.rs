@@ -79,7 +79,8 @@ pub struct Args {
 }
 
 fn parse_part(text: &str) -> Result<Part, &'static str> {
-    let part = text.split_once('/').and_then(|(i, n)| Some(Part { index: i.parse().ok()?, count: n.parse().ok()? }));
+    let part =
+        text.split_once('/').and_then(|(i, n)| Some(Part { index: i.parse().ok()?, count: n.parse().ok()? }));
     part.filter(|part| part.index < part.count).ok_or("write it as I/N with I below N, such as 0/4")
 }
 
@@ -105,7 +106,10 @@ impl Args {
     fn config(&self) -> Config {
         Config {
             mounts: self.paths.clone(),
-            name: self.name.clone().unwrap_or_else(|| format!("bench-{}-{}", self.workload, std::process::id())),
+            name: self
+                .name
+                .clone()
+                .unwrap_or_else(|| format!("bench-{}-{}", self.workload, std::process::id())),
             workload: self.workload,
             rate: self.rate,
             threads_per_node: self.threads.map(usize::from),
@@ -128,7 +132,9 @@ fn show(progress: Progress) {
         Progress::WarmingUp => "warming up".into(),
         Progress::Measuring { second: 0, .. } => "measuring".into(),
         Progress::Measuring { second, operations, longest, problems } => {
-            format!("{second:>4} s: {operations} operations/s, longest wait {longest:.1?}, {problems} wrong or failed")
+            format!(
+                "{second:>4} s: {operations} operations/s, longest wait {longest:.1?}, {problems} wrong or failed"
+            )
         }
         Progress::Auditing { done, units } => format!("checking what was written: {done} of {units}"),
         Progress::CleaningUp => "removing the files".into(),
@@ -143,5 +149,6 @@ fn load(path: &Path) -> Result<Record> {
 
 fn save(path: &Option<PathBuf>, contents: impl FnOnce() -> Result<String>) -> Result<()> {
     let Some(path) = path else { return Ok(()) };
-    fs::write(path, contents()?).with_context(|| format!("cannot write {}: check its directory", path.display()))
+    fs::write(path, contents()?)
+        .with_context(|| format!("cannot write {}: check its directory", path.display()))
 }

@@ -222,7 +222,9 @@ impl Shot {
             client.mkdir(&stem)?;
         }
         shelf::write_file(client, &path, key, FIRST_VERSION, SCRATCH_BYTES)?;
-        if client.dice.chance(READ_SCRATCH) && shelf::read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none() {
+        if client.dice.chance(READ_SCRATCH)
+            && shelf::read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none()
+        {
             return Err(client.wrong(&path, format_args!("is missing")));
         }
         client.unlink(&path)?;
@@ -302,7 +304,9 @@ impl Workload for Farm {
                 assets.read(client, asset)
             }
             ListAssets => assets.list(client),
-            ReplaceAsset if client.dice.chance(REPLACE_ASSET) => assets.publish(client, asset, |_| true, false).map(drop),
+            ReplaceAsset if client.dice.chance(REPLACE_ASSET) => {
+                assets.publish(client, asset, |_| true, false).map(drop)
+            }
             ReplaceAsset => Ok(()),
             ReadShotLink => shot.read_link(client),
             PollFrames => shot.poll(client),

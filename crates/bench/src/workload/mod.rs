@@ -116,7 +116,11 @@ impl Layout {
     /// up on job `n`'s node.
     pub fn turn(&self, ticket: u64, jobs: usize) -> Turn {
         let local = (ticket % jobs as u64) as usize;
-        Turn { job: local * self.part.count + self.part.index, node: local % self.nodes, round: ticket / jobs as u64 }
+        Turn {
+            job: local * self.part.count + self.part.index,
+            node: local % self.nodes,
+            round: ticket / jobs as u64,
+        }
     }
 
     pub fn all_nodes(&self) -> usize {

@@ -20,7 +20,9 @@ pub struct Stream {
 impl Stream {
     pub fn new(layout: Layout) -> Stream {
         let sizes = Sizes::Fixed(layout.scaled(FRAME_BYTES).next_multiple_of(WORD_BYTES) as u64);
-        let shelf = |job| Shelf::new(job, format!("node{job:03}"), layout.seed, sizes, vec![Entry::new(false); NAMES]);
+        let shelf = |job| {
+            Shelf::new(job, format!("node{job:03}"), layout.seed, sizes, vec![Entry::new(false); NAMES])
+        };
         Stream { layout, shelves: (0..layout.all_nodes()).map(shelf).collect() }
     }
 }
