@@ -23,3 +23,12 @@ pub fn random() -> u64 {
     }
     rand::random()
 }
+
+/// Whether this thread runs a simulation. It is for work that serves only to count a [`reached`] path.
+pub fn is_simulated() -> bool {
+    #[cfg(feature = "sim")]
+    if sim::is_running() {
+        return true;
+    }
+    false
+}

@@ -5,12 +5,14 @@
 //! little-endian. `docs/format.md` draws the layouts.
 
 mod block;
+mod delta;
 pub mod group;
 mod ids;
 pub mod inode;
 pub mod item;
 pub mod ledger;
 pub mod node;
+pub mod record;
 mod superblock;
 
 pub use block::{Block, BlockKind, Damage};
