@@ -1,0 +1,235 @@
+//! The handle through which a node reads and writes.
+//!
+//! Commands in flight together have no order among themselves. Dropping a future does not recall its
+//! command: only an answer, a later session or a fence proves that it can no longer land.
+
+use std::cell::Cell;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::login::Portal;
+use crate::probe::Unit;
+use crate::queue::{Lane, Reply, Request};
+use crate::session::{Session, Stats};
+use crate::wire::put_number;
+use crate::wire::scsi::{Cdb, FUA, Sense, op, sense_key};
+use crate::{Chap, Error, Result, SECTOR_BYTES, Url};
+
+const SECTOR: u64 = SECTOR_BYTES as u64;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How to present ourselves to the target.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The name that the target's access list knows. Nodes may share it: the random ISID tells them apart.
+    pub initiator_name: String,
+    /// The secret, if the target asks for one.
+    pub chap: Option<Chap>,
+    /// The local address to connect from.
+    pub source: Option<IpAddr>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { initiator_name: "iqn.2026-01.org.allmend:node".to_owned(), chap: None, source: None }
+    }
+}
+
+/// How a compare-and-write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Swap {
+    /// The sector matched, and its new contents are durable.
+    Done,
+    /// The sector did not match. A reissued command may have met its own first attempt, so read it again.
+    Miscompare,
+}
+
+/// A session with one disk. Clones share it, and the last one closes it.
+#[derive(Clone)]
+pub struct Disk {
+    pub(crate) shared: Rc<Shared>,
+    urgent: bool,
+}
+
+pub(crate) struct Shared {
+    session: Owned,
+    pub unit: Unit,
+    local_ip: IpAddr,
+    /// Set by the one attempt to register, and never cleared.
+    pub key: Cell<Option<u64>>,
+}
+
+/// Closes the session when dropped, which ends its task.
+struct Owned(Rc<Session>);
+
+impl Drop for Owned {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Disk {
+    /// Logs in under a new random ISID. This first login fails fast; later ones are tried for ever.
+    pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
+        let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
+        let portal = Portal::find(url, options).await.map_err(failed)?;
+        let link = portal.log_in().await.map_err(failed)?;
+        let local_ip = link.stream.local_addr().ip();
+        let session = Owned(Rc::default());
+        allmend_env::spawn(session.0.clone().run(portal, link));
+        let probe = Unit::probe(&session.0, url.unit.as_ref().map(|&(_, lun)| lun));
+        let unit = allmend_env::timeout(PROBE_TIMEOUT, probe)
+            .await
+            .map_err(|_| Error::Connect(format!("{url}: it accepts a login but answers no command")))?
+            .map_err(|error| Error::Connect(format!("{url}: {error}")))?;
+        Ok(Disk { shared: Rc::new(Shared { session, unit, local_ip, key: Cell::new(None) }), urgent: false })
+    }
+
+    /// The disk's size.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.shared.unit.capacity_bytes
+    }
+
+    /// The address from which this node reaches the disk.
+    pub fn local_ip(&self) -> IpAddr {
+        self.shared.local_ip
+    }
+
+    /// The same session, for commands that overtake all that wait. Keep them few and small.
+    #[must_use]
+    pub fn urgent(&self) -> Disk {
+        Disk { shared: self.shared.clone(), urgent: true }
+    }
+
+    /// Rises whenever the disk may have lost its cache. If it is the same before a read and after the
+    /// flush that follows, what was read is durable.
+    pub fn session(&self) -> u64 {
+        self.shared.session.0.epoch.get()
+    }
+
+    /// Ends the session for every clone. Unanswered and later commands fail with [`Error::Closed`].
+    pub fn close(&self) {
+        self.shared.session.0.close();
+    }
+
+    /// What the session has done so far.
+    pub fn stats(&self) -> Stats {
+        self.shared.session.0.stats.borrow().clone()
+    }
+
+    /// Reads any number of whole sectors.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.check_range(offset, len as u64)?;
+        let step = self.shared.unit.transfer_bytes_max;
+        let part = |start: usize| {
+            let bytes = step.min(len - start);
+            self.count(|stats| {
+                stats.reads += 1;
+                stats.read_bytes += bytes as u64;
+            });
+            let cdb =
+                Cdb::on_sectors(op::READ_16, 0, (offset + start as u64) / SECTOR, bytes as u64 / SECTOR);
+            self.submit(Request::reading(cdb, bytes))
+        };
+        let data = match len {
+            1.. if len <= step => part(0).await.result?,
+            _ => all((0..len).step_by(step).map(part)).await?.concat().into(),
+        };
+        if data.len() != len {
+            return Err(Error::Protocol(format!("a read of {len} bytes returned {}", data.len())));
+        }
+        Ok(data)
+    }
+
+    /// Writes any number of whole sectors, durably. Until it returns, a crash may keep any subset of them.
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.check_range(offset, data.len() as u64)?;
+        let step = self.shared.unit.transfer_bytes_max;
+        let part = |start: usize| {
+            let data = data.slice(start..data.len().min(start + step));
+            let bytes = data.len() as u64;
+            self.count(|stats| {
+                stats.writes += 1;
+                stats.written_bytes += bytes;
+            });
+            let cdb = Cdb::on_sectors(op::WRITE_16, FUA, (offset + start as u64) / SECTOR, bytes / SECTOR);
+            self.submit(Request::writing(cdb, data))
+        };
+        match data.len() {
+            1.. if data.len() <= step => part(0).await.result.map(drop),
+            len => all((0..len).step_by(step).map(part)).await.map(drop),
+        }
+    }
+
+    /// Makes durable all that could be read when it began, whoever wrote it. Under a reservation it counts
+    /// as a write, and so needs a registration.
+    pub async fn flush(&self) -> Result<()> {
+        self.count(|stats| stats.flushes += 1);
+        self.submit(Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0)).await.result.map(drop)
+    }
+
+    /// Lets a thin disk take a range back. It is advice: the range may afterwards read as anything.
+    pub async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
+        self.check_range(offset, len)?;
+        let step = self.shared.unit.unmap_bytes_max;
+        if step == 0 {
+            return Ok(());
+        }
+        for start in (0..len).step_by(step as usize) {
+            let mut list = vec![0; 24];
+            put_number(&mut list, 0, 2, 22);
+            put_number(&mut list, 2, 2, 16);
+            put_number(&mut list, 8, 8, (offset + start) / SECTOR);
+            put_number(&mut list, 16, 4, step.min(len - start) / SECTOR);
+            self.submit(Request::writing(Cdb::new(op::UNMAP, 0).with(7, 2, 24), list.into())).await.result?;
+        }
+        Ok(())
+    }
+
+    /// Replaces one sector, atomically and durably, if it holds `expected`.
+    pub async fn compare_and_write(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+    ) -> Result<Swap> {
+        self.check_range(offset, SECTOR)?;
+        self.count(|stats| stats.compare_and_writes += 1);
+        let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, FUA, offset / SECTOR, 1);
+        match self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await.result {
+            Ok(_) => Ok(Swap::Done),
+            Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => Ok(Swap::Miscompare),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Reply> + use<> {
+        let lane = if self.urgent { Lane::Urgent } else { Lane::ordinary(&request) };
+        self.shared.session.0.submit(self.shared.unit.lun, lane, request)
+    }
+
+    fn count(&self, update: impl FnOnce(&mut Stats)) {
+        update(&mut self.shared.session.0.stats.borrow_mut());
+    }
+
+    fn check_range(&self, offset: u64, len: u64) -> Result<()> {
+        let inside = offset.checked_add(len).is_some_and(|end| end <= self.capacity_bytes());
+        if inside && offset.is_multiple_of(SECTOR) && len.is_multiple_of(SECTOR) {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!("{len} bytes at {offset} are not whole sectors within the disk")))
+    }
+}
+
+/// Sends every part, and waits for all of them even if one fails: none may land after the caller is told.
+async fn all(parts: impl Iterator<Item = impl Future<Output = Reply>>) -> Result<Vec<Bytes>> {
+    let mut results = Vec::new();
+    for part in parts.collect::<Vec<_>>() {
+        results.push(part.await.result);
+    }
+    results.into_iter().collect()
+}

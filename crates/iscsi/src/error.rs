@@ -1,0 +1,35 @@
+//! What a command can fail with. Anything that waiting may cure is retried and never appears here.
+
+use crate::wire::scsi::Sense;
+
+/// The result of a command.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a command, or the first connection, failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A reservation conflict: this initiator was preempted, or never registered.
+    #[error("the disk refuses this node's writes: it has been fenced, or never registered")]
+    Fenced,
+    /// The disk failed the command at every attempt. A write may have landed in part.
+    #[error("the disk reports an I/O error ({0}); check the array's own log")]
+    Medium(Sense),
+    /// A thin disk has no room behind it. A write may have landed in part.
+    #[error("the storage behind the thin disk is full; free some space there")]
+    NoSpace,
+    /// The disk does not know the command, or finds fault with it.
+    #[error("the disk rejected a command ({0})")]
+    Rejected(Sense),
+    /// The caller asked for something that cannot be sent.
+    #[error("invalid request to the disk: {0}")]
+    Invalid(String),
+    /// The disk's answer makes no sense.
+    #[error("the disk broke the protocol: {0}")]
+    Protocol(String),
+    /// The first connection or login failed.
+    #[error("cannot use the disk at {0}")]
+    Connect(String),
+    /// The session was closed. A command that was in flight may have happened.
+    #[error("the session with the disk is closed")]
+    Closed,
+}

@@ -1,0 +1,228 @@
+//! Getting from an address to a logged-in connection: discovery, CHAP, negotiation and redirection.
+//!
+//! Every login names a new session under the same ISID. The target must then end the old one first, so
+//! once a login has succeeded no command of an earlier connection can still land.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use allmend_env::net::{self, Stream};
+use bytes::Bytes;
+
+use crate::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
+use crate::wire::pdu::{Header, NO_TAG, flag, opcode, stage};
+use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
+use crate::wire::{chap, violation};
+use crate::{Options, Url};
+
+/// TCP would wait ever longer between its own attempts, and so be late when the disk comes back.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_ATTEMPTS: usize = 5;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const REDIRECTS_MAX: usize = 4;
+const ROUNDS_MAX: usize = 16;
+
+/// All that it takes to log in, again and again.
+pub(crate) struct Portal {
+    addresses: Vec<SocketAddr>,
+    options: Options,
+    isid: u64,
+    /// None for a discovery session.
+    target: Option<String>,
+}
+
+/// A connection in the full feature phase.
+pub(crate) struct Link {
+    pub stream: Stream,
+    pub inbox: Inbox,
+    pub limits: Limits,
+    pub cmd_sn: u32,
+    pub max_cmd_sn: u32,
+    pub exp_stat_sn: u32,
+}
+
+enum Outcome {
+    LoggedIn,
+    Moved(Url),
+}
+
+impl Portal {
+    /// Resolves the URL, and asks for the target's name if the URL has none.
+    pub async fn find(url: &Url, options: Options) -> io::Result<Portal> {
+        const RANDOM_ISID: u64 = 0x80 << 40;
+        let isid = RANDOM_ISID | allmend_env::random() >> 24;
+        let mut portal = Portal { addresses: resolve(url)?, options, isid, target: None };
+        portal.target = Some(match &url.unit {
+            Some((target, _)) => target.clone(),
+            None => portal.log_in().await?.only_target().await?,
+        });
+        Ok(portal)
+    }
+
+    pub async fn log_in(&self) -> io::Result<Link> {
+        let mut addresses = self.addresses.clone();
+        for _ in 0..REDIRECTS_MAX {
+            let stream = connect(&addresses, self.options.source).await?;
+            let (inbox, limits) = Default::default();
+            let mut link = Link { stream, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
+            match self.negotiate(&mut link).await? {
+                Outcome::LoggedIn => return Ok(link),
+                Outcome::Moved(url) => addresses = resolve(&url)?,
+            }
+        }
+        Err(violation("the target redirects without end"))
+    }
+
+    async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
+        let (mut present, mut keys) = (stage::SECURITY, self.introduction());
+        // With a secret to prove, there is no leaving the first stage until the target has had its say.
+        let mut ready = self.options.chap.is_none();
+        for _ in 0..ROUNDS_MAX {
+            let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
+            let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
+            let request = request.with_stages(present, ready.then_some(next));
+            let (header, answer) = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await?;
+            if header.login_status() != 0 {
+                return refusal(header.login_status(), &answer);
+            }
+            link.limits.learn(&answer);
+            if ["HeaderDigest", "DataDigest"].iter().any(|key| answer.get(key).is_some_and(|v| v != "None")) {
+                return Err(io::Error::other("the target insists on digests; let it accept None"));
+            }
+            if !header.has(flag::FINAL) {
+                (keys, ready) = self.authenticate(&answer)?;
+            } else if header.stages().1 == stage::FULL_FEATURE {
+                return Ok(Outcome::LoggedIn);
+            } else {
+                (present, keys, ready) = (stage::OPERATIONAL, self.proposal(), true);
+            }
+        }
+        Err(violation("the login does not end"))
+    }
+
+    fn introduction(&self) -> Keys {
+        let mut keys = Keys::default();
+        keys.push("InitiatorName", &self.options.initiator_name);
+        match &self.target {
+            Some(target) => keys.push("SessionType", "Normal").push("TargetName", target),
+            None => keys.push("SessionType", "Discovery"),
+        };
+        keys.push("AuthMethod", if self.options.chap.is_some() { "CHAP,None" } else { "None" });
+        keys
+    }
+
+    /// The next step of CHAP, if `answer` calls for one, and whether we are then ready to move on.
+    fn authenticate(&self, answer: &Keys) -> io::Result<(Keys, bool)> {
+        let mut keys = Keys::default();
+        let Some(user) = &self.options.chap else { return Ok((keys, true)) };
+        if answer.get("AuthMethod") == Some("CHAP") {
+            keys.push("CHAP_A", chap::MD5);
+            return Ok((keys, false));
+        }
+        if let Some(challenge) = answer.get("CHAP_C") {
+            let (id, challenge) = (answer.number("CHAP_I").zip(chap::decode_binary(challenge)))
+                .ok_or_else(|| violation("an unreadable CHAP challenge"))?;
+            keys.push("CHAP_N", &user.user);
+            keys.push("CHAP_R", chap::encode_binary(&user.respond(id as u8, &challenge)));
+        }
+        Ok((keys, true))
+    }
+
+    fn proposal(&self) -> Keys {
+        let mut keys = Keys::default();
+        keys.push("HeaderDigest", "None").push("DataDigest", "None").push("ErrorRecoveryLevel", 0);
+        keys.push("DefaultTime2Wait", 0).push("DefaultTime2Retain", 0);
+        keys.push("MaxRecvDataSegmentLength", SEGMENT_BYTES_MAX);
+        if self.target.is_some() {
+            keys.push("InitialR2T", "Yes").push("ImmediateData", "Yes").push("MaxOutstandingR2T", 1);
+            keys.push("MaxBurstLength", SEGMENT_BYTES_MAX).push("FirstBurstLength", SEGMENT_BYTES_MAX);
+            keys.push("MaxConnections", 1).push("DataPDUInOrder", "Yes").push("DataSequenceInOrder", "Yes");
+        }
+        keys
+    }
+}
+
+fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
+    let reason = match status {
+        0x0100..=0x01ff => {
+            let address = answer.get("TargetAddress").and_then(|address| address.split(',').next());
+            let url = address.and_then(|address| format!("iscsi://{address}").parse().ok());
+            return url.map(Outcome::Moved).ok_or_else(|| violation("a redirection to nowhere"));
+        }
+        0x0201 => "authentication failed; check the CHAP user and secret",
+        0x0202 => "this initiator is not allowed; add its name to the target's access list",
+        0x0203 | 0x0204 => "there is no such target; check the URL",
+        0x0300..=0x03ff => "the target is out of order or out of resources; try again later",
+        _ => "the target refused the login; check its log",
+    };
+    Err(io::Error::other(format!("{reason} (login status {status:#06x})")))
+}
+
+fn resolve(url: &Url) -> io::Result<Vec<SocketAddr>> {
+    Ok((url.host.as_str(), url.port).to_socket_addrs()?.collect())
+}
+
+async fn connect(addresses: &[SocketAddr], source: Option<IpAddr>) -> io::Result<Stream> {
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    for _ in 0..CONNECT_ATTEMPTS {
+        for &address in addresses {
+            match allmend_env::timeout(CONNECT_TIMEOUT, net::connect(address, source)).await {
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err(error)) => failure = error,
+                Err(_) => failure = io::ErrorKind::TimedOut.into(),
+            }
+        }
+        if failure.kind() != io::ErrorKind::TimedOut {
+            break;
+        }
+    }
+    Err(io::Error::new(failure.kind(), format!("{failure}; check that the disk is served there")))
+}
+
+impl Link {
+    /// Sends keys and collects the answer, over as many PDUs as it takes.
+    async fn exchange(&mut self, mut request: Header, keys: &Keys, kind: u8) -> io::Result<(Header, Keys)> {
+        let (mut data, mut text) = (keys.encode(), Vec::new());
+        for _ in 0..ROUNDS_MAX {
+            let mut outbox = Outbox::default();
+            outbox
+                .push(request.immediate().with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), data);
+            let round_trip = async {
+                outbox.send_all(&mut self.stream).await?;
+                self.inbox.receive(&mut self.stream).await
+            };
+            let answer = allmend_env::timeout(ANSWER_TIMEOUT, round_trip).await;
+            let answer = answer.map_err(|_| io::Error::other("the target does not answer the login"))??;
+            if answer.header.opcode() != kind || text.len() + answer.data.len() > TEXT_BYTES_MAX {
+                return Err(violation("the answer is not an iSCSI target's; check the port"));
+            }
+            self.exp_stat_sn = answer.header.stat_sn().wrapping_add(1);
+            self.max_cmd_sn = answer.header.max_cmd_sn();
+            text.extend_from_slice(&answer.data);
+            let more = match kind {
+                opcode::TEXT_RESPONSE => !answer.header.has(flag::FINAL),
+                _ => answer.header.has(flag::CONTINUE),
+            };
+            if !more {
+                return Ok((answer.header, Keys::parse(&text)));
+            }
+            (request, data) = (request.with_transfer_tag(answer.header.transfer_tag()), Bytes::new());
+        }
+        Err(violation("the target's answer does not end"))
+    }
+
+    async fn only_target(mut self) -> io::Result<String> {
+        let request = Header::new(opcode::TEXT_REQUEST).with_task_tag(1).with_transfer_tag(NO_TAG);
+        let (_, answer) =
+            self.exchange(request, Keys::default().push("SendTargets", "All"), opcode::TEXT_RESPONSE).await?;
+        let names: Vec<_> =
+            answer.iter().filter(|&(key, _)| key == "TargetName").map(|pair| pair.1).collect();
+        match names[..] {
+            [name] => Ok(name.to_owned()),
+            _ => {
+                Err(io::Error::other(format!("it offers the targets {names:?}; add /TARGET/LUN to the URL")))
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
+//!
+//! SCSI would let a fenced initiator register again. A [`Disk`] never does: it gets one key, once.
+//! These commands are always urgent, since recovery waits on them.
+
+use bytes::Bytes;
+
+use crate::queue::{Reply, Request};
+use crate::wire::scsi::{APTPL, Cdb, ReservationKind, action, op};
+use crate::wire::{number, put_number};
+use crate::{Disk, Error, Result};
+
+const FENCE: ReservationKind = ReservationKind::WriteExclusiveAllRegistrants;
+/// The most whole keys that an allocation length can ask for: 8,190.
+const KEY_LIST_BYTES: usize = 0xfff8;
+
+/// How a preemption ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Preempt {
+    /// The key is gone, and none of its writes can still land.
+    Done,
+    /// The victim's key or our own was already gone, perhaps through a reissued command's first attempt.
+    /// This proves nothing about the victim's writes; [`Disk::read_keys`] tells which key it was.
+    Conflict,
+}
+
+/// The reservation that stands on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reservation {
+    /// The holder's key; zero when all registrants hold it.
+    pub key: u64,
+    /// Whom it shuts out, and from what.
+    pub kind: ReservationKind,
+}
+
+impl Reservation {
+    /// Whether it is the one that [`Disk::reserve`] takes.
+    pub fn is_fence(&self) -> bool {
+        self.kind == FENCE
+    }
+}
+
+/// What a disk says that it can do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capabilities {
+    /// It has COMPARE AND WRITE.
+    pub compare_and_write: bool,
+    /// It has UNMAP.
+    pub unmap: bool,
+    /// It has the write-exclusive, all-registrants reservation.
+    pub all_registrants: bool,
+    /// It can keep reservations through a loss of power.
+    pub aptpl: bool,
+    /// It is doing so now.
+    pub aptpl_active: bool,
+}
+
+impl Disk {
+    /// Registers `key`, to last through a loss of power. A second call fails, whatever became of the first.
+    pub async fn register(&self, key: u64) -> Result<()> {
+        if key == 0 || self.shared.key.get().is_some() {
+            return Err(Error::Invalid("a session registers once, and not with key 0".to_owned()));
+        }
+        self.shared.key.set(Some(key));
+        match self.reserve_out(action::REGISTER, 0, key).await {
+            // The first attempt got through, and only its answer was lost.
+            Reply { result: Err(Error::Fenced), reissued: true }
+                if self.read_keys().await?.contains(&key) =>
+            {
+                Ok(())
+            }
+            reply => reply.result.map(drop),
+        }
+    }
+
+    /// Gives up our key for good.
+    pub async fn unregister(&self) -> Result<()> {
+        match self.reserve_out(action::REGISTER, self.key()?, 0).await {
+            Reply { result: Err(Error::Fenced), reissued: true } => Ok(()),
+            reply => reply.result.map(drop),
+        }
+    }
+
+    /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
+    pub async fn reserve(&self) -> Result<()> {
+        self.reserve_out(action::RESERVE, self.key()?, 0).await.result.map(drop)
+    }
+
+    /// Fences every initiator that is registered under `victim_key`.
+    pub async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
+        if victim_key == 0 {
+            return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
+        }
+        match self.reserve_out(action::PREEMPT_AND_ABORT, self.key()?, victim_key).await.result {
+            Ok(_) => Ok(Preempt::Done),
+            Err(Error::Fenced) => Ok(Preempt::Conflict),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Every registered key.
+    pub async fn read_keys(&self) -> Result<Vec<u64>> {
+        let list = self.reserve_in(action::READ_KEYS, KEY_LIST_BYTES).await?;
+        // Part of a list would make a registered node look fenced.
+        let keys = list.get(8..8 + number(&list, 4, 4) as usize);
+        let keys = keys.ok_or_else(|| Error::Protocol("its list of keys is cut short".to_owned()))?;
+        Ok(keys.chunks_exact(8).map(|key| number(key, 0, 8)).collect())
+    }
+
+    /// The reservation, if one stands.
+    pub async fn read_reservation(&self) -> Result<Option<Reservation>> {
+        let data = self.reserve_in(action::READ_RESERVATION, 24).await?;
+        if number(&data, 4, 4) == 0 {
+            return Ok(None);
+        }
+        let kind = ReservationKind::from_code(number(&data, 21, 1) as u8 & 0x0f)
+            .ok_or_else(|| Error::Protocol("a reservation of an unknown type".to_owned()))?;
+        Ok(Some(Reservation { key: number(&data, 8, 8), kind }))
+    }
+
+    /// What the disk claims to support.
+    pub async fn capabilities(&self) -> Result<Capabilities> {
+        let (data, answered) = match self.reserve_in(action::REPORT_CAPABILITIES, 8).await {
+            Err(Error::Rejected(_)) => (Bytes::new(), false),
+            other => (other?, true),
+        };
+        let bit = |byte, mask| number(&data, byte, 1) & mask != 0;
+        let lists_types = bit(3, 0x80);
+        Ok(Capabilities {
+            compare_and_write: self.shared.unit.compares_and_writes,
+            unmap: self.shared.unit.unmap_bytes_max > 0,
+            all_registrants: if lists_types { bit(4, 0x80) } else { answered },
+            aptpl: bit(2, 0x01),
+            aptpl_active: bit(3, 0x01),
+        })
+    }
+
+    fn key(&self) -> Result<u64> {
+        self.shared.key.get().ok_or(Error::Fenced)
+    }
+
+    async fn reserve_in(&self, action: u8, bytes: usize) -> Result<Bytes> {
+        let cdb = Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64);
+        self.urgent().submit(Request::reading(cdb, bytes)).await.result
+    }
+
+    async fn reserve_out(&self, action: u8, own_key: u64, other_key: u64) -> Reply {
+        let mut parameters = vec![0; 24];
+        put_number(&mut parameters, 0, 8, own_key);
+        put_number(&mut parameters, 8, 8, other_key);
+        let mut cdb = Cdb::new(op::PERSISTENT_RESERVE_OUT, action).with(5, 4, 24);
+        if action == action::REGISTER {
+            // The last REGISTER decides for everyone, even one that unregisters.
+            parameters[20] = APTPL;
+        } else {
+            cdb = cdb.with(2, 1, FENCE as u64);
+        }
+        self.urgent().submit(Request::writing(cdb, parameters.into())).await
+    }
+}

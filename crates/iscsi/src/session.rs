@@ -1,0 +1,164 @@
+//! The session outlives its connections: it logs in again for ever, and decides which answers are final.
+//!
+//! A command is reissued only after its last attempt has been answered, or after a new login has made the
+//! target drop it. So once a caller has its answer, no copy of the command is left anywhere.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use tokio::sync::{Notify, oneshot};
+
+use crate::Error;
+use crate::connection::Connection;
+use crate::login::{Link, Portal};
+use crate::queue::{Command, Lane, Queue, Reply, Request};
+use crate::wire::scsi::{Sense, sense_key, status};
+
+const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
+/// Short, because the others wait only so long for a node's heartbeat once the disk is back.
+const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(100);
+const BUSY_PAUSE: Duration = Duration::from_millis(5);
+const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
+/// An I/O error is final after this many attempts, which take about an eighth of a second.
+const FAILURES_MAX: u32 = 7;
+
+/// What one session has done.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Stats {
+    /// Commands of every kind, each counted once however often it was sent.
+    pub commands: u64,
+    /// READ commands.
+    pub reads: u64,
+    /// Bytes that they asked for.
+    pub read_bytes: u64,
+    /// WRITE commands.
+    pub writes: u64,
+    /// Bytes that they carried.
+    pub written_bytes: u64,
+    /// SYNCHRONIZE CACHE commands.
+    pub flushes: u64,
+    /// COMPARE AND WRITE commands.
+    pub compare_and_writes: u64,
+    /// Commands sent again, after a lost connection or an answer that was not final.
+    pub retries: u64,
+    /// Logins after the first.
+    pub reconnects: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Session {
+    pub queue: RefCell<Queue>,
+    /// Tells the connection to look at the queue, and at `closed`.
+    pub work: Notify,
+    pub closed: Cell<bool>,
+    /// Rises whenever the disk may have lost its cache.
+    pub epoch: Cell<u64>,
+    pub stats: RefCell<Stats>,
+}
+
+impl Session {
+    /// Queues the command at once. The future only waits for its end.
+    pub fn submit(&self, lun: u64, lane: Lane, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (caller, reply) = oneshot::channel();
+        if !self.closed.get() {
+            self.stats.borrow_mut().commands += 1;
+            self.queue.borrow_mut().push(Command {
+                request,
+                lun,
+                lane,
+                reissued: false,
+                failures: 0,
+                caller,
+            });
+            self.work.notify_one();
+        }
+        async { reply.await.unwrap_or(Reply { result: Err(Error::Closed), reissued: false }) }
+    }
+
+    pub fn close(&self) {
+        self.closed.set(true);
+        self.queue.borrow_mut().clear();
+        self.work.notify_one();
+    }
+
+    pub fn reissue(&self, command: Command) {
+        if !self.closed.get() {
+            self.stats.borrow_mut().retries += 1;
+            self.queue.borrow_mut().push_front(command);
+            self.work.notify_one();
+        }
+    }
+
+    /// Hands the target's answer to the caller, or tries again.
+    pub fn conclude(self: &Rc<Self>, mut command: Command, status: u8, sense: Sense, data: Bytes) {
+        let pause = match (status, sense.key) {
+            (status::GOOD, _) | (status::CHECK_CONDITION, sense_key::RECOVERED_ERROR) => {
+                return command.finish(Ok(data));
+            }
+            (status::RESERVATION_CONFLICT, _) => return command.finish(Err(Error::Fenced)),
+            (status::BUSY | status::TASK_SET_FULL, _) => BUSY_PAUSE,
+            (status::TASK_ABORTED, _) | (_, sense_key::ABORTED_COMMAND) => {
+                command.reissued = true;
+                BUSY_PAUSE
+            }
+            (_, sense_key::UNIT_ATTENTION) => {
+                self.epoch.set(self.epoch.get() + u64::from(sense.is_reset()));
+                return self.reissue(command);
+            }
+            (_, sense_key::NOT_READY) => NOT_READY_PAUSE,
+            _ if sense == Sense::NO_SPACE => return command.finish(Err(Error::NoSpace)),
+            (_, sense_key::ILLEGAL_REQUEST | sense_key::DATA_PROTECT | sense_key::MISCOMPARE) => {
+                return command.finish(Err(Error::Rejected(sense)));
+            }
+            _ if command.failures + 1 == FAILURES_MAX => return command.finish(Err(Error::Medium(sense))),
+            _ => {
+                command.reissued = true;
+                command.failures += 1;
+                Duration::from_millis(1 << command.failures)
+            }
+        };
+        let session = self.clone();
+        allmend_env::spawn(async move {
+            allmend_env::sleep(pause).await;
+            session.reissue(command);
+        });
+    }
+
+    /// Serves the queue until the session is closed.
+    pub async fn run(self: Rc<Self>, portal: Portal, mut link: Link) {
+        while let Err(error) = Connection::serve(&self, link).await {
+            tracing::warn!("lost the connection to the disk: {error}; reconnecting");
+            self.epoch.set(self.epoch.get() + 1);
+            let lost = allmend_env::now();
+            let Some(next) = self.reconnect(&portal).await else { return };
+            tracing::info!("the disk is back after {:.1?}", lost.elapsed());
+            // Once more, so that a number read during the outage is not mistaken for the new session's.
+            self.epoch.set(self.epoch.get() + 1);
+            self.stats.borrow_mut().reconnects += 1;
+            link = next;
+        }
+    }
+
+    async fn reconnect(&self, portal: &Portal) -> Option<Link> {
+        let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
+        loop {
+            // At random, so that a farm does not knock in step.
+            allmend_env::sleep(pause / 2 + pause * (allmend_env::random() % 512) as u32 / 1024).await;
+            if self.closed.get() {
+                return None;
+            }
+            match portal.log_in().await.map_err(|error| error.to_string()) {
+                Ok(link) => return Some(link),
+                Err(error) if error == reported => {}
+                Err(error) => {
+                    tracing::warn!("still waiting for the disk: {error}");
+                    reported = error;
+                }
+            }
+            pause = (pause * 2).min(RECONNECT_PAUSE_MAX);
+        }
+    }
+}
