@@ -1,1 +1,47 @@
-//! The `cluster` layer of Allmend.
+//! Who is a member, who may write, and what happens when a member dies.
+//!
+//! The shared disk is the only authority. Whatever needs one agreed order is a compare-and-write
+//! on one sector, and whoever must stop writing loses its reservation key. The network carries
+//! messages and raises suspicion, and decides nothing.
+//!
+//! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch`, which decides
+//! when it runs. `docs/recovery.md` argues why it is right.
+
+mod clock;
+mod cluster;
+mod config;
+mod error;
+mod exclusive;
+mod fence;
+mod heartbeat;
+mod join;
+mod lease;
+mod mkfs;
+mod partition;
+mod peers;
+mod recovery;
+mod registrant;
+mod ring;
+mod silence;
+mod slot_lock;
+mod slots;
+mod stats;
+mod status;
+mod strays;
+mod view;
+mod view_store;
+mod watch;
+
+pub use cluster::Cluster;
+pub use config::{Config, Timing};
+pub use error::{Error, Gone, Stopped};
+pub use exclusive::Exclusive;
+pub use fence::{Fenced, fence_by_order};
+pub use mkfs::{check_can_fence, format_disk};
+pub use peers::{Channel, fuzz_peer_bytes};
+pub use recovery::Replay;
+pub use stats::Stats;
+pub use status::{SlotState, SlotStatus, Status, status};
+pub use view::{Member, Standing, View};
+
+type Result<T, E = Error> = std::result::Result<T, E>;

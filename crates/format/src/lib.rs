@@ -13,10 +13,14 @@ pub mod item;
 pub mod ledger;
 pub mod node;
 pub mod record;
+mod sector;
+pub mod slot;
 mod superblock;
+pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
+pub use sector::{InSector, Sector};
 pub use superblock::{Plan, PlanError, Superblock, SuperblockError};
 
 /// The unit of allocation, and the size of every metadata block.

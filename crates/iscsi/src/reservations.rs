@@ -74,6 +74,11 @@ impl Disk {
         }
     }
 
+    /// The key that this session registered, or tried to, whether or not it still has it.
+    pub fn registered_key(&self) -> Option<u64> {
+        self.shared.key.get()
+    }
+
     /// Gives up our key for good.
     pub async fn unregister(&self) -> Result<()> {
         match self.reserve_out(action::REGISTER, self.key()?, 0).await {

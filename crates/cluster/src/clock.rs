@@ -1,0 +1,59 @@
+//! The clock on which silence is counted. It runs only while this node's own heartbeats work.
+//!
+//! If the disk stalls, or this process is paused or starved, everyone else seems to fall silent at
+//! once. Counting on this clock, the node sees a moment pass and blames nobody. After an outage
+//! the clock stands still a little longer, so that the others have time to reconnect.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, reached};
+
+use crate::Timing;
+
+/// A wait for the disk this long counts as an outage, even if the connection survived it.
+const OUTAGE: Duration = Duration::from_secs(2);
+const GRACE_MIN: Duration = Duration::from_secs(1);
+const GRACE_MAX: Duration = Duration::from_secs(3);
+
+pub(crate) struct WatchClock {
+    /// How far one heartbeat carries the clock.
+    stride: Duration,
+    counted: Cell<Duration>,
+    last_beat: Cell<Instant>,
+    held_until: Cell<Instant>,
+    session: Cell<u64>,
+}
+
+impl WatchClock {
+    pub fn new(timing: &Timing, session: u64) -> Self {
+        Self {
+            stride: timing.beat * 3 / 2,
+            counted: Cell::default(),
+            last_beat: Cell::new(now()),
+            held_until: Cell::default(),
+            session: Cell::new(session),
+        }
+    }
+
+    /// For how long, in all, this node has been fit to judge others.
+    pub fn now(&self) -> Duration {
+        let last_beat = self.last_beat.get();
+        self.counted.get() + (now().min(last_beat + self.stride) - last_beat.max(self.held_until.get()))
+    }
+
+    /// How much has been counted since `earlier`.
+    pub fn since(&self, earlier: Duration) -> Duration {
+        self.now().saturating_sub(earlier)
+    }
+
+    /// Notes that the disk took a heartbeat, in this `session`.
+    pub fn beat(&self, session: u64) {
+        self.counted.set(self.now());
+        let gap = self.last_beat.replace(now()).elapsed();
+        if self.session.replace(session) != session || gap >= OUTAGE {
+            reached("a watcher allowed time to reconnect");
+            self.held_until.set(now() + gap.clamp(GRACE_MIN, GRACE_MAX));
+        }
+    }
+}

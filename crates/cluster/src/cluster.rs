@@ -1,0 +1,238 @@
+//! The handle through which the layers above are a member of the cluster.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use allmend_env::net::Listener;
+use allmend_env::{Instant, failpoint, now};
+use allmend_format::view::State;
+use allmend_format::{NodeId, Superblock};
+use allmend_iscsi::Disk;
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use tokio::sync::watch;
+
+use crate::peers::Peers;
+use crate::registrant::{Registrant, Running};
+use crate::{Channel, Config, Error, Gone, Replay, Result, Stats, Stopped, View, join, partition, strays};
+
+/// This node's membership. Clones share it. It lasts until [`Cluster::stopped`] resolves.
+#[derive(Clone)]
+pub struct Cluster(Rc<Node>);
+
+/// What the tasks of one member share.
+pub(crate) struct Node {
+    pub me: Running,
+    pub id: NodeId,
+    pub peers: Rc<Peers>,
+    pub replay: Replay,
+    pub is_leaving: Cell<bool>,
+    /// It is on the smaller side of a partition, and stays a suspect until the verdict.
+    pub is_isolated: Cell<bool>,
+    disk: Disk,
+    /// The nodes that it is recovering. `None` once it takes on no more.
+    duties: watch::Sender<Option<BTreeSet<NodeId>>>,
+}
+
+/// This node's task of recovering another. It does not leave while it has one, since it may hold
+/// that node's slot lock and have writes in flight under it.
+pub(crate) struct Duty(Rc<Node>, NodeId);
+
+impl Node {
+    /// `None` if that recovery is already under way here, or if this node is on its way out.
+    pub fn take_duty(self: &Rc<Self>, dead: NodeId) -> Option<Duty> {
+        let is_new = self.duties.send_if_modified(|duties| duties.as_mut().is_some_and(|it| it.insert(dead)));
+        is_new.then(|| Duty(self.clone(), dead))
+    }
+}
+
+impl Drop for Duty {
+    fn drop(&mut self) {
+        self.0.duties.send_if_modified(|duties| duties.as_mut().is_some_and(|it| it.remove(&self.1)));
+    }
+}
+
+impl Cluster {
+    /// Registers `disk`, claims a slot and enters the view.
+    ///
+    /// The slot's journal is empty or replayed when this returns. `replay` is called for every dead
+    /// node that this one recovers, perhaps already during this call.
+    pub async fn join(disk: Disk, superblock: Superblock, config: Config, replay: Replay) -> Result<Self> {
+        let wanted = config.listen.unwrap_or(SocketAddr::new(disk.local_ip(), 0));
+        let listener = Listener::bind(wanted).await;
+        let listener =
+            listener.map_err(|error| Error::Listen { address: wanted, cause: error.to_string() })?;
+        let mut address = listener.local_addr();
+        if address.ip().is_unspecified() {
+            address.set_ip(disk.local_ip());
+        }
+
+        let me = Registrant::register(&disk, &superblock, &config.name, config.timing).await?;
+        let id = match me.unless_stopped(join::join(&me, address, &replay)).await? {
+            Ok(id) => id,
+            Err(error) => {
+                // If this fails too, the others clear up after us.
+                let _ = me.unless_stopped(join::leave(&me)).await;
+                return Err(error);
+            }
+        };
+        let others = me.views.view().members.len().saturating_sub(1);
+        tracing::info!("joined as node {id} at {address}, beside {others} others");
+
+        let node = Rc::new(Node {
+            peers: Peers::start(me.clone(), id, listener, address.ip()),
+            me,
+            id,
+            replay,
+            is_leaving: Cell::new(false),
+            is_isolated: Cell::new(false),
+            disk,
+            duties: watch::Sender::new(Some(BTreeSet::new())),
+        });
+        node.me.spawn(node.clone(), crate::watch::keep_watch);
+        node.me.spawn(node.clone(), partition::take_part_in_surveys);
+        node.me.spawn(node.clone(), partition::judge_surveys);
+        node.me.spawn(node.clone(), strays::collect_strays);
+        Ok(Self(node))
+    }
+
+    /// This incarnation.
+    pub fn me(&self) -> NodeId {
+        self.0.id
+    }
+
+    /// The session that was joined with, now registered.
+    pub fn disk(&self) -> &Disk {
+        &self.0.disk
+    }
+
+    /// The volume.
+    pub fn superblock(&self) -> &Superblock {
+        &self.0.me.superblock
+    }
+
+    /// What this node has done so far.
+    pub fn stats(&self) -> Stats {
+        Stats { views_written: self.0.me.views.writes.get(), ..self.0.me.stats.borrow().clone() }
+    }
+
+    /// When the lease ends. No cached answer, and no timeout given to the kernel, may outlast it.
+    pub fn lease_end(&self) -> Instant {
+        self.0.me.lease.end()
+    }
+
+    /// Returns when the lease is valid: at once if it is, and otherwise after the next heartbeat.
+    pub async fn lease(&self) -> Result<(), Stopped> {
+        if self.lease_end() > now() {
+            return Ok(());
+        }
+        // Boxed, to keep small the future of every operation that passes here.
+        Box::pin(self.0.me.unless_stopped(self.0.me.lease.valid())).await
+    }
+
+    /// Stops this node as if it had crashed. The others fence and recover it.
+    pub fn stop(&self, reason: impl ToString) {
+        self.0.me.stop(Stopped::Failed(reason.to_string()));
+    }
+
+    /// Waits until this node is fenced, stopped or has left.
+    pub async fn stopped(&self) -> Stopped {
+        self.0.me.stopped().await
+    }
+
+    /// Why this node is no longer a member, if it is not.
+    pub fn why_stopped(&self) -> Option<Stopped> {
+        self.0.me.why_stopped()
+    }
+
+    /// The newest view that this node knows.
+    pub fn view(&self) -> Rc<View> {
+        self.0.me.views.view()
+    }
+
+    /// The views, as this node learns of them: within a heartbeat, and mostly at once.
+    pub fn views(&self) -> watch::Receiver<Rc<View>> {
+        self.0.me.views.subscribe()
+    }
+
+    /// Waits until this node knows view `at_least`, which someone has seen, or until it stops.
+    pub async fn refresh_view(&self, at_least: u64) {
+        let me = &self.0.me;
+        me.views.heard_of(at_least);
+        let _ = me.unless_stopped(me.views.wait_for(|roster| roster.head.number >= at_least)).await;
+    }
+
+    /// Has the view say that this node is leaving. It is never `Active` again.
+    pub async fn begin_leaving(&self) {
+        let Node { me, id, is_leaving, .. } = &*self.0;
+        is_leaving.set(true);
+        let announce = async {
+            while me.views.edit(|roster| roster.shift(*id, &[State::Active], State::Leaving)).await.is_err() {
+                me.next_tick().await;
+            }
+        };
+        let _ = me.unless_stopped(announce).await;
+        failpoint("cluster.leave.after_begin").await;
+    }
+
+    /// Frees the slot and gives up the key. The caller has emptied its journal and holds no lock.
+    /// If that fails the node stops, and [`Cluster::stopped`] says why.
+    pub async fn leave(&self) {
+        let Node { me, id, duties, .. } = &*self.0;
+        let leave = async {
+            let is_idle = |duties: &Option<BTreeSet<_>>| duties.as_ref().is_none_or(BTreeSet::is_empty);
+            let _ = duties.subscribe().wait_for(is_idle).await;
+            duties.send_replace(None);
+            join::leave(me).await
+        };
+        match me.unless_stopped(leave).await {
+            Ok(Ok(())) => tracing::info!("node {id} has left"),
+            Ok(Err(Error::Disk(allmend_iscsi::Error::Fenced))) => me.stop(Stopped::Fenced),
+            Ok(Err(error)) => self.stop(error),
+            Err(_) => {}
+        }
+    }
+
+    /// Hints that `node` has not answered. It is checked on, and suspected if it is really silent.
+    pub fn suspect(&self, node: NodeId) {
+        self.0.peers.probe(node);
+    }
+
+    /// Sends a message, without waiting; `to` may be this node.
+    ///
+    /// Messages and calls to one node arrive in order and exactly once, whatever becomes of the
+    /// connections, until either node is expired or gone. When one arrives, the receiver's view is
+    /// at least as new as the sender's was.
+    pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) {
+        self.0.peers.send(to, channel, payload);
+    }
+
+    /// Has `handler` called for each message on `channel`, those that came earlier included.
+    /// It is never called from within a method of this handle.
+    pub fn on_message(&self, channel: Channel, handler: impl Fn(NodeId, Bytes) + 'static) {
+        self.0.peers.router.on_message(channel, Rc::new(handler));
+    }
+
+    /// Sends a call now, as [`Cluster::send`] does; the future gives the answer. It fails only once
+    /// `to` is expired or gone, so on a node that has stopped it never ends.
+    pub fn call(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<Bytes, Gone>> + use<> {
+        self.0.peers.call(to, channel, payload)
+    }
+
+    /// Has `server` answer each call on `channel`, those that came earlier included. It is called
+    /// in the order of arrival, and its futures run side by side.
+    pub fn serve(
+        &self,
+        channel: Channel,
+        server: impl Fn(NodeId, Bytes) -> LocalBoxFuture<'static, Bytes> + 'static,
+    ) {
+        self.0.peers.router.serve(channel, Rc::new(server));
+    }
+}

@@ -1,0 +1,67 @@
+//! What a node is told when it joins: its name, its address and how patient to be.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// How to join.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// A node goes back to the slot that it had under this name. Without one it takes any.
+    pub name: String,
+    /// Where peers reach this node, and the address that it calls them from.
+    /// By default, any port at the address from which it reaches the disk.
+    pub listen: Option<SocketAddr>,
+    /// How patient to be.
+    pub timing: Timing,
+}
+
+/// The protocol's timeouts. All nodes of a volume should use the same.
+///
+/// Only `drain` bears on safety; the others trade the speed of recovery against fencing a node
+/// that was merely slow. The lease is not among them, because nodes that disagreed on it could
+/// serve stale data: see [`Timing::LEASE`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// How often a node writes its heartbeat.
+    pub beat: Duration,
+    /// A node that is silent for this long is suspected.
+    pub suspect_after: Duration,
+    /// A node whose heartbeat stands still for this long is fenced.
+    pub fence_after: Duration,
+    /// Nodes that beat but cannot reach each other keep trying for this long, and a little longer
+    /// in a large cluster, before the smaller side is fenced.
+    pub partition_after: Duration,
+    /// The longest that a working disk takes to finish or abort a command.
+    pub drain: Duration,
+}
+
+impl Timing {
+    /// How long a heartbeat lets its writer answer from its caches, from when it was sent.
+    pub const LEASE: Duration = Duration::from_millis(500);
+
+    /// How much longer the others wait. It covers clocks whose rates differ by up to 2%, the
+    /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
+    pub const LEASE_MARGIN: Duration = Duration::from_millis(200);
+
+    /// How often a node looks around, and acknowledges what it has received.
+    pub(crate) fn tick(&self) -> Duration {
+        self.beat / 2
+    }
+
+    /// A node that is silent for this long has its heartbeat looked at.
+    pub(crate) fn doubt_after(&self) -> Duration {
+        self.suspect_after / 2
+    }
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            beat: Duration::from_millis(100),
+            suspect_after: Duration::from_millis(250),
+            fence_after: Duration::from_secs(3),
+            partition_after: Duration::from_secs(2),
+            drain: Duration::from_secs(5),
+        }
+    }
+}

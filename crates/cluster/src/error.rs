@@ -1,0 +1,62 @@
+//! What can go wrong, in words that say what to do about it.
+
+use std::net::SocketAddr;
+
+use allmend_format::slot::NAME_BYTES_MAX;
+use allmend_format::{NodeId, Slot};
+
+/// Why a node could not join, or a tool could not do its work.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Disk(#[from] allmend_iscsi::Error),
+    #[error("this disk cannot fence a failed node, because it lacks {0}; use a target that has it")]
+    CannotFence(&'static str),
+    #[error("other software holds a reservation on this disk; release it there first")]
+    ReservedByOthers,
+    #[error(
+        "the disk has lost the reservation that keeps fenced nodes out; \
+         stop every node and run `allmend fsck`, which takes it again"
+    )]
+    NoReservation,
+    #[error("all {0} slots belong to running nodes; unmount one of them first")]
+    NoFreeSlot(u16),
+    #[error("the volume is mounted by {0}; unmount it everywhere first")]
+    Mounted(String),
+    #[error("`allmend fsck` or `allmend mkfs` has the volume to itself; wait for it to end")]
+    Exclusive,
+    #[error("cannot listen for peers on {address}: {cause}; choose another address with --listen")]
+    Listen { address: SocketAddr, cause: String },
+    #[error("a node's name has at most {NAME_BYTES_MAX} bytes; choose a shorter one with --name")]
+    NameTooLong,
+    #[error("{0}; `allmend status` lists the nodes")]
+    NoSuchNode(String),
+    #[error("the control sector of slot {0} is damaged; restore the volume from a snapshot")]
+    DamagedControl(Slot),
+    #[error("the list of members on the disk is damaged; restore the volume from a snapshot")]
+    DamagedView,
+    #[error("cannot replay the journal of node {node}: {cause}")]
+    Replay { node: NodeId, cause: String },
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// Why this node is no longer a member. It never becomes one again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Stopped {
+    #[error("this node has been fenced: the others took it for dead; mount again")]
+    Fenced,
+    #[error("this node is being fenced: it was cut off from the others, or it was ordered; mount again")]
+    Evicted,
+    #[error("this node has left the cluster")]
+    Left,
+    #[error("this node has stopped: {0}")]
+    Failed(String),
+}
+
+/// The node that was called is expired or gone. It may or may not have acted on the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node that was called is gone")]
+pub struct Gone;

@@ -1,0 +1,129 @@
+//! Having the volume to oneself, as `fsck` and `mkfs` must.
+//!
+//! The holder's key is written in the view's head, which a node must also write to join, so the
+//! two exclude each other. The holder beats in the lobby; if it dies, the next comer fences it.
+
+use std::time::Duration;
+
+use allmend_env::{failpoint, reached};
+use allmend_format::slot::{Control, Writer};
+use allmend_format::view::Roster;
+use allmend_format::{NodeId, Slot, Superblock};
+use allmend_iscsi::Disk;
+use futures::future::{join_all, try_join_all};
+
+use crate::fence::{fence, fence_key};
+use crate::recovery::recover;
+use crate::registrant::{Registrant, Running, our_keys};
+use crate::silence::{Silence, find_dead};
+use crate::{Error, Replay, Result, Timing, mkfs};
+
+/// The volume, with everyone else fenced or kept out. Dropping it is like dying with it.
+pub struct Exclusive {
+    me: Running,
+    dead: Vec<(NodeId, Silence)>,
+}
+
+impl Exclusive {
+    /// Registers `disk` and takes the volume, unless a node is alive on it. Nodes that died with it
+    /// mounted are fenced. If the disk has lost its reservation, it gets a new one.
+    pub async fn take(disk: &Disk, superblock: &Superblock) -> Result<Self> {
+        let me = Registrant::register(disk, superblock, "fsck", Timing::default()).await?;
+        match me.unless_stopped(take(&me)).await? {
+            Ok(dead) => Ok(Self { me, dead }),
+            Err(error) => {
+                let _ = Self { me, dead: Vec::new() }.release().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// The nodes that died with the volume mounted, and whose journals have yet to be replayed.
+    pub fn unrecovered(&self) -> Vec<NodeId> {
+        self.dead.iter().map(|(node, _)| *node).collect()
+    }
+
+    /// Recovers those nodes, as a mount would.
+    pub async fn recover(&mut self, replay: Replay) -> Result<()> {
+        let one = |(node, silence): &(NodeId, Silence)| {
+            recover(&self.me, *node, silence.clone(), &replay, Duration::MAX)
+        };
+        // Every replay runs to its end, so that no write is in flight when this returns.
+        let outcomes = self.me.unless_stopped(join_all(self.dead.iter().map(one))).await?;
+        let mut failed = outcomes.iter().map(Result::is_err);
+        self.dead.retain(|_| failed.next() == Some(true));
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
+    /// Lets nodes mount again. The session can no longer write.
+    pub async fn release(self) -> Result<()> {
+        let me = &self.me;
+        me.views.edit(|roster| _ = roster.head.exclusive.take_if(|key| *key == me.key)).await?;
+        if me.views.roster().head.sentinel == me.key {
+            return Ok(());
+        }
+        me.unregister().await
+    }
+}
+
+async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
+    while me.views.roster().head.exclusive != Some(me.key) {
+        clear_if_abandoned(me).await?;
+        let number = me.views.number();
+        try_join_all(me.controls().await?.iter().map(|(slot, control)| refuse_if_alive(me, *slot, control)))
+            .await?;
+        // Nobody has joined since they were all found dead.
+        let mark = |roster: &mut Roster| {
+            if roster.head.number == number && roster.head.exclusive.is_none() {
+                roster.head.exclusive = Some(me.key);
+            }
+        };
+        me.views.edit(mark).await?;
+    }
+    failpoint("cluster.exclusive.after_mark").await;
+
+    if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
+        tracing::warn!("the disk had lost its reservation; taking it again");
+        mkfs::reserve(&me.disk).await?;
+        me.views.edit(|roster| roster.head.sentinel = me.key).await?;
+    }
+
+    // Whoever registers from now on sees the mark before it writes anything that matters.
+    let tenants = async || -> Result<Vec<NodeId>> {
+        let taken = me.controls().await?.into_iter().filter(|(_, control)| control.tenant.is_some());
+        Ok(taken.map(|(slot, control)| NodeId { slot, generation: control.generation }).collect())
+    };
+    try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
+    let spared = [me.key, me.views.roster().head.sentinel];
+    let others = our_keys(&me.disk).await?.into_iter().filter(|key| !spared.contains(key));
+    try_join_all(others.map(|key| fence_key(me, key))).await?;
+    Ok(tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect())
+}
+
+async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
+    let Some(tenant) = &control.tenant else { return Ok(()) };
+    let node = NodeId { slot, generation: control.generation };
+    match find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await? {
+        Some(_) => Ok(()),
+        None => Err(Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))),
+    }
+}
+
+/// Fails if someone else has the volume to itself and lives. If it has died, it is fenced.
+pub(crate) async fn clear_if_abandoned(me: &Registrant) -> Result<()> {
+    while let Some(key) = me.views.roster().head.exclusive {
+        let is_dead = tokio::select! {
+            biased;
+            () = me.views.wait_for(|roster| roster.head.exclusive != Some(key)) => continue,
+            silence = find_dead(me, Writer { key, node: None }, None) => silence?.is_some(),
+        };
+        if !is_dead {
+            return Err(Error::Exclusive);
+        }
+        tracing::warn!("an `fsck` or `mkfs` died while it had the volume; fencing it");
+        reached("an abandoned exclusive hold was cleared");
+        fence_key(me, key).await?;
+        me.views.edit(|roster| _ = roster.head.exclusive.take_if(|holder| *holder == key)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Fencing: making sure that a node's writes have ended for good.
+//!
+//! Only a PREEMPT AND ABORT that returns GOOD proves it. That a key is missing from the list does
+//! not, because the disk may still be draining the commands sent under it. So the fencer who gets
+//! GOOD writes that into the victim's slot, and the others go by the record. If none comes, the
+//! winner has died too, and they wait out the longest that a command can take.
+
+use std::time::Duration;
+
+use allmend_env::{Bug, failpoint, planted, reached, sleep};
+use allmend_format::slot::{Control, ReservationKey};
+use allmend_format::view::State;
+use allmend_format::{NodeId, Slot, Superblock};
+use allmend_iscsi::{Disk, Preempt};
+
+use crate::registrant::Registrant;
+use crate::slots::{self, Reading};
+use crate::{Error, Result, Timing};
+
+const RECORD_POLL: Duration = Duration::from_millis(10);
+
+/// Proof that an incarnation will never write again. No journal is replayed without one.
+#[derive(Clone, Debug)]
+pub struct Fenced {
+    node: NodeId,
+    key: ReservationKey,
+}
+
+impl Fenced {
+    /// The incarnation that was fenced.
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    pub(crate) fn key(&self) -> ReservationKey {
+        self.key
+    }
+
+    /// A proof that proves nothing, for a test that has stopped `node` by other means.
+    #[cfg(feature = "testing")]
+    pub fn for_testing(node: NodeId) -> Self {
+        Self { node, key: ReservationKey(0) }
+    }
+}
+
+/// Fences `node` and records that in its slot. `None` if the incarnation is already over.
+pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced>> {
+    let control = me.control(node.slot, Reading::Durable).await?;
+    let Some(tenant) = control.tenant_if(node) else { return Ok(None) };
+    if !tenant.fenced {
+        let is_recorded = async || {
+            let control = me.control(node.slot, Reading::Hint).await?;
+            Ok(control.tenant_if(node).is_none_or(|tenant| tenant.fenced))
+        };
+        remove_key(me, tenant.key, is_recorded).await?;
+        failpoint("cluster.fence.before_record").await;
+        let record = |control: &mut Control| match &mut control.tenant {
+            Some(tenant) if control.generation == node.generation => tenant.fenced = true,
+            _ => {}
+        };
+        me.edit_control(node.slot, record).await?;
+    }
+    Ok(Some(Fenced { node, key: tenant.key }))
+}
+
+/// Fences a writer that has no slot to record it in.
+pub(crate) async fn fence_key(me: &Registrant, key: ReservationKey) -> Result<()> {
+    remove_key(me, key, async || Ok(false)).await
+}
+
+/// Returns once no write under `key` can land any more.
+async fn remove_key(
+    me: &Registrant,
+    key: ReservationKey,
+    is_recorded: impl AsyncFn() -> Result<bool>,
+) -> Result<()> {
+    if planted(Bug::NoFencing) {
+        return Ok(());
+    }
+    loop {
+        if me.disk.preempt_and_abort(key.0).await? == Preempt::Done {
+            me.count(|stats| stats.fences += 1);
+            return Ok(());
+        }
+        let keys = me.disk.read_keys().await?;
+        if !keys.contains(&me.key.0) {
+            reached("a fencer found itself fenced");
+            return Err(allmend_iscsi::Error::Fenced.into());
+        }
+        if !keys.contains(&key.0) {
+            break;
+        }
+        sleep(RECORD_POLL).await;
+    }
+    reached("another fencer was first");
+    let missed = me.clock.now();
+    while !is_recorded().await? {
+        if me.clock.since(missed) >= me.timing.drain {
+            reached("a fence was never recorded");
+            break;
+        }
+        sleep(RECORD_POLL).await;
+    }
+    Ok(())
+}
+
+/// Fences a node on an administrator's order, alive or not, and gives its incarnation and name.
+///
+/// `target` is a node's name, a slot's number, or an incarnation such as `3.7`. The members then
+/// recover it at once; if there are none, the next mount does.
+pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) -> Result<(NodeId, String)> {
+    let (node, name) = find(slots::read_all(disk, superblock).await?, target)?;
+    let me = Registrant::register(disk, superblock, "administrator", Timing::default()).await?;
+    let order = async {
+        fence(&me, node).await?;
+        let wavering = [State::Active, State::Leaving, State::Suspect];
+        me.views.refresh().await?;
+        me.views.edit(|roster| roster.shift(node, &wavering, State::Evicted)).await
+    };
+    let outcome = me.unless_stopped(order).await;
+    me.unregister().await?;
+    outcome??;
+    Ok((node, name))
+}
+
+fn find(controls: Vec<(Slot, Option<Control>)>, target: &str) -> Result<(NodeId, String)> {
+    let tenants = controls.into_iter().filter_map(|(slot, control)| {
+        let control = control.filter(|control| control.tenant.is_some())?;
+        Some((NodeId { slot, generation: control.generation }, control.name))
+    });
+    let mut found: Vec<_> = tenants
+        .filter(|(node, name)| {
+            [name, &node.slot.to_string(), &node.to_string()].iter().any(|it| *it == target)
+        })
+        .collect();
+    match found.len() {
+        0 => Err(Error::NoSuchNode(format!("no node is called `{target}`"))),
+        1 => Ok(found.remove(0)),
+        count => Err(Error::NoSuchNode(format!(
+            "`{target}` fits {count} nodes, so give one as slot.generation, such as {}",
+            found[0].0
+        ))),
+    }
+}

@@ -1,0 +1,113 @@
+//! Writing this node's heartbeat, and reading those of others.
+//!
+//! One write does three jobs: it tells the others that the node lives, renews its lease, and
+//! shows whether it has been fenced. Only one is ever in flight, so they land in order.
+
+use std::collections::BTreeMap;
+
+use allmend_env::{failpoint, now, random, sleep_until};
+use allmend_format::slot::{Heartbeat, Writer};
+use allmend_format::view::lobby_sector;
+use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot, checksum};
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::registrant::Registrant;
+use crate::{Error, Result, Stopped};
+
+/// Sectors this close together are cheaper to read in one command than in two.
+const GAP_SECTORS_MAX: u16 = 32;
+
+/// What a heartbeat sector was seen to hold.
+#[derive(Clone)]
+pub(crate) enum Pulse {
+    /// A heartbeat, though perhaps not of the node that was looked for.
+    Beat(Heartbeat),
+    /// Something else, with this checksum: a mix of two heartbeats, or a sector never written.
+    Noise(u32),
+}
+
+impl Registrant {
+    /// Beats, and looks for a new view, until the disk says that this node is fenced.
+    pub async fn keep_beating(&self) {
+        let mut complaint = None;
+        loop {
+            let started = now();
+            let (beat, _) = tokio::join!(biased; self.beat(), self.views.poll());
+            match beat {
+                Err(Error::Disk(allmend_iscsi::Error::Fenced)) => return self.stop(Stopped::Fenced),
+                Err(error @ Error::Disk(allmend_iscsi::Error::Closed)) => {
+                    return self.stop(Stopped::Failed(error.to_string()));
+                }
+                Err(error) if complaint.as_ref() == Some(&error) => {}
+                Err(error) => tracing::warn!("cannot write the heartbeat: {}", complaint.insert(error)),
+                Ok(()) => complaint = None,
+            }
+            let next = match self.node.get() {
+                Some(_) => self.next_on_grid(started, self.timing.beat),
+                // Those who share a sector of the lobby must not always cover each other.
+                None => started + self.timing.beat * (50 + random() % 50) as u32 / 100,
+            };
+            sleep_until(next).await;
+        }
+    }
+
+    /// Writes one heartbeat.
+    pub async fn beat(&self) -> Result<()> {
+        let mut count = self.beats.lock().await;
+        *count += 1;
+        let writer = self.as_writer();
+        let (index, offset) = self.heartbeat_place(writer);
+        let heartbeat = Heartbeat { key: self.key, count: *count, reach: self.reach.borrow().clone() };
+        let sector = Bytes::copy_from_slice(&heartbeat.encode(self.superblock.volume, index));
+        let sent = now();
+        self.disk.write(offset, sector).await?;
+        failpoint("cluster.heartbeat.after_write").await;
+        self.clock.beat(self.disk.session());
+        self.count(|stats| stats.heartbeats += 1);
+        // Nobody looks in the lobby when counting out a lease.
+        if writer.node.is_some() {
+            let had_lapsed = self.lease.renew(sent);
+            self.count(|stats| stats.lease_lapses += u64::from(had_lapsed));
+        }
+        Ok(())
+    }
+
+    /// Whether this node's heartbeats are reaching the disk on time.
+    pub fn is_beating(&self) -> bool {
+        self.lease.renewed().elapsed() < self.timing.suspect_after
+    }
+
+    /// What the sector holds where `writer` beats.
+    pub async fn pulse(&self, writer: Writer) -> Result<Pulse> {
+        let (index, offset) = self.heartbeat_place(writer);
+        Ok(self.decode_pulse(&self.disk.read(offset, SECTOR_BYTES).await?.as_chunks().0[0], index))
+    }
+
+    /// What the heartbeat sectors of `nodes` hold. They are sorted.
+    pub async fn pulses(&self, nodes: &[NodeId]) -> Result<BTreeMap<Slot, Pulse>> {
+        let runs = nodes.chunk_by(|left, right| right.slot.0 - left.slot.0 <= GAP_SECTORS_MAX);
+        let reads = runs.map(async |run| {
+            let (first, last) = (run[0].slot, run[run.len() - 1].slot);
+            let length = usize::from(last.0 - first.0 + 1) * SECTOR_BYTES;
+            let bytes = self.disk.read(self.superblock.heartbeat_offset(first), length).await?;
+            let pulse = |slot: Slot| {
+                (slot, self.decode_pulse(&bytes.as_chunks().0[usize::from(slot.0 - first.0)], slot.0))
+            };
+            Result::<Vec<_>>::Ok(run.iter().map(|node| pulse(node.slot)).collect())
+        });
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    fn heartbeat_place(&self, writer: Writer) -> (u16, u64) {
+        match writer.node {
+            Some(node) => (node.slot.0, self.superblock.heartbeat_offset(node.slot)),
+            None => lobby_sector(&self.superblock, writer.key),
+        }
+    }
+
+    fn decode_pulse(&self, sector: &Sector, index: u16) -> Pulse {
+        Heartbeat::decode(sector, self.superblock.volume, index)
+            .map_or_else(|| Pulse::Noise(checksum(sector)), Pulse::Beat)
+    }
+}

@@ -1,0 +1,178 @@
+//! Becoming a member, and ceasing to be one.
+//!
+//! A node registers a key, claims a slot, beats in it, and enters the view. It leaves in the
+//! opposite order, except that the slot is freed before the view says so, just as in a recovery.
+//! Whichever step it dies after, `watch` or `strays` finds what it left.
+
+use std::net::SocketAddr;
+
+use allmend_env::{failpoint, random, reached, sleep};
+use allmend_format::slot::{Control, Tenant, Writer};
+use allmend_format::view::{Entry, State};
+use allmend_format::{NodeId, Slot};
+
+use crate::recovery::{Recovered, recover};
+use crate::registrant::Registrant;
+use crate::silence::{Silence, find_dead};
+use crate::{Error, Replay, Result, exclusive, mkfs};
+
+/// Takes a registrant that listens on `address` into the view.
+pub(crate) async fn join(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
+    exclusive::clear_if_abandoned(me).await?;
+    if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
+        return Err(Error::NoReservation);
+    }
+    let node = Claim { me, address, replay }.find_slot().await?;
+    me.node.set(Some(node));
+    failpoint("cluster.join.after_claim").await;
+    me.beat().await?;
+    failpoint("cluster.join.before_view").await;
+    while me.views.roster().state(node) == Some(State::Absent) {
+        exclusive::clear_if_abandoned(me).await?;
+        let entry = Entry { generation: node.generation, state: State::Active };
+        me.views
+            .edit(|roster| {
+                // This also drops an earlier incarnation, which is over since the slot was free.
+                if roster.head.exclusive.is_none() && roster.state(node) == Some(State::Absent) {
+                    roster.entries[usize::from(node.slot.0)] = entry;
+                }
+            })
+            .await?;
+    }
+    failpoint("cluster.join.after_view").await;
+    Ok(node)
+}
+
+/// Gives up the slot, if any, and the key. The journal is empty and no lock is held.
+pub(crate) async fn leave(me: &Registrant) -> Result<()> {
+    me.lease.end_for_good();
+    if let Some(node) = me.node.take() {
+        // A heartbeat still in flight must not land on the next tenant's.
+        drop(me.beats.lock().await);
+        failpoint("cluster.leave.before_free").await;
+        let free = |control: &mut Control| {
+            if control.tenant_if(node).is_some() {
+                control.generation += 1;
+                control.tenant = None;
+            }
+        };
+        me.edit_control(node.slot, free).await?;
+        failpoint("cluster.leave.before_view").await;
+        me.views.edit(|roster| roster.remove(node)).await?;
+    }
+    failpoint("cluster.leave.before_unregister").await;
+    me.unregister().await
+}
+
+struct Claim<'a> {
+    me: &'a Registrant,
+    address: SocketAddr,
+    replay: &'a Replay,
+}
+
+impl Claim<'_> {
+    /// Claims the slot that this name had, or else a free one, or else that of a dead node.
+    async fn find_slot(&self) -> Result<NodeId> {
+        let mut controls = self.me.controls().await?;
+        if !self.me.name.is_empty() {
+            let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
+            if let Some(node) = self.take_from_the_dead(own()).await? {
+                return Ok(node);
+            }
+            for (slot, _) in own().filter(|(_, control)| control.tenant.is_none()) {
+                if let Some(node) = self.claim(*slot).await? {
+                    return Ok(node);
+                }
+            }
+        }
+        loop {
+            if let Some(node) = self.take_free(&controls).await? {
+                return Ok(node);
+            }
+            reached("a mount found no free slot");
+            if let Some(node) = self.take_from_the_dead(controls.iter()).await? {
+                return Ok(node);
+            }
+            let before = std::mem::replace(&mut controls, self.me.controls().await?);
+            let is_settled =
+                |(_, control): &(_, Control)| control.tenant.as_ref().is_some_and(|it| !it.fenced);
+            if controls == before && controls.iter().all(is_settled) {
+                return Err(Error::NoFreeSlot(self.me.superblock.slots));
+            }
+        }
+    }
+
+    /// Claims a free slot, sparing those that an absent node may want back.
+    async fn take_free(&self, controls: &[(Slot, Control)]) -> Result<Option<NodeId>> {
+        let free = controls.iter().filter(|(_, control)| control.tenant.is_none());
+        let (unnamed, named): (Vec<_>, Vec<_>) = free.partition(|(_, control)| control.name.is_empty());
+        for mut candidates in [unnamed, named] {
+            // The lowest first, to keep the slots in use together. If that is gone, a whole farm
+            // may be starting at once, and it would collide again on the next.
+            let mut index = 0;
+            while !candidates.is_empty() {
+                if let Some(node) = self.claim(candidates.swap_remove(index).0).await? {
+                    return Ok(Some(node));
+                }
+                index = random() as usize % candidates.len().max(1);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Recovers one of these slots whose tenant is dead, and claims it.
+    async fn take_from_the_dead(
+        &self,
+        controls: impl Iterator<Item = &(Slot, Control)>,
+    ) -> Result<Option<NodeId>> {
+        let tenant = |(slot, control): &(Slot, Control)| {
+            let node = NodeId { slot: *slot, generation: control.generation };
+            Some((node, Writer { key: control.tenant.as_ref()?.key, node: Some(node) }))
+        };
+        let mut tenants = self.without_the_living(controls.filter_map(tenant).collect()).await?;
+        while !tenants.is_empty() {
+            let (dead, writer) = tenants.swap_remove(random() as usize % tenants.len());
+            let Some(silence) = find_dead(self.me, writer, Some(self.address)).await? else { continue };
+            match recover(self.me, dead, silence, self.replay, self.me.timing.fence_after * 2).await? {
+                Recovered::Here => reached("remount won the race"),
+                Recovered::Elsewhere => reached("remount lost the race"),
+                Recovered::NotYet => reached("remount gave up on its old slot"),
+            }
+            failpoint("cluster.join.after_recovery").await;
+            if let Some(node) = self.claim(dead.slot).await? {
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Weeds out with two reads those that are plainly beating, so as not to watch each in turn.
+    async fn without_the_living(&self, mut tenants: Vec<(NodeId, Writer)>) -> Result<Vec<(NodeId, Writer)>> {
+        if tenants.len() > 1 {
+            let nodes: Vec<_> = tenants.iter().map(|(node, _)| *node).collect();
+            let before = self.me.pulses(&nodes).await?;
+            sleep(self.me.timing.suspect_after).await;
+            let after = self.me.pulses(&nodes).await?;
+            tenants.retain(|(node, _)| {
+                let mut silence = Silence::new(self.me);
+                silence.observe(self.me, &before[&node.slot]);
+                !silence.observe(self.me, &after[&node.slot])
+            });
+        }
+        Ok(tenants)
+    }
+
+    /// Claims `slot` if it is free.
+    async fn claim(&self, slot: Slot) -> Result<Option<NodeId>> {
+        let Self { me, address, .. } = *self;
+        let claim = |control: &mut Control| {
+            if control.tenant.is_none() {
+                control.name.clone_from(&me.name);
+                control.tenant = Some(Tenant { key: me.key, address, fenced: false, recoverer: None });
+            }
+        };
+        let control = me.edit_control(slot, claim).await?;
+        let is_mine = control.tenant.is_some_and(|tenant| tenant.key == me.key);
+        Ok(is_mine.then_some(NodeId { slot, generation: control.generation }))
+    }
+}

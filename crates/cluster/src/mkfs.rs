@@ -1,0 +1,69 @@
+//! The cluster's part in making a volume: empty slots, an empty view, and the reservation.
+//!
+//! The reservation lets only registered keys write, and lasts while any key is registered. One
+//! key, the sentinel, is never removed, so a fenced node stays fenced after the last unmount.
+
+use allmend_format::slot::{Control, ReservationKey};
+use allmend_format::view::Roster;
+use allmend_format::{InSector, Slot, Superblock};
+use allmend_iscsi::Disk;
+
+use crate::registrant::{new_key, our_keys};
+use crate::{Error, Result};
+
+/// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
+pub async fn check_can_fence(disk: &Disk) -> Result<()> {
+    let has = disk.capabilities().await?;
+    let needs = [
+        (has.all_registrants, "the write-exclusive, all-registrants persistent reservation"),
+        (has.aptpl, "reservations that last through a loss of power (APTPL)"),
+        (has.compare_and_write, "COMPARE AND WRITE"),
+    ];
+    needs.into_iter().find(|(has, _)| !has).map_or(Ok(()), |(_, what)| Err(Error::CannotFence(what)))
+}
+
+/// Reserves the disk, fences whoever used it before, and writes the slots and the view.
+///
+/// Call it before any other write, since only a registered session may write. The session's key
+/// becomes the sentinel, so do not unregister it. If the session took an [`Exclusive`] on the old
+/// volume, drop that and do not release it.
+///
+/// [`Exclusive`]: crate::Exclusive
+pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let sentinel = match disk.registered_key() {
+        Some(key) => ReservationKey(key),
+        None => {
+            let key = new_key();
+            disk.register(key.0).await?;
+            key
+        }
+    };
+    if let Err(error) = reserve(disk).await {
+        return disk.unregister().await.map_err(Error::from).and(Err(error));
+    }
+    for key in our_keys(disk).await?.into_iter().filter(|key| *key != sentinel) {
+        // A conflict means that the key went by itself, or that our next write will be refused.
+        let _ = disk.preempt_and_abort(key.0).await?;
+    }
+
+    // Generation 0 is left for files that no node made.
+    let control = Control { generation: 1, ..Control::default() };
+    let controls = superblock.all_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
+    disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
+    let roster = Roster::empty(superblock, sentinel);
+    let view = [roster.head.encode(superblock.volume, 0)].into_iter().chain(roster.pages(superblock));
+    Ok(disk.write(superblock.view_area().start, view.flatten().collect()).await?)
+}
+
+pub(crate) async fn reserve(disk: &Disk) -> Result<()> {
+    disk.reserve().await.map_err(|error| match error {
+        allmend_iscsi::Error::Fenced => Error::ReservedByOthers,
+        error => error.into(),
+    })
+}
+
+/// Whether the reservation stands, and will outlast the last unmount.
+pub(crate) async fn is_reserved(disk: &Disk, sentinel: ReservationKey) -> Result<bool> {
+    let stands = disk.read_reservation().await?.is_some_and(|reservation| reservation.is_fence());
+    Ok(stands && disk.read_keys().await?.contains(&sentinel.0))
+}

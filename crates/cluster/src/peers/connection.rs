@@ -1,0 +1,230 @@
+//! Making connections, and moving bytes over them.
+//!
+//! A connection is made when there is first something to say, and made again as soon as it breaks:
+//! that attempt is also how a dead process is told from a broken wire within a millisecond.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use allmend_env::net::{self, Listener, ReadHalf, Stream, WriteHalf};
+use allmend_env::{now, reached, sleep, timeout};
+use allmend_format::NodeId;
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+
+use super::Peers;
+use super::frame::{Frame, Malformed};
+use super::handshake::{self, Failure};
+use super::link::{Caller, ConnectionId, Link, STALL};
+use super::sequence::Cursor;
+use crate::slots::Reading;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(1);
+const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
+
+/// An idle connection keeps no more buffer than this, since a node may have a thousand.
+const IDLE_BUFFER_BYTES: usize = 4 << 10;
+
+impl Peers {
+    pub(super) async fn accept(self: Rc<Self>, listener: Listener) {
+        loop {
+            let (mut stream, from) = listener.accept().await;
+            self.me.spawn(self.clone(), async move |peers| {
+                let shake = handshake::answer(&mut stream, &peers.me.superblock, peers.id);
+                match timeout(HANDSHAKE_TIMEOUT, shake).await {
+                    Ok(Ok(peer)) => {
+                        if let Some(link) = peers.link(peer) {
+                            peers.adopt(peer, link, stream, peer);
+                        }
+                    }
+                    Ok(Err(Failure::Io(_))) | Err(_) => {}
+                    Ok(Err(failure)) => {
+                        peers.me.count(|stats| stats.strangers += 1);
+                        // A scanner must not be able to fill the log.
+                        if peers.me.stats.borrow().strangers.is_power_of_two() {
+                            tracing::warn!("dropped a connection from {from}: {failure}");
+                        }
+                    }
+                }
+            });
+        }
+    }
+
+    /// Starts to call `peer`, and goes on until there is a new connection or the peer is gone.
+    pub(super) fn dial(self: &Rc<Self>, peer: NodeId, link: &Rc<RefCell<Link>>) {
+        if std::mem::replace(&mut link.borrow_mut().is_dialling, true) {
+            return;
+        }
+        let link = link.clone();
+        self.me.spawn(self.clone(), async move |peers| {
+            let (serial, mut pause) = (link.borrow().serial, REDIAL_PAUSE_MIN);
+            let is_wanted = |link: &Link| !link.is_closed && (link.serial == serial || !link.is_connected());
+            while is_wanted(&link.borrow()) {
+                match peers.connect(peer, &link).await {
+                    Ok(stream) => peers.adopt(peer, link.clone(), stream, peers.id),
+                    Err(failure) => {
+                        tracing::debug!("cannot reach node {peer}: {failure}");
+                        peers.note_failure(peer, &mut link.borrow_mut(), &failure);
+                        sleep(pause).await;
+                        pause = (pause * 2).min(REDIAL_PAUSE_MAX);
+                    }
+                }
+            }
+            link.borrow_mut().is_dialling = false;
+        });
+    }
+
+    async fn connect(&self, peer: NodeId, link: &RefCell<Link>) -> Result<Stream, Failure> {
+        let known = link.borrow().address;
+        let address = match known {
+            Some(address) => address,
+            None => {
+                let control = self.me.control(peer.slot, Reading::Hint).await.map_err(io::Error::other)?;
+                control.tenant_if(peer).ok_or(Failure::AnotherNode)?.address
+            }
+        };
+        link.borrow_mut().address = Some(address);
+        let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
+        let from = Some(self.ip).filter(|ip| ip.is_ipv4() == address.is_ipv4());
+        let mut stream = timeout(STALL, net::connect(address, from)).await.map_err(timed_out)??;
+        let shake = handshake::call(&mut stream, &self.me.superblock, self.id, peer);
+        timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
+        Ok(stream)
+    }
+
+    fn note_failure(&self, peer: NodeId, link: &mut Link, failure: &Failure) {
+        let is_refused = match failure {
+            Failure::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+            _ => true,
+        };
+        // Only the first refusal is news: a firewall may refuse for a node that lives.
+        if is_refused && !link.is_refused {
+            self.refusals.borrow_mut().push(peer);
+            self.refusal.notify_one();
+        }
+        link.is_refused = is_refused;
+    }
+
+    fn adopt(self: &Rc<Self>, peer: NodeId, link: Rc<RefCell<Link>>, stream: Stream, caller: NodeId) {
+        if link.borrow().is_closed {
+            return;
+        }
+        self.me.count(|stats| stats.connections += 1);
+        let caller = if caller == peer.min(self.id) { Caller::Lower } else { Caller::Higher };
+        let (connection, unwanted) = link.borrow_mut().adopt(caller);
+        let peers = self.clone();
+        // Not tied to the registrant, which would cost every message a look: stopping closes the link.
+        allmend_env::spawn(async move {
+            let ((reader, writer), made) = (stream.into_split(), now());
+            let ended = tokio::select! {
+                biased;
+                _ = unwanted => return,
+                ended = peers.read(peer, &link, reader) => ended,
+                ended = peers.write(connection, &link, writer) => ended,
+            };
+            tracing::debug!("lost a connection to node {peer}: {ended}");
+            link.borrow_mut().lose(connection);
+            // A peer that hangs up at once must not be called in a tight loop.
+            if made.elapsed() < peers.me.timing.tick() {
+                sleep(peers.me.timing.tick() / 4).await;
+            }
+            if !link.borrow().is_connected() {
+                reached("a connection to a peer was lost");
+                peers.dial(peer, &link);
+            }
+        });
+    }
+
+    /// Writes whatever has gathered by the time that this task gets its turn.
+    async fn write(
+        &self,
+        connection: ConnectionId,
+        link: &RefCell<Link>,
+        mut socket: WriteHalf,
+    ) -> io::Error {
+        let mut batch = Vec::new();
+        loop {
+            poll_fn(|context| match link.borrow_mut().should_write(connection, context.waker()) {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            })
+            .await;
+            link.borrow_mut().sequence.write(self.me.views.number(), self.me.is_beating(), &mut batch);
+            self.me.count(|stats| {
+                stats.socket_writes += 1;
+                stats.bytes_sent += batch.len() as u64;
+            });
+            if let Err(error) = socket.write_all(&batch).await {
+                return error;
+            }
+            batch.clear();
+            batch.shrink_to(IDLE_BUFFER_BYTES);
+        }
+    }
+
+    async fn read(self: &Rc<Self>, peer: NodeId, link: &RefCell<Link>, mut socket: ReadHalf) -> io::Error {
+        let (mut input, mut cursor, mut view) = (BytesMut::new(), Cursor::default(), 0);
+        loop {
+            // Through one buffer that all connections share, so that each holds only what it got.
+            let arrival = poll_fn(|context| {
+                let mut scratch = self.scratch.borrow_mut();
+                let mut buffer = ReadBuf::new(&mut scratch);
+                ready!(Pin::new(&mut socket).poll_read(context, &mut buffer))?;
+                input.extend_from_slice(buffer.filled());
+                Poll::Ready(Ok(buffer.filled().len()))
+            });
+            let bytes = match arrival.await {
+                Ok(0) => return ErrorKind::UnexpectedEof.into(),
+                Ok(bytes) => bytes,
+                Err(error) => return error,
+            };
+            if self.take_in(&mut link.borrow_mut(), &mut input, &mut cursor, &mut view).is_err() {
+                tracing::warn!("node {peer} sent a malformed frame");
+                return ErrorKind::InvalidData.into();
+            }
+            if bytes > IDLE_BUFFER_BYTES && input.is_empty() {
+                input = BytesMut::new();
+            }
+            self.me.views.heard_of(view);
+            self.deliver(peer, link);
+        }
+    }
+
+    fn take_in(
+        &self,
+        link: &mut Link,
+        input: &mut BytesMut,
+        cursor: &mut Cursor,
+        view: &mut u64,
+    ) -> Result<(), Malformed> {
+        let heard = self.me.clock.now();
+        link.last_heard = Some(heard);
+        while let Some(frame) = Frame::take(input)? {
+            match frame {
+                Frame::Progress(progress) => {
+                    if link.sequence.progress(cursor, &progress)? {
+                        link.waiting_since = heard;
+                    }
+                    if progress.is_beating {
+                        link.last_beat = heard;
+                    }
+                    *view = progress.view;
+                }
+                Frame::Item(item) => match link.sequence.receive(cursor, &item)? {
+                    true => link.inbox.push_back((*view, item)),
+                    false => reached("a message arrived twice"),
+                },
+            }
+        }
+        if link.sequence.is_pressing() {
+            link.wake_writer();
+        }
+        Ok(())
+    }
+}

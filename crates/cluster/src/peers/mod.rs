@@ -1,0 +1,333 @@
+//! Messages between members: in order, exactly once, and never ahead of the receiver's view.
+//!
+//! A message costs a share of one write and one read. Sending only queues it; the connection's task
+//! writes all that has gathered once the tasks before it have run. Acknowledgements ride on the
+//! traffic that goes the other way, or wait for the next tick, so no message has a timer of its own.
+
+mod connection;
+mod frame;
+mod fuzz;
+mod handshake;
+mod link;
+mod router;
+mod sequence;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::net::Listener;
+use allmend_env::{now, reached};
+use allmend_format::NodeId;
+use bytes::Bytes;
+use futures::FutureExt;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
+
+use self::frame::{Item, PAYLOAD_BYTES_MAX};
+pub use self::fuzz::fuzz_peer_bytes;
+use self::link::{Link, STALL};
+use self::router::{Arrival, Routed, Router};
+use crate::Gone;
+use crate::registrant::Registrant;
+use crate::ring::Ring;
+use crate::silence::Port;
+use crate::view_store::Audience;
+
+const READ_BYTES: usize = 64 << 10;
+
+/// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are
+/// the lock manager's, and the rest are the file system's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Channel(pub u8);
+
+pub(crate) struct Peers {
+    me: Rc<Registrant>,
+    id: NodeId,
+    ip: IpAddr,
+    links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
+    /// For what this node sends to itself. Only its inbox and its calls are used.
+    loopback: RefCell<Link>,
+    pub router: Router,
+    ring: RefCell<Rc<Ring>>,
+    last_call: Cell<u64>,
+    scratch: RefCell<Vec<u8>>,
+    /// The peers that have newly refused a connection.
+    refusals: RefCell<Vec<NodeId>>,
+    pub refusal: Notify,
+}
+
+/// Carrying messages.
+impl Peers {
+    pub fn start(me: Rc<Registrant>, id: NodeId, listener: Listener, ip: IpAddr) -> Rc<Self> {
+        // What was written before joining is old news, and not worth a connection to everyone.
+        me.views.audience.take();
+        let peers = Rc::new(Self {
+            me: me.clone(),
+            id,
+            ip,
+            links: RefCell::default(),
+            loopback: RefCell::default(),
+            router: Router::default(),
+            ring: RefCell::default(),
+            last_call: Cell::default(),
+            scratch: RefCell::new(vec![0; READ_BYTES]),
+            refusals: RefCell::default(),
+            refusal: Notify::new(),
+        });
+        me.spawn(peers.clone(), async |peers| peers.accept(listener).await);
+        me.spawn(peers.clone(), Self::tick);
+        me.spawn(peers.clone(), Self::follow_views);
+        me.spawn(HangUp(peers.clone()), async |guard| guard.0.deliver_locally().await);
+        peers
+    }
+
+    pub fn send(self: &Rc<Self>, to: NodeId, channel: Channel, payload: Bytes) {
+        self.push(to, Item::Message { channel, payload }, |_| {});
+    }
+
+    pub fn call(
+        self: &Rc<Self>,
+        to: NodeId,
+        channel: Channel,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<Bytes, Gone>> + use<> {
+        let id = self.last_call.get() + 1;
+        self.last_call.set(id);
+        let (caller, answer) = oneshot::channel();
+        if self.me.views.roster().is_over(to) {
+            let _ = caller.send(Err(Gone));
+        } else {
+            self.push(to, Item::Call { channel, id, payload }, |link| drop(link.calls.insert(id, caller)));
+        }
+        async {
+            match answer.await {
+                Ok(answer) => answer,
+                // This node has stopped. To say that the other is gone would void its locks.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    fn push(self: &Rc<Self>, to: NodeId, item: Item, also: impl FnOnce(&mut Link)) {
+        assert!(item.payload_bytes() <= PAYLOAD_BYTES_MAX);
+        if to == self.id {
+            let mut loopback = self.loopback.borrow_mut();
+            if !loopback.is_closed {
+                also(&mut loopback);
+                loopback.inbox.push_back((0, item));
+                self.router.has_work.notify_one();
+            }
+            return;
+        }
+        self.me.count(|stats| stats.messages_sent += u64::from(item != Item::Probe));
+        self.reach(to, |link| {
+            also(link);
+            if !link.sequence.awaits_acknowledgement() {
+                link.waiting_since = self.me.clock.now();
+            }
+            link.sequence.push(item);
+            link.wake_writer();
+        });
+    }
+
+    /// Gives the link to `peer` something to write, and sees that it has a connection to write to.
+    fn reach(self: &Rc<Self>, peer: NodeId, say: impl FnOnce(&mut Link)) {
+        if let Some(link) = self.link(peer) {
+            say(&mut link.borrow_mut());
+            if !link.borrow().is_connected() {
+                self.dial(peer, &link);
+            }
+        }
+    }
+
+    /// The link to `peer`, unless there can be no more conversation with it.
+    fn link(&self, peer: NodeId) -> Option<Rc<RefCell<Link>>> {
+        if let Some(link) = self.links.borrow().get(&peer) {
+            return Some(link.clone());
+        }
+        let is_over =
+            peer == self.id || self.loopback.borrow().is_closed || self.me.views.roster().is_over(peer);
+        (!is_over).then(|| self.links.borrow_mut().entry(peer).or_default().clone())
+    }
+
+    /// Hands over what has come from `peer`, as far as this node's view allows.
+    fn deliver(self: &Rc<Self>, peer: NodeId, link: &RefCell<Link>) {
+        loop {
+            let next = link.borrow_mut().inbox.pop_front_if(|(view, _)| *view <= self.me.views.number());
+            let Some((_, item)) = next else { break };
+            let (channel, call, payload) = match item {
+                Item::Probe => continue,
+                Item::Message { channel, payload } => (Some(channel), None, payload),
+                Item::Call { channel, id, payload } => (Some(channel), Some(id), payload),
+                Item::Reply { id, payload } => (None, Some(id), payload),
+            };
+            self.me.count(|stats| stats.messages_received += u64::from(peer != self.id));
+            if let Some(channel) = channel {
+                if let Some(routed) = self.router.route(channel, Arrival { from: peer, call, payload }) {
+                    self.hand_over(routed);
+                }
+            } else if let Some(caller) = call.and_then(|id| link.borrow_mut().calls.remove(&id)) {
+                let _ =
+                    caller.send(if self.me.views.roster().is_over(peer) { Err(Gone) } else { Ok(payload) });
+            }
+        }
+        if !link.borrow().inbox.is_empty() {
+            reached("a message waited for its view");
+        }
+    }
+
+    fn hand_over(self: &Rc<Self>, routed: Routed) {
+        let (Routed::Message(_, Arrival { from, .. }) | Routed::Call(_, _, Arrival { from, .. })) = routed;
+        if self.me.views.roster().is_over(from) {
+            return reached("a message from a node that is gone was dropped");
+        }
+        match routed {
+            Routed::Message(handler, arrival) => handler(from, arrival.payload),
+            Routed::Call(server, id, arrival) => {
+                let mut answer = server(from, arrival.payload);
+                // Most calls are answered on the spot, and need no task.
+                match (&mut answer).now_or_never() {
+                    Some(payload) => self.push(from, Item::Reply { id, payload }, |_| {}),
+                    None => self.me.spawn(self.clone(), async move |peers| {
+                        let payload = answer.await;
+                        peers.push(from, Item::Reply { id, payload }, |_| {});
+                    }),
+                }
+            }
+        }
+    }
+
+    async fn deliver_locally(self: &Rc<Self>) {
+        loop {
+            self.router.has_work.notified().await;
+            while let Some(routed) = self.router.next_kept() {
+                self.hand_over(routed);
+            }
+            self.deliver(self.id, &self.loopback);
+        }
+    }
+
+    /// Ends the links to those who are gone, delivers what waited for the view, and spreads the news.
+    async fn follow_views(self: Rc<Self>) {
+        let mut views = self.me.views.subscribe();
+        while views.changed().await.is_ok() {
+            let (roster, audience) = (self.me.views.roster(), self.me.views.audience.take());
+            let links: Vec<_> =
+                self.links.borrow().iter().map(|(peer, link)| (*peer, link.clone())).collect();
+            for (peer, link) in links {
+                if roster.is_over(peer) {
+                    self.links.borrow_mut().remove(&peer);
+                    link.borrow_mut().close().for_each(|caller| drop(caller.send(Err(Gone))));
+                    continue;
+                }
+                self.deliver(peer, &link);
+                if audience == Audience::Connected {
+                    link.borrow_mut().nudge();
+                }
+            }
+            if audience == Audience::Everyone {
+                roster.members().for_each(|(peer, _)| self.reach(peer, Link::nudge));
+            }
+        }
+    }
+
+    /// Sends the acknowledgements that found no ride, tells the watchers that this node lives, and
+    /// replaces connections that have stalled.
+    async fn tick(self: Rc<Self>) {
+        let mut next_beat = now();
+        loop {
+            if now() >= next_beat {
+                next_beat = self.me.next_on_grid(now(), self.me.timing.beat);
+                self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
+            }
+            for (peer, link) in self.links.borrow().iter() {
+                if link.borrow().sequence.owes_acknowledgement() {
+                    link.borrow_mut().nudge();
+                }
+                if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
+                    self.dial(*peer, link);
+                }
+            }
+            self.me.next_tick().await;
+        }
+    }
+}
+
+/// What the network says of who is alive. All times are on the watch clock.
+impl Peers {
+    /// This node's place on the ring of the current view.
+    pub fn ring(&self) -> Rc<Ring> {
+        if self.ring.borrow().view != self.me.views.number() {
+            self.ring.replace(Rc::new(Ring::new(&self.me.views.roster(), self.id)));
+        }
+        self.ring.borrow().clone()
+    }
+
+    /// Sees that `peer` has something to acknowledge, and gives a mark for [`Self::has_answered`].
+    pub fn probe(self: &Rc<Self>, peer: NodeId) -> u64 {
+        let Some(link) = self.link(peer) else { return 0 };
+        if !link.borrow().sequence.awaits_acknowledgement() {
+            self.push(peer, Item::Probe, |_| {});
+        }
+        link.borrow().sequence.acknowledged()
+    }
+
+    pub fn has_answered(&self, peer: NodeId, mark: u64) -> bool {
+        self.ask(peer, |link| link.sequence.acknowledged() > mark).unwrap_or(false)
+    }
+
+    /// For how long `peer` has owed an acknowledgement.
+    pub fn unanswered_by(&self, peer: NodeId) -> Duration {
+        self.ask(peer, |link| self.wait_on(link)).unwrap_or_default()
+    }
+
+    /// The peers that have owed one for `at_least`.
+    pub fn unanswered(&self, at_least: Duration) -> BTreeMap<NodeId, Duration> {
+        let links = self.links.borrow();
+        let waits = links.iter().map(|(peer, link)| (*peer, self.wait_on(&link.borrow())));
+        waits.filter(|(_, wait)| *wait >= at_least).collect()
+    }
+
+    /// When `peer` last said that it is beating.
+    pub fn last_beat(&self, peer: NodeId) -> Duration {
+        self.ask(peer, |link| link.last_beat).unwrap_or_default()
+    }
+
+    pub fn port(&self, peer: NodeId) -> Port {
+        let port = |link: &Link| match link.last_heard {
+            _ if link.is_refused && !link.is_connected() => Port::Refuses,
+            Some(heard) if self.me.clock.since(heard) < STALL => Port::Answers,
+            _ => Port::Silent,
+        };
+        self.ask(peer, port).unwrap_or(Port::Silent)
+    }
+
+    pub fn take_refusals(&self) -> Vec<NodeId> {
+        self.refusals.take()
+    }
+
+    fn ask<T>(&self, peer: NodeId, question: impl FnOnce(&Link) -> T) -> Option<T> {
+        self.links.borrow().get(&peer).map(|link| question(&link.borrow()))
+    }
+
+    fn wait_on(&self, link: &Link) -> Duration {
+        match link.sequence.awaits_acknowledgement() {
+            true => self.me.clock.since(link.waiting_since),
+            false => Duration::ZERO,
+        }
+    }
+}
+
+/// Closes every link when the node stops, so that the others notice as they would a crash.
+struct HangUp(Rc<Peers>);
+
+impl Drop for HangUp {
+    fn drop(&mut self) {
+        drop(self.0.loopback.borrow_mut().close());
+        self.0.links.take().values().for_each(|link| drop(link.borrow_mut().close()));
+        self.0.router.clear();
+    }
+}

@@ -1,0 +1,100 @@
+//! Exactly once and in order, over connections that break: numbering, and nothing else.
+//!
+//! The sender keeps each item until it is acknowledged, and starts every connection from the first
+//! that is not. The receiver drops what it has had. So it does not matter how many connections
+//! there are at once, or which of them each end writes to.
+
+use std::collections::VecDeque;
+
+use super::frame::{Item, Malformed, Progress};
+
+/// One write takes no more than this, beyond its last item.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Both directions between this node and one peer.
+#[derive(Default)]
+pub(super) struct Sequence {
+    unacknowledged: VecDeque<Item>,
+    /// How many items the peer has acknowledged: the number of the first that is kept.
+    acknowledged: u64,
+    /// The number of the next item to write to the current connection.
+    written: u64,
+    received: u64,
+    /// What `received` was at the last write, and the payload that has arrived since.
+    reported: u64,
+    unreported_bytes: usize,
+}
+
+/// How far the peer has come on one connection.
+#[derive(Default)]
+pub(super) struct Cursor(Option<u64>);
+
+impl Sequence {
+    pub fn push(&mut self, item: Item) {
+        self.unacknowledged.push_back(item);
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    pub fn pushed(&self) -> u64 {
+        self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    pub fn awaits_acknowledgement(&self) -> bool {
+        !self.unacknowledged.is_empty()
+    }
+
+    pub fn owes_acknowledgement(&self) -> bool {
+        self.reported != self.received
+    }
+
+    /// Whether there are items to write, or so much to acknowledge that it should not wait.
+    pub fn is_pressing(&self) -> bool {
+        self.written < self.pushed() || self.unreported_bytes >= BATCH_BYTES
+    }
+
+    /// Starts over on another connection.
+    pub fn rewind(&mut self) {
+        self.written = self.acknowledged;
+    }
+
+    /// Appends to `out` the next write.
+    pub fn write(&mut self, view: u64, is_beating: bool, out: &mut Vec<u8>) {
+        Progress { view, received: self.received, next: self.written, is_beating }.encode(out);
+        (self.reported, self.unreported_bytes) = (self.received, 0);
+        for item in self.unacknowledged.range((self.written - self.acknowledged) as usize..) {
+            item.encode(out);
+            self.written += 1;
+            if out.len() >= BATCH_BYTES {
+                break;
+            }
+        }
+    }
+
+    /// Takes in the peer's progress, and says whether it acknowledges anything new.
+    pub fn progress(&mut self, cursor: &mut Cursor, progress: &Progress) -> Result<bool, Malformed> {
+        if progress.received > self.pushed() || progress.next > self.received {
+            return Err(Malformed);
+        }
+        cursor.0 = Some(progress.next);
+        let news = progress.received.saturating_sub(self.acknowledged);
+        self.unacknowledged.drain(..news as usize);
+        self.acknowledged += news;
+        self.written = self.written.max(self.acknowledged);
+        Ok(news > 0)
+    }
+
+    /// Counts an item that has arrived, and says whether it is new.
+    pub fn receive(&mut self, cursor: &mut Cursor, item: &Item) -> Result<bool, Malformed> {
+        let number = cursor.0.as_mut().ok_or(Malformed)?;
+        let is_new = *number == self.received;
+        *number += 1;
+        if is_new {
+            self.received += 1;
+            self.unreported_bytes += item.payload_bytes();
+        }
+        Ok(is_new)
+    }
+}

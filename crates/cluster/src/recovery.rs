@@ -1,0 +1,157 @@
+//! Recovering a dead node: one function, for a survivor, a rebooted owner and `fsck` alike.
+//!
+//! Any number of them may run it at once for one dead incarnation, and any may die or pause at any
+//! line. The journal is replayed by one at a time, the generation rises exactly once, and the dead
+//! node leaves the view only after that, which is when its locks go to others.
+
+use std::rc::Rc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use allmend_env::{Instant, failpoint, now, reached, sleep, wall_clock};
+use allmend_format::NodeId;
+use allmend_format::slot::Recovery;
+use allmend_format::view::State;
+use futures::future::LocalBoxFuture;
+
+use crate::fence::fence;
+use crate::registrant::Registrant;
+use crate::silence::Silence;
+use crate::slot_lock::{self, Taking};
+use crate::{Error, Fenced, Result, lease};
+
+/// Replays a fenced node's journal, durably. It takes no lock, and may be repeated from any point.
+pub type Replay = Rc<dyn Fn(Fenced) -> LocalBoxFuture<'static, Result<(), String>>>;
+
+/// Who did the work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Recovered {
+    Here,
+    Elsewhere,
+    /// Another recoverer is still at it after all the caller's patience.
+    NotYet,
+}
+
+pub(crate) async fn recover(
+    me: &Registrant,
+    dead: NodeId,
+    silence: Silence,
+    replay: &Replay,
+    patience: Duration,
+) -> Result<Recovered> {
+    let mut story = Story::begin(me, dead, &silence);
+
+    // 1. Fence it, so that its journal and all that it wrote stand still.
+    failpoint("cluster.recover.before_fence").await;
+    let Some(fenced) = fence(me, dead).await? else { return dismiss(me, dead, Recovered::Elsewhere).await };
+    story.told.fence_ms = story.lap();
+
+    // 2. Take the slot lock, by comparing against the dead incarnation's generation.
+    failpoint("cluster.recover.before_lock").await;
+    let lock = match slot_lock::take(me, &fenced, patience).await? {
+        Taking::Taken(lock) => lock,
+        Taking::Done => return dismiss(me, dead, Recovered::Elsewhere).await,
+        Taking::Busy => return Ok(Recovered::NotYet),
+    };
+    story.locked(&lock.name);
+
+    // 3. Replay. Meanwhile its lease runs out, and with it its shared locks.
+    let replaying = async {
+        failpoint("cluster.recover.before_replay").await;
+        let replayed = replay(fenced.clone()).await.map_err(|cause| Error::Replay { node: dead, cause });
+        failpoint("cluster.recover.after_replay").await;
+        story.told.replay_ms = story.lap();
+        replayed
+    };
+    let (replayed, expired) = tokio::join!(biased; replaying, expire(me, &fenced, silence));
+    replayed.and(expired)?;
+
+    // 4. Raise the generation and free the slot, in one write. Then its locks go to others.
+    failpoint("cluster.recover.before_free").await;
+    lock.free_slot(story.end()).await?;
+    story.log(me);
+    failpoint("cluster.recover.before_dismiss").await;
+    dismiss(me, dead, Recovered::Here).await
+
+    // 5. Its orphans and pending frees stay on disk. The file system, seeing it gone from the view,
+    //    works them off in ordinary transactions.
+}
+
+/// Recovers `dead` however long it takes. Giving up is not open to one who may hold the slot lock
+/// and goes on living, since nobody would take it over.
+pub(crate) async fn recover_at_all_costs(me: &Registrant, dead: NodeId, silence: Silence, replay: &Replay) {
+    let mut pause = me.timing.beat;
+    while let Err(error) = recover(me, dead, silence.clone(), replay, Duration::MAX).await {
+        reached("a recovery failed and was tried again");
+        sleep(pause).await;
+        // Only now: if this node was fenced, it has said so and stopped by this time.
+        tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}; trying again");
+        pause = (pause * 2).min(Duration::from_secs(5));
+    }
+}
+
+/// Waits out the lease, and says so in the view.
+async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
+    lease::wait_out(me, fenced, silence).await?;
+    failpoint("cluster.recover.before_expire").await;
+    let unexpired = [State::Active, State::Leaving, State::Suspect, State::Evicted];
+    me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await.map(drop)
+}
+
+/// Takes out of the view an incarnation whose generation has risen.
+async fn dismiss(me: &Registrant, dead: NodeId, outcome: Recovered) -> Result<Recovered> {
+    me.views.edit(|roster| roster.remove(dead)).await?;
+    Ok(outcome)
+}
+
+/// Times the steps, for the log and for `allmend status`.
+struct Story {
+    dead: NodeId,
+    told: Recovery,
+    lap_start: Instant,
+}
+
+impl Story {
+    fn begin(me: &Registrant, dead: NodeId, silence: &Silence) -> Self {
+        let told = Recovery {
+            generation: dead.generation,
+            recoverer: me.name.clone(),
+            silence_ms: milliseconds(silence.first_seen().elapsed()),
+            ..Recovery::default()
+        };
+        Self { dead, told, lap_start: now() }
+    }
+
+    fn lap(&mut self) -> u32 {
+        milliseconds(std::mem::replace(&mut self.lap_start, now()).elapsed())
+    }
+
+    fn locked(&mut self, name: &str) {
+        self.told.lock_ms = self.lap();
+        name.clone_into(&mut self.told.dead);
+        let (dead, silence_ms) = (self.dead, self.told.silence_ms);
+        tracing::info!(
+            "node {dead} ({name}) is fenced after {silence_ms} ms of silence; replaying its journal"
+        );
+    }
+
+    fn end(&mut self) -> &Recovery {
+        self.told.lease_ms = self.lap();
+        self.told.ended_unix_ms =
+            wall_clock().duration_since(UNIX_EPOCH).map_or(0, |age| age.as_millis() as u64);
+        &self.told
+    }
+
+    fn log(&self, me: &Registrant) {
+        me.count(|stats| stats.recoveries += 1);
+        let Recovery { dead: name, fence_ms, lock_ms, replay_ms, lease_ms, .. } = &self.told;
+        tracing::info!(
+            "node {} ({name}) is recovered: fence {fence_ms} ms, slot lock {lock_ms} ms, \
+             replay {replay_ms} ms, rest of its lease {lease_ms} ms",
+            self.dead
+        );
+    }
+}
+
+fn milliseconds(duration: Duration) -> u32 {
+    duration.as_millis().try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,171 @@
+//! A process that may write to the volume: it has a reservation key and a heartbeat.
+//!
+//! Every mount starts as one, before it has a slot, and `fsck` never becomes more. It registers
+//! once. When its key is gone it stops, and all the tasks that it started end with it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, failpoint, now, random, sleep_until};
+use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
+use allmend_format::{NodeId, Superblock};
+use allmend_iscsi::Disk;
+use tokio::sync::{Mutex, watch};
+
+use crate::clock::WatchClock;
+use crate::lease::Lease;
+use crate::view_store::ViewStore;
+use crate::{Error, Result, Stats, Stopped, Timing};
+
+/// The top byte of all our keys. Keys without it belong to other software, and are left alone.
+const KEY_TAG: u64 = 0xa1;
+
+pub(crate) fn new_key() -> ReservationKey {
+    ReservationKey(KEY_TAG << 56 | random() >> 8)
+}
+
+/// The registered keys that Allmend drew.
+pub(crate) async fn our_keys(disk: &Disk) -> Result<Vec<ReservationKey>> {
+    Ok(disk.read_keys().await?.into_iter().filter(|key| key >> 56 == KEY_TAG).map(ReservationKey).collect())
+}
+
+pub(crate) struct Registrant {
+    /// Its commands overtake bulk data, so that load alone makes nobody look dead.
+    pub disk: Disk,
+    pub superblock: Superblock,
+    pub name: String,
+    pub key: ReservationKey,
+    pub timing: Timing,
+    /// The incarnation, while it has a slot. Otherwise it beats in the lobby.
+    pub node: Cell<Option<NodeId>>,
+    pub clock: WatchClock,
+    pub lease: Lease,
+    pub views: ViewStore,
+    /// The count of the last heartbeat. Locked while one is in flight.
+    pub beats: Mutex<u64>,
+    /// What the heartbeats say of the network.
+    pub reach: RefCell<Option<Reach>>,
+    pub stats: RefCell<Stats>,
+    stopped: watch::Sender<Option<Stopped>>,
+}
+
+impl Registrant {
+    /// Registers a new key and starts to beat.
+    pub async fn register(
+        disk: &Disk,
+        superblock: &Superblock,
+        name: &str,
+        timing: Timing,
+    ) -> Result<Running> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Error::NameTooLong);
+        }
+        let (disk, key) = (disk.urgent(), new_key());
+        disk.register(key.0).await?;
+        failpoint("cluster.join.after_register").await;
+        let views = match ViewStore::open(disk.clone(), superblock.clone()).await {
+            Ok(views) => views,
+            Err(error) => return disk.unregister().await.map_err(Error::from).and(Err(error)),
+        };
+        let me = Rc::new(Self {
+            clock: WatchClock::new(&timing, disk.session()),
+            disk,
+            superblock: superblock.clone(),
+            name: name.to_owned(),
+            key,
+            timing,
+            node: Cell::default(),
+            lease: Lease::default(),
+            views,
+            beats: Mutex::default(),
+            reach: RefCell::default(),
+            stats: RefCell::default(),
+            stopped: watch::Sender::default(),
+        });
+        me.spawn(me.clone(), async |me| me.keep_beating().await);
+        me.spawn(me.clone(), async |me| me.views.follow().await);
+        Ok(Running(me))
+    }
+
+    /// Gives up the key, and stops. The caller has no write in flight.
+    pub async fn unregister(&self) -> Result<()> {
+        // No heartbeat may be refused and pass for having been fenced.
+        let _beats = self.beats.lock().await;
+        let result = self.disk.unregister().await;
+        self.stop(Stopped::Left);
+        Ok(result?)
+    }
+
+    pub fn as_writer(&self) -> Writer {
+        Writer { key: self.key, node: self.node.get() }
+    }
+
+    pub fn count(&self, update: impl FnOnce(&mut Stats)) {
+        update(&mut self.stats.borrow_mut());
+    }
+
+    /// Ends the lease, the heartbeats and every task. The first reason stands.
+    pub fn stop(&self, reason: Stopped) {
+        self.lease.end_for_good();
+        if self.why_stopped().is_none() {
+            if reason != Stopped::Left {
+                tracing::error!("{reason}");
+            }
+            self.stopped.send_replace(Some(reason));
+        }
+    }
+
+    pub fn why_stopped(&self) -> Option<Stopped> {
+        self.stopped.borrow().clone()
+    }
+
+    pub async fn stopped(&self) -> Stopped {
+        let _ = self.stopped.subscribe().wait_for(Option::is_some).await;
+        self.why_stopped().expect("the sender lives as long as we do")
+    }
+
+    /// Runs `work`, unless this registrant stops first.
+    pub async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
+        tokio::select! {
+            biased;
+            reason = self.stopped() => Err(reason),
+            result = work => Ok(result),
+        }
+    }
+
+    /// Starts a task that ends when this registrant stops, if not before.
+    pub fn spawn<T: 'static>(self: &Rc<Self>, subject: T, task: impl AsyncFnOnce(T) + 'static) {
+        let me = self.clone();
+        allmend_env::spawn(async move { me.unless_stopped(task(subject)).await });
+    }
+
+    /// The first multiple of `period` after `instant`. All periodic work keeps to this one grid,
+    /// so that an idle node wakes once for all of it; the key shifts the grid, so that a farm
+    /// does not beat in step.
+    pub fn next_on_grid(&self, instant: Instant, period: Duration) -> Instant {
+        let (period, shift) = (period.as_nanos() as u64, u64::from(self.key.0 as u32));
+        instant + Duration::from_nanos(period - (instant.as_nanos() + shift) % period)
+    }
+
+    pub async fn next_tick(&self) {
+        sleep_until(self.next_on_grid(now(), self.timing.tick())).await;
+    }
+}
+
+/// A registrant that stops when this is dropped. Its key stays, as if it had died.
+pub(crate) struct Running(pub Rc<Registrant>);
+
+impl std::ops::Deref for Running {
+    type Target = Rc<Registrant>;
+
+    fn deref(&self) -> &Rc<Registrant> {
+        &self.0
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stop(Stopped::Left);
+    }
+}

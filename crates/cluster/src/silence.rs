@@ -1,0 +1,139 @@
+//! How long a heartbeat has stood still, and when that means death.
+//!
+//! Nothing here bears on safety: fencing a live node costs that node its mount, never a wrong
+//! answer. The one exception is [`Silence::first_seen`], from which a lease is counted out.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use allmend_env::{Instant, net, now, timeout};
+use allmend_format::slot::{ReservationKey, Writer};
+
+use crate::heartbeat::Pulse;
+use crate::registrant::Registrant;
+use crate::slots::Reading;
+use crate::{Result, Timing};
+
+/// A dead node's last write may land late, so one change is not yet a sign of life.
+const BEATS_OF_THE_LIVING: u32 = 3;
+
+/// One observer's record of one heartbeat sector.
+#[derive(Clone)]
+pub(crate) struct Silence {
+    value: Mark,
+    first_seen: Instant,
+    /// The same moment on the watch clock, and the last time that the value was seen.
+    since: Duration,
+    until: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mark {
+    Unseen,
+    Beat(ReservationKey, u64),
+    Noise(u32),
+}
+
+impl Silence {
+    /// A record with nothing seen yet.
+    pub fn new(me: &Registrant) -> Self {
+        Self { value: Mark::Unseen, first_seen: now(), since: me.clock.now(), until: Duration::ZERO }
+    }
+
+    /// Notes what a read that has just ended found, and says whether that has changed.
+    pub fn observe(&mut self, me: &Registrant, pulse: &Pulse) -> bool {
+        let value = match pulse {
+            Pulse::Beat(heartbeat) => Mark::Beat(heartbeat.key, heartbeat.count),
+            Pulse::Noise(sum) => Mark::Noise(*sum),
+        };
+        let before = self.value;
+        if value != before {
+            *self = Self { value, ..Self::new(me) };
+        }
+        value != before && before != Mark::Unseen
+    }
+
+    /// Notes that the last value observed was still there at `watch_time`, when its read began.
+    pub fn lasted_until(&mut self, watch_time: Duration) {
+        self.until = watch_time;
+    }
+
+    /// For how long the heartbeat is known to have stood still, on the watch clock.
+    pub fn length(&self) -> Duration {
+        self.until.saturating_sub(self.since)
+    }
+
+    /// When the value that stands was first seen. It was sent before that.
+    pub fn first_seen(&self) -> Instant {
+        self.first_seen
+    }
+}
+
+/// What the network says of a node whose heartbeat has stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Port {
+    /// Nothing listens there, so the process has ended.
+    Refuses,
+    /// The node may be paused, cut off or without power.
+    Silent,
+    /// The node lives, and is having trouble with the disk.
+    Answers,
+}
+
+impl Port {
+    /// For how long the heartbeat must stand still before the node is fenced.
+    pub fn patience(self, timing: &Timing) -> Duration {
+        match self {
+            Self::Refuses => Timing::LEASE,
+            Self::Silent => timing.fence_after,
+            Self::Answers => timing.fence_after * 2,
+        }
+    }
+}
+
+/// Watches `writer` until it is plain whether it lives. Gives its silence if it does not.
+///
+/// This is for those whom no member watches, and for watchers who are not members. `own_address`
+/// is where the caller listens: a node that listened there before has ended.
+pub(crate) async fn find_dead(
+    me: &Registrant,
+    writer: Writer,
+    own_address: Option<SocketAddr>,
+) -> Result<Option<Silence>> {
+    let (mut silence, mut beats) = (Silence::new(me), 0);
+    while beats < BEATS_OF_THE_LIVING {
+        let began = me.clock.now();
+        match me.pulse(writer).await? {
+            Pulse::Beat(other) if writer.node.is_none() && other.key != writer.key => {}
+            pulse => beats += u32::from(silence.observe(me, &pulse)),
+        }
+        silence.lasted_until(began);
+
+        let mut port = Port::Silent;
+        if let Some(node) = writer.node {
+            let control = me.control(node.slot, Reading::Hint).await?;
+            let Some(tenant) = control.tenant_if(node).filter(|tenant| !tenant.fenced) else {
+                return Ok(Some(silence));
+            };
+            if silence.length() >= Port::Refuses.patience(&me.timing) {
+                port = knock(me, tenant.address, own_address).await;
+            }
+        }
+        if silence.length() >= port.patience(&me.timing) {
+            return Ok(Some(silence));
+        }
+        me.next_tick().await;
+    }
+    Ok(None)
+}
+
+async fn knock(me: &Registrant, address: SocketAddr, own_address: Option<SocketAddr>) -> Port {
+    if own_address == Some(address) {
+        return Port::Refuses;
+    }
+    match timeout(me.timing.beat, net::connect(address, own_address.map(|own| own.ip()))).await {
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
+        _ => Port::Silent,
+    }
+}

@@ -1,0 +1,95 @@
+//! Collecting what a node leaves behind if it dies while it is not in the view: a reservation key,
+//! and perhaps a slot. Arrays have room for only so many keys.
+//!
+//! One member does this for all. While the keys add up, it costs one command every few seconds.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Bug, planted, reached, sleep};
+use allmend_format::NodeId;
+use allmend_format::slot::{ReservationKey, Writer};
+use allmend_format::view::State;
+use futures::future::join_all;
+
+use crate::Result;
+use crate::cluster::Node;
+use crate::recovery::recover_at_all_costs;
+use crate::registrant::{Registrant, our_keys};
+use crate::silence::find_dead;
+
+const ROUND: Duration = Duration::from_secs(2);
+
+/// A stray slot may have lost its key already, so every so often the slots are read regardless.
+const ROUNDS_BETWEEN_FULL_LOOKS: u64 = 15;
+
+pub(crate) async fn collect_strays(node: Rc<Node>) {
+    let mut rounds = 0;
+    loop {
+        sleep(ROUND).await;
+        if node.peers.ring().is_first {
+            if let Err(error) = collect(&node, rounds % ROUNDS_BETWEEN_FULL_LOOKS == 0).await {
+                tracing::debug!("cannot look for stray keys: {error}");
+            }
+            rounds += 1;
+        }
+    }
+}
+
+async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
+    let me = &node.me;
+    let keys = our_keys(&me.disk).await?;
+    if !regardless && keys.len() == me.views.view().members.len() + 1 {
+        return Ok(());
+    }
+    for (slot, control) in me.controls().await? {
+        let tenant = NodeId { slot, generation: control.generation };
+        if let Some(key) = control.tenant.map(|tenant| tenant.key)
+            && me.views.roster().state(tenant) == Some(State::Absent)
+            && let Some(duty) = node.take_duty(tenant)
+        {
+            me.spawn(node.clone(), async move |node| {
+                if let Ok(Some(silence)) = find_dead(&node.me, Writer { key, node: Some(tenant) }, None).await
+                {
+                    reached("a stray slot was recovered");
+                    recover_at_all_costs(&node.me, tenant, silence, &node.replay).await;
+                }
+                drop(duty);
+            });
+        }
+    }
+
+    let strays = without_the_known(me, keys).await?;
+    let fates = join_all(strays.iter().map(|key| is_dead(me, *key))).await;
+    let dead: Vec<_> =
+        strays.into_iter().zip(fates).filter_map(|(key, is_dead)| is_dead.then_some(key)).collect();
+    // One that has moved from the lobby to a slot meanwhile also looks dead.
+    for key in without_the_known(me, dead).await? {
+        if !planted(Bug::NoFencing) {
+            tracing::info!("removing the key {key}, whose owner died while joining or leaving");
+            reached("a stray key was removed");
+            let _ = me.disk.preempt_and_abort(key.0).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Looks twice, because there is no hurry and a crowded lobby can hide a heartbeat.
+async fn is_dead(me: &Registrant, key: ReservationKey) -> bool {
+    let look = async || matches!(find_dead(me, Writer { key, node: None }, None).await, Ok(Some(_)));
+    look().await && look().await
+}
+
+/// Leaves out the keys that the disk accounts for. Whoever needs those fenced needs proof of it.
+async fn without_the_known(me: &Registrant, mut keys: Vec<ReservationKey>) -> Result<Vec<ReservationKey>> {
+    if !keys.is_empty() {
+        let mut known = BTreeSet::from([me.key, me.views.roster().head.sentinel]);
+        for tenant in me.controls().await?.into_iter().filter_map(|(_, control)| control.tenant) {
+            known.insert(tenant.key);
+            known.extend(tenant.recoverer.map(|recoverer| recoverer.key));
+        }
+        keys.retain(|key| !known.contains(key));
+    }
+    Ok(keys)
+}

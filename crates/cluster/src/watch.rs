@@ -1,0 +1,217 @@
+//! Deciding who is suspect and who is dead.
+//!
+//! While all is well this costs no disk command: a member tells its watchers over the network that
+//! it is beating. Whoever misses that, or an acknowledgement, looks at the heartbeat on disk:
+//!
+//! | on the network | on the disk             | then                                   |
+//! |----------------|-------------------------|----------------------------------------|
+//! | refuses        | (not looked at)         | suspect, at once                       |
+//! | silent         | still for a moment      | suspect                                |
+//! | silent         | beating                 | a survey, for `partition` to judge     |
+//! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
+//!
+//! Suspicion is cheap and harmless: a suspect that lives clears itself.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::reached;
+use allmend_format::NodeId;
+use allmend_format::view::{Roster, State};
+
+use crate::cluster::Node;
+use crate::recovery::recover_at_all_costs;
+use crate::ring::Ring;
+use crate::silence::Silence;
+use crate::{Result, Stopped};
+
+/// A node that writes this many heartbeats without answering is cut off rather than slow.
+const BEATS_BEFORE_SURVEY: u32 = 4;
+
+/// A member whose heartbeat is being read.
+struct Case {
+    silence: Silence,
+    beats_unanswered: u32,
+}
+
+struct Watch {
+    node: Rc<Node>,
+    /// The members that this one watches, and since when.
+    watched: BTreeMap<NodeId, Duration>,
+    cases: BTreeMap<NodeId, Case>,
+}
+
+pub(crate) async fn keep_watch(node: Rc<Node>) {
+    let mut views = node.me.views.subscribe();
+    let mut watch = Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new() };
+    loop {
+        if let Err(error) = watch.look_around().await {
+            tracing::debug!("cannot watch the others: {error}");
+        }
+        tokio::select! {
+            biased;
+            () = node.peers.refusal.notified() => {}
+            _ = views.changed() => {}
+            () = node.me.next_tick() => {}
+        }
+    }
+}
+
+impl Watch {
+    async fn look_around(&mut self) -> Result<()> {
+        self.mind_own_standing().await?;
+        self.accuse(&self.node.peers.take_refusals(), "its port refuses connections").await?;
+
+        let (roster, ring) = (self.node.me.views.roster(), self.node.peers.ring());
+        let overdue = self.overdue(&ring);
+        self.read_heartbeats(&roster, &ring, &overdue).await?;
+
+        let timing = self.node.me.timing;
+        let is_silent = |node, case: &Case| match overdue.get(node) {
+            Some(overdue) if *overdue >= timing.suspect_after => {
+                case.silence.length() >= timing.doubt_after()
+            }
+            _ => case.silence.length() >= timing.suspect_after,
+        };
+        let silent = self.cases.iter().filter(|(node, case)| is_silent(*node, case)).map(|(node, _)| *node);
+        self.accuse(&silent.collect::<Vec<_>>(), "its heartbeat has stopped").await?;
+        self.survey_if_cut_off().await?;
+        for ward in &ring.wards {
+            self.recover_if_dead(*ward);
+        }
+        Ok(())
+    }
+
+    async fn mind_own_standing(&self) -> Result<()> {
+        let Node { me, id, is_leaving, is_isolated, .. } = &*self.node;
+        match me.views.roster().state(*id) {
+            Some(State::Evicted) => me.stop(Stopped::Evicted),
+            Some(State::Suspect) if me.is_beating() && !is_isolated.get() => {
+                let state = || if is_leaving.get() { State::Leaving } else { State::Active };
+                if me.views.edit(|roster| roster.shift(*id, &[State::Suspect], state())).await? {
+                    tracing::info!("this node was suspected, and has cleared itself");
+                    reached("a suspect cleared itself");
+                    me.count(|stats| stats.suspicions_cleared += 1);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The members that should have been heard from by now, and for how long they have not.
+    fn overdue(&mut self, ring: &Ring) -> BTreeMap<NodeId, Duration> {
+        let Node { me, peers, .. } = &*self.node;
+        let mut overdue = peers.unanswered(me.timing.doubt_after());
+        self.watched.retain(|node, _| ring.watched.contains(node));
+        for node in &ring.watched {
+            let since = *self.watched.entry(*node).or_insert_with(|| me.clock.now());
+            let unheard = me.clock.since(since.max(peers.last_beat(*node)));
+            if unheard >= me.timing.doubt_after() {
+                overdue.entry(*node).and_modify(|it| *it = unheard.max(*it)).or_insert(unheard);
+            }
+        }
+        overdue
+    }
+
+    async fn read_heartbeats(
+        &mut self,
+        roster: &Roster,
+        ring: &Ring,
+        overdue: &BTreeMap<NodeId, Duration>,
+    ) -> Result<()> {
+        let Node { me, id, peers, .. } = &*self.node;
+        if overdue.is_empty() && ring.wards.is_empty() {
+            self.cases.clear();
+            return Ok(());
+        }
+        // Nodes often die together, watchers with the watched. So one who has a new ward looks at
+        // everybody for a while, and any number of deaths is found in two rounds.
+        let is_new =
+            |ward| self.cases.get(ward).is_none_or(|it| it.silence.length() < me.timing.suspect_after * 2);
+        let sweep = ring.wards.iter().any(is_new);
+        let is_doubted = |node: &NodeId, state: State| {
+            ring.wards.contains(node) || (state.is_trusted() && overdue.contains_key(node))
+        };
+        let mut nodes = Vec::new();
+        for (node, state) in roster.members().filter(|(node, _)| node != id) {
+            if is_doubted(&node, state) {
+                peers.probe(node);
+            }
+            if is_doubted(&node, state) || (sweep && state.is_trusted()) {
+                nodes.push(node);
+            }
+        }
+
+        let began = me.clock.now();
+        let pulses = me.pulses(&nodes).await?;
+        self.cases.retain(|node, _| nodes.binary_search(node).is_ok());
+        for node in nodes {
+            let case =
+                self.cases.entry(node).or_insert(Case { silence: Silence::new(me), beats_unanswered: 0 });
+            let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
+            case.silence.lasted_until(began);
+            case.beats_unanswered = match peers.unanswered_by(node) >= me.timing.doubt_after() {
+                true => case.beats_unanswered + u32::from(has_beaten),
+                false => 0,
+            };
+        }
+        Ok(())
+    }
+
+    async fn accuse(&self, accused: &[NodeId], why: &str) -> Result<()> {
+        let Node { me, id, .. } = &*self.node;
+        let is_trusted = |roster: &Roster, node| roster.state(node).is_some_and(State::is_trusted);
+        let accused: Vec<_> = accused.iter().filter(|node| is_trusted(&me.views.roster(), **node)).collect();
+        if accused.is_empty() {
+            return Ok(());
+        }
+        let accuse = |roster: &mut Roster| {
+            // A suspect's word counts for nothing, so someone is always left who is trusted.
+            if is_trusted(roster, *id) {
+                for node in &accused {
+                    roster.shift(**node, &[State::Active, State::Leaving], State::Suspect);
+                }
+            }
+        };
+        if me.views.edit(accuse).await? {
+            me.count(|stats| stats.suspicions_raised += accused.len() as u64);
+            for node in accused {
+                tracing::info!("node {node} is suspected: {why}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn survey_if_cut_off(&mut self) -> Result<()> {
+        let views = &self.node.me.views;
+        let cut_off = self.cases.iter().find(|(_, case)| case.beats_unanswered >= BEATS_BEFORE_SURVEY);
+        if let Some((node, _)) = cut_off
+            && views.edit(|roster| _ = roster.head.survey.get_or_insert(roster.head.number + 1)).await?
+        {
+            tracing::warn!("node {node} beats on the disk but cannot be reached; surveying the network");
+        }
+        if views.roster().head.survey.is_some() {
+            self.cases.values_mut().for_each(|case| case.beats_unanswered = 0);
+        }
+        Ok(())
+    }
+
+    fn recover_if_dead(&self, ward: NodeId) {
+        let Node { me, peers, .. } = &*self.node;
+        let silence = &self.cases[&ward].silence;
+        let is_dead = match me.views.roster().state(ward) {
+            Some(State::Suspect) => silence.length() >= peers.port(ward).patience(&me.timing),
+            Some(State::Evicted | State::Expired) => true,
+            _ => false,
+        };
+        if is_dead && let Some(duty) = self.node.take_duty(ward) {
+            let silence = silence.clone();
+            me.spawn(self.node.clone(), async move |node| {
+                recover_at_all_costs(&node.me, ward, silence, &node.replay).await;
+                drop(duty);
+            });
+        }
+    }
+}

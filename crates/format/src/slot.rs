@@ -1,0 +1,213 @@
+//! The two sectors that say who uses a slot: its control sector and its heartbeat.
+//!
+//! The control sector changes only by compare-and-write. The heartbeat is overwritten by the
+//! slot's owner alone.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{InSector, NodeId, SLOTS_MAX, Slot};
+
+/// The longest name that a node can have.
+pub const NAME_BYTES_MAX: usize = 64;
+
+/// A SCSI reservation key. Each run of a program that writes to the volume draws its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReservationKey(pub u64);
+
+impl fmt::Display for ReservationKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:#018x}", self.0)
+    }
+}
+
+/// Who owns a slot, and how far the recovery of a dead owner has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Control {
+    /// The recovery generation. It rises in the write that frees the slot, and at no other time.
+    pub generation: u32,
+    /// The name of the owner, or of the last one while the slot is free.
+    pub name: String,
+    /// The incarnation that has the slot, if one does.
+    pub tenant: Option<Tenant>,
+    /// How many of the slot's incarnations ended in a recovery.
+    pub recoveries: u32,
+    /// The last of those recoveries.
+    pub last_recovery: Option<Recovery>,
+}
+
+/// The incarnation that has a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    /// What lets it write.
+    pub key: ReservationKey,
+    /// Where its peers reach it.
+    pub address: SocketAddr,
+    /// Its key is gone and its last write has landed or never will.
+    pub fenced: bool,
+    /// The slot lock: who is replaying its journal. Only ever taken once it is fenced.
+    pub recoverer: Option<Writer>,
+}
+
+/// Someone who may write to the volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    /// What lets it write.
+    pub key: ReservationKey,
+    /// Its incarnation, unless it has no slot: `fsck`, or a mount that has yet to claim one.
+    pub node: Option<NodeId>,
+}
+
+/// What happened in a recovery, for people to read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The generation of the incarnation that died.
+    pub generation: u32,
+    /// Its name.
+    pub dead: String,
+    /// The name of the node that replayed its journal.
+    pub recoverer: String,
+    /// When it ended, by the recoverer's clock.
+    pub ended_unix_ms: u64,
+    /// How long the recoverer watched the heartbeat stand still.
+    pub silence_ms: u32,
+    /// How long fencing took.
+    pub fence_ms: u32,
+    /// How long it took to get the slot lock.
+    pub lock_ms: u32,
+    /// How long the replay took.
+    pub replay_ms: u32,
+    /// How much longer than the replay the dead node's lease lasted.
+    pub lease_ms: u32,
+}
+
+impl Control {
+    /// The slot's tenant, if that is still the incarnation `node`.
+    pub fn tenant_if(&self, node: NodeId) -> Option<&Tenant> {
+        self.tenant.as_ref().filter(|_| self.generation == node.generation)
+    }
+}
+
+impl InSector for Control {
+    const MAGIC: [u8; 4] = *b"AmSc";
+
+    fn is_sound(&self) -> bool {
+        let names = self.last_recovery.iter().flat_map(|last| [&last.dead, &last.recoverer]);
+        let recoverer = self.tenant.as_ref().and_then(|tenant| tenant.recoverer?.node);
+        self.generation < u32::MAX
+            && names.chain([&self.name]).all(|name| name.len() <= NAME_BYTES_MAX)
+            && recoverer.is_none_or(|node| node.slot.0 < SLOTS_MAX)
+    }
+}
+
+/// A sign of life. Every write of it differs from all earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Whose it is.
+    pub key: ReservationKey,
+    /// Counts the writer's heartbeats.
+    pub count: u64,
+    /// Whom the writer reaches, while a survey is open.
+    pub reach: Option<Reach>,
+}
+
+impl InSector for Heartbeat {
+    const MAGIC: [u8; 4] = *b"AmHb";
+
+    fn is_sound(&self) -> bool {
+        true
+    }
+}
+
+/// One node's answer to a survey of the network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The number of the view that opened the survey.
+    pub survey: u64,
+    /// The node has tried for long enough that silence means a cut.
+    pub is_final: bool,
+    /// The peers that have answered it since the survey opened.
+    pub answered: SlotSet,
+}
+
+/// A set of slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotSet([u64; SLOTS_MAX as usize / 64]);
+
+impl SlotSet {
+    /// Adds `slot`.
+    pub fn insert(&mut self, slot: Slot) {
+        self.0[usize::from(slot.0 / 64)] |= 1 << (slot.0 % 64);
+    }
+
+    /// Whether `slot` is in the set.
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0.get(usize::from(slot.0 / 64)).is_some_and(|word| word >> (slot.0 % 64) & 1 == 1)
+    }
+
+    /// How many slots are in the set.
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::VolumeId;
+
+    const VOLUME: VolumeId = VolumeId([7; 16]);
+
+    fn largest_control() -> Control {
+        let name = "n".repeat(NAME_BYTES_MAX);
+        let key = ReservationKey(u64::MAX);
+        let node = NodeId { slot: Slot(SLOTS_MAX - 1), generation: u32::MAX };
+        let ms = u32::MAX;
+        Control {
+            generation: u32::MAX - 1,
+            name: name.clone(),
+            tenant: Some(Tenant {
+                key,
+                address: "[fe80::1]:65535".parse().unwrap(),
+                fenced: true,
+                recoverer: Some(Writer { key, node: Some(node) }),
+            }),
+            recoveries: u32::MAX,
+            last_recovery: Some(Recovery {
+                generation: u32::MAX,
+                dead: name.clone(),
+                recoverer: name,
+                ended_unix_ms: u64::MAX,
+                silence_ms: ms,
+                fence_ms: ms,
+                lock_ms: ms,
+                replay_ms: ms,
+                lease_ms: ms,
+            }),
+        }
+    }
+
+    #[test]
+    fn the_largest_values_fit_their_sectors() {
+        let control = largest_control();
+        assert_eq!(Control::decode(&control.encode(VOLUME, 3), VOLUME, 3), Some(control));
+        let reach = Reach { survey: u64::MAX, is_final: true, answered: SlotSet([u64::MAX; _]) };
+        let beat = Heartbeat { key: ReservationKey(u64::MAX), count: u64::MAX, reach: Some(reach) };
+        assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
+    }
+
+    #[test]
+    fn a_sector_that_is_damaged_or_belongs_elsewhere_is_refused() {
+        let sector = largest_control().encode(VOLUME, 3);
+        assert_eq!(Control::decode(&sector, VOLUME, 4), None);
+        assert_eq!(Control::decode(&sector, VolumeId([8; 16]), 3), None);
+        assert_eq!(Heartbeat::decode(&sector, VOLUME, 3), None);
+        for index in 0..sector.len() {
+            let mut damaged = sector;
+            damaged[index] ^= 1;
+            assert_eq!(Control::decode(&damaged, VOLUME, 3), None);
+        }
+    }
+}

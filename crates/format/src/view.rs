@@ -1,0 +1,238 @@
+//! The view on disk: who is a member, in one agreed sequence.
+//!
+//! A thousand members do not fit the one sector that a compare-and-write covers. So the [`Head`]
+//! holds the view's number and only the recent changes, and the rest lies in [`Page`]s. Writing
+//! the head is the only way to change the view. When it is full, the pages are first brought up
+//! to date, which changes nothing that a reader sees, and then the head starts afresh.
+//!
+//! The rest of the area is the lobby, where those who have no slot write their heartbeats.
+
+use serde::{Deserialize, Serialize};
+
+use crate::slot::ReservationKey;
+use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock};
+
+/// The most changes that the head holds.
+pub const CHANGES_MAX: usize = 48;
+
+/// How many slots one page describes.
+pub const PAGE_SLOTS: usize = 64;
+
+const LOBBY_START: u64 = 32;
+const LOBBY_SECTORS: u64 = 224;
+
+/// What the view says of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Every incarnation of an earlier generation is gone.
+    pub generation: u32,
+    /// How the incarnation of this generation stands.
+    pub state: State,
+}
+
+/// How an incarnation stands in the view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// It has not joined, and may not exist.
+    #[default]
+    Absent,
+    /// It is a member in good standing.
+    Active,
+    /// It is handing over its work.
+    Leaving,
+    /// It has gone quiet. It may clear itself.
+    Suspect,
+    /// It is to be fenced, alive or not.
+    Evicted,
+    /// It is fenced and its lease is out.
+    Expired,
+}
+
+impl State {
+    /// Whether the member is taken to be alive.
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Self::Active | Self::Leaving)
+    }
+}
+
+/// The first sector of the view area.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Rises by one with every write.
+    pub number: u64,
+    /// The key that holds the reservation when nobody else does. It is never removed.
+    pub sentinel: ReservationKey,
+    /// Who has the volume to itself. Nobody joins meanwhile.
+    pub exclusive: Option<ReservationKey>,
+    /// The number of the view that opened the survey of the network, while one is open.
+    pub survey: Option<u64>,
+    /// Every page is at least as new as this view.
+    pub folded: u64,
+    /// The slots that have changed since view `folded`. They override the pages.
+    pub changes: Vec<(Slot, Entry)>,
+}
+
+impl InSector for Head {
+    const MAGIC: [u8; 4] = *b"AmVh";
+
+    fn is_sound(&self) -> bool {
+        self.number < u64::MAX
+            && self.changes.len() <= CHANGES_MAX
+            && self.changes.iter().all(|(slot, _)| slot.0 < SLOTS_MAX)
+    }
+}
+
+/// The entries of [`PAGE_SLOTS`] slots as they were in one view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// That view's number.
+    pub number: u64,
+    /// The entries, by slot. The last page may have fewer.
+    pub entries: Vec<Entry>,
+}
+
+impl InSector for Page {
+    const MAGIC: [u8; 4] = *b"AmVp";
+
+    fn is_sound(&self) -> bool {
+        self.entries.len() <= PAGE_SLOTS
+    }
+}
+
+/// One whole view: the head, with the entry of every slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Roster {
+    /// The head that defines it.
+    pub head: Head,
+    /// The entries, by slot.
+    pub entries: Vec<Entry>,
+}
+
+impl Roster {
+    /// The view of a new volume.
+    pub fn empty(superblock: &Superblock, sentinel: ReservationKey) -> Self {
+        let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes: vec![] };
+        Self { head, entries: vec![Entry::default(); superblock.slots.into()] }
+    }
+
+    /// How many sectors the head and the pages take.
+    pub fn sectors(superblock: &Superblock) -> usize {
+        1 + usize::from(superblock.slots).div_ceil(PAGE_SLOTS)
+    }
+
+    /// Reads the head and the pages. `None` if they are damaged, or if they do not belong together
+    /// because the read overlapped a write.
+    pub fn decode(sectors: &[Sector], superblock: &Superblock) -> Option<Self> {
+        let (head, pages) = sectors.split_first()?;
+        let head = Head::decode(head, superblock.volume, 0)?;
+        let mut entries = Vec::with_capacity(superblock.slots.into());
+        for (index, page) in (0..).zip(pages) {
+            let page = Page::decode(page, superblock.volume, index)?;
+            if !(head.folded..=head.number).contains(&page.number) {
+                return None;
+            }
+            entries.extend(page.entries);
+        }
+        for (slot, entry) in &head.changes {
+            *entries.get_mut(usize::from(slot.0))? = *entry;
+        }
+        (entries.len() == superblock.slots.into()).then_some(Self { head, entries })
+    }
+
+    /// The pages as they are once brought up to this view.
+    pub fn pages(&self, superblock: &Superblock) -> Vec<Sector> {
+        let page = |(index, entries): (u16, &[Entry])| {
+            Page { number: self.head.number, entries: entries.to_vec() }.encode(superblock.volume, index)
+        };
+        (0..).zip(self.entries.chunks(PAGE_SLOTS)).map(page).collect()
+    }
+
+    /// How `node` stands: `None` once it is gone, and `Absent` while it has yet to join.
+    pub fn state(&self, node: NodeId) -> Option<State> {
+        let entry = self.entries.get(usize::from(node.slot.0))?;
+        match entry.generation.cmp(&node.generation) {
+            std::cmp::Ordering::Less => Some(State::Absent),
+            std::cmp::Ordering::Equal => Some(entry.state),
+            std::cmp::Ordering::Greater => None,
+        }
+    }
+
+    /// Whether `node` is expired or gone. That never changes back.
+    pub fn is_over(&self, node: NodeId) -> bool {
+        matches!(self.state(node), None | Some(State::Expired))
+    }
+
+    /// Moves `node` to the state `to`, if it stands in one of the states `from`.
+    pub fn shift(&mut self, node: NodeId, from: &[State], to: State) {
+        if self.state(node).is_some_and(|state| state != State::Absent && from.contains(&state)) {
+            self.entries[usize::from(node.slot.0)].state = to;
+        }
+    }
+
+    /// Marks `node` as gone, whether or not it ever joined.
+    pub fn remove(&mut self, node: NodeId) {
+        if self.state(node).is_some() {
+            let generation = node.generation.saturating_add(1);
+            self.entries[usize::from(node.slot.0)] = Entry { generation, state: State::Absent };
+        }
+    }
+
+    /// Every member, in the order of slots.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, State)> {
+        let present = (0..).zip(&self.entries).filter(|(_, entry)| entry.state != State::Absent);
+        present.map(|(slot, entry)| (NodeId { slot: Slot(slot), generation: entry.generation }, entry.state))
+    }
+}
+
+/// The number and the offset of the lobby sector where `key` beats. Several keys may share one.
+pub fn lobby_sector(superblock: &Superblock, key: ReservationKey) -> (u16, u64) {
+    let index = key.0 % LOBBY_SECTORS;
+    // Numbered past the slots, whose heartbeats have the same form.
+    (SLOTS_MAX + index as u16, superblock.view_area().start + (LOBBY_START + index) * SECTOR_BYTES as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+
+    fn superblock() -> Superblock {
+        Superblock::plan(1 << 40, Plan { slots: Some(SLOTS_MAX), journal_bytes: None }, || 1).unwrap()
+    }
+
+    fn sectors(head: &Roster, pages: &Roster) -> Vec<Sector> {
+        [vec![head.head.encode(superblock().volume, 0)], pages.pages(&superblock())].concat()
+    }
+
+    #[test]
+    fn the_largest_view_fits_and_stays_clear_of_the_lobby() {
+        let (superblock, key) = (superblock(), ReservationKey(u64::MAX));
+        let entry = Entry { generation: u32::MAX, state: State::Expired };
+        let number = u64::MAX - 1;
+        let changes = vec![(Slot(SLOTS_MAX - 1), entry); CHANGES_MAX];
+        let head = Head {
+            number,
+            sentinel: key,
+            exclusive: Some(key),
+            survey: Some(number),
+            folded: number,
+            changes,
+        };
+        let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
+        assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));
+        assert!(Roster::sectors(&superblock) as u64 <= LOBBY_START);
+        let (_, last) = lobby_sector(&superblock, ReservationKey(LOBBY_SECTORS - 1));
+        assert_eq!(last + SECTOR_BYTES as u64, superblock.view_area().end);
+    }
+
+    #[test]
+    fn pages_from_before_the_fold_or_after_the_head_are_refused() {
+        let at = |number, folded| {
+            let mut roster = Roster::empty(&superblock(), ReservationKey(1));
+            (roster.head.number, roster.head.folded) = (number, folded);
+            roster
+        };
+        let accepted = |page| Roster::decode(&sectors(&at(9, 5), &at(page, 0)), &superblock()).is_some();
+        assert_eq!([4, 5, 9, 10].map(accepted), [false, true, true, false]);
+    }
+}
