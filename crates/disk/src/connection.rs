@@ -1,0 +1,316 @@
+//! One connection, from its login to its last write: numbering, collecting data, and answering.
+//!
+//! It runs on one thread and hands nothing off: a command that meets no fault and no slow sync is received,
+//! carried out and answered in one turn. What an initiator can make it hold is bounded, and whatever the
+//! initiator does wrong ends this connection only.
+
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use allmend_env::timeout;
+use allmend_iscsi::wire::framing::{Inbox, SEGMENT_BYTES_MAX};
+use allmend_iscsi::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode};
+use allmend_iscsi::wire::text::Keys;
+use allmend_iscsi::wire::violation;
+use bytes::Bytes;
+use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
+use futures::stream::{Aborted, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::answers::Answers;
+use crate::scsi::{Outcome, Session, Task};
+use crate::target::Target;
+use crate::{TARGET_NAME, login};
+
+/// How many commands an initiator may have outstanding.
+pub(crate) const QUEUE_DEPTH: u32 = 128;
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// With this much unsent, the connection takes on no more work.
+const BACKLOG_BYTES_MAX: usize = 2 << 20;
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Both ends of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Addresses {
+    pub local: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+/// A command whose data is being asked for.
+struct Transfer {
+    task: Task,
+    command: Header,
+    data: Vec<u8>,
+    burst_end: usize,
+    bursts: u32,
+    data_sn: u32,
+}
+
+struct Connection {
+    /// None in a discovery session.
+    session: Option<Rc<Session>>,
+    portal: SocketAddr,
+    answers: Answers,
+    transfers: FxHashMap<u32, Transfer>,
+    running: FuturesUnordered<Abortable<LocalBoxFuture<'static, (Header, Outcome)>>>,
+    aborts: FxHashMap<u32, AbortHandle>,
+    logged_out: bool,
+}
+
+/// Serves a connection to its end, and then sees out the writes that it left in flight.
+pub(crate) async fn serve(
+    target: Arc<Target>,
+    addresses: Addresses,
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) {
+    let complain = |error: io::Error| {
+        if error.kind() == io::ErrorKind::InvalidData {
+            target.protocol_errors.fetch_add(1, Relaxed);
+            tracing::warn!("closed the connection from {}: {error}", addresses.peer);
+        } else {
+            tracing::debug!("the connection from {} ended: {error}", addresses.peer);
+        }
+    };
+    let mut inbox = Inbox::default();
+    let login = login::admit(target.chap.as_ref(), &mut inbox, &mut reader, &mut writer);
+    let admitted = match timeout(LOGIN_TIMEOUT, login).await {
+        Ok(Ok(admitted)) => admitted,
+        Ok(Err(error)) => return complain(error),
+        Err(_) => return complain(violation("it did not log in")),
+    };
+    let (session, hung_up) = admitted.port.map(|port| Session::begin(&target, port, addresses.peer)).unzip();
+    let mut connection = Connection {
+        session,
+        portal: addresses.local,
+        answers: Answers::after_login(admitted.answer, admitted.limits),
+        transfers: FxHashMap::default(),
+        running: FuturesUnordered::new(),
+        aborts: FxHashMap::default(),
+        logged_out: false,
+    };
+    let hung_up = async {
+        match hung_up {
+            Some(hung_up) => drop(hung_up.await),
+            None => std::future::pending().await,
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        () = hung_up => Err(io::Error::other("it was superseded, or told to end")),
+        result = connection.run(&mut inbox, &mut reader, &mut writer) => result,
+    };
+    connection.session.iter().for_each(|session| session.ended.set(true));
+    if result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::InvalidData) {
+        // The answer to a logout, or the reject that says what was wrong.
+        let _ = timeout(FAREWELL_TIMEOUT, connection.answers.outbox.send_all(&mut writer)).await;
+    }
+    result.unwrap_or_else(complain);
+    drop((reader, writer));
+    connection.wind_up(inbox.take_partial()).await;
+}
+
+impl Connection {
+    async fn run(
+        &mut self,
+        inbox: &mut Inbox,
+        reader: &mut (impl AsyncRead + Unpin),
+        writer: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        loop {
+            // All that can be done without waiting, so that the answers leave together.
+            while self.has_room() && !self.logged_out {
+                if let Some(Some(finished)) = self.running.next().now_or_never() {
+                    self.finish(finished)?;
+                } else if let Some(pdu) = inbox.take().inspect_err(|oversized| self.answers.reject(oversized.0))? {
+                    let header = pdu.header;
+                    self.receive(pdu).inspect_err(|_| self.answers.reject(header))?;
+                } else {
+                    break;
+                }
+            }
+            if self.logged_out {
+                return Ok(());
+            }
+            let (has_room, outbox) = (self.has_room(), &mut self.answers.outbox);
+            let (has_answers, has_work) = (!outbox.is_empty(), !self.running.is_empty());
+            tokio::select! {
+                biased;
+                sent = async { timeout(SEND_TIMEOUT, outbox.send_some(writer)).await }, if has_answers => {
+                    sent.map_err(|_| violation("it has stopped reading"))??;
+                }
+                Some(finished) = self.running.next(), if has_room && has_work => self.finish(finished)?,
+                filled = inbox.fill(reader), if has_room => filled?,
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.answers.outbox.len() < BACKLOG_BYTES_MAX
+    }
+
+    fn outstanding(&self) -> usize {
+        self.transfers.len() + self.aborts.len()
+    }
+
+    fn receive(&mut self, Pdu { header, data }: Pdu) -> io::Result<()> {
+        let session = self.session.clone();
+        match (header.opcode(), &session) {
+            (opcode::DATA_OUT, _) => return self.take_data(header, &data),
+            (opcode::COMMAND | opcode::TASK_REQUEST, Some(_)) => {}
+            (opcode::NOP_OUT | opcode::TEXT_REQUEST | opcode::LOGOUT_REQUEST, _) => {}
+            (kind, _) => return Err(violation(format!("a PDU of kind {kind:#04x} has no place here"))),
+        }
+        if !self.answers.accepts(header) {
+            return Ok(());
+        }
+        let answer = |kind| Header::new(kind).with_task_tag(header.task_tag());
+        match (header.opcode(), &session) {
+            (opcode::COMMAND, Some(session)) => return self.take_command(session, header, data),
+            (opcode::TASK_REQUEST, Some(session)) => {
+                let response = self.manage_tasks(session, header);
+                self.answer(answer(opcode::TASK_RESPONSE).with_response(response), Bytes::new());
+            }
+            (opcode::NOP_OUT, _) if header.task_tag() == NO_TAG => {}
+            (opcode::NOP_OUT, _) => self.answer(answer(opcode::NOP_IN).with_transfer_tag(NO_TAG), data),
+            (opcode::TEXT_REQUEST, _) => {
+                let mut keys = Keys::default();
+                if matches!(Keys::parse(&data).get("SendTargets"), Some("All" | "" | TARGET_NAME)) {
+                    keys.push("TargetName", TARGET_NAME).push("TargetAddress", format!("{},1", self.portal));
+                }
+                self.answer(answer(opcode::TEXT_RESPONSE).with_transfer_tag(NO_TAG), keys.encode());
+            }
+            _ => {
+                self.abort_all();
+                self.answer(answer(opcode::LOGOUT_RESPONSE), Bytes::new());
+                self.logged_out = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, header: Header, data: Bytes) {
+        self.answers.open_window(self.outstanding());
+        self.answers.status(header, data);
+    }
+
+    fn take_command(&mut self, session: &Rc<Session>, command: Header, data: Bytes) -> io::Result<()> {
+        let tag = command.task_tag();
+        let wanted_bytes = if command.has(flag::WRITE) { command.expected_bytes() } else { 0 };
+        if data.len() > wanted_bytes || self.aborts.contains_key(&tag) || self.transfers.contains_key(&tag) {
+            return Err(violation("a command with too much data, or with a tag that is in use"));
+        }
+        // Immediate commands stand outside the window, and so need a limit of their own.
+        if self.outstanding() > QUEUE_DEPTH as usize {
+            self.answers.queue_is_full(command);
+            return Ok(());
+        }
+        let task = session.task(command);
+        // A command that is too large will fail without its data.
+        if data.len() == wanted_bytes || wanted_bytes > SEGMENT_BYTES_MAX {
+            self.start(task, command, data);
+        } else {
+            self.ask_for_data(Transfer { task, command, data: data.into(), burst_end: 0, bursts: 0, data_sn: 0 });
+        }
+        Ok(())
+    }
+
+    fn ask_for_data(&mut self, mut transfer: Transfer) {
+        let missing = transfer.data.len()..transfer.command.expected_bytes();
+        transfer.burst_end = self.answers.ask_for_data(transfer.command, transfer.bursts, missing);
+        (transfer.bursts, transfer.data_sn) = (transfer.bursts + 1, 0);
+        self.transfers.insert(transfer.command.task_tag(), transfer);
+    }
+
+    fn take_data(&mut self, header: Header, data: &[u8]) -> io::Result<()> {
+        // Data may have been on its way when its command was aborted.
+        let Some(mut transfer) = self.transfers.remove(&header.task_tag()) else { return Ok(()) };
+        if (header.data_sn(), header.buffer_offset()) != (transfer.data_sn, transfer.data.len())
+            || transfer.data.len() + data.len() > transfer.burst_end
+        {
+            return Err(violation("data out of order, or more than was asked for"));
+        }
+        transfer.data.extend_from_slice(data);
+        transfer.data_sn = transfer.data_sn.wrapping_add(1);
+        if transfer.data.len() == transfer.command.expected_bytes() {
+            self.start(transfer.task, transfer.command, transfer.data.into());
+        } else if transfer.data.len() == transfer.burst_end {
+            self.ask_for_data(transfer);
+        } else {
+            self.transfers.insert(header.task_tag(), transfer);
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, task: Task, command: Header, data: Bytes) {
+        let (abort, registration) = AbortHandle::new_pair();
+        self.aborts.insert(command.task_tag(), abort);
+        let run = async move { (command, task.execute(data).await) };
+        self.running.push(Abortable::new(run.boxed_local(), registration));
+    }
+
+    fn finish(&mut self, finished: Result<(Header, Outcome), Aborted>) -> io::Result<()> {
+        let Ok((command, outcome)) = finished else { return Ok(()) };
+        self.aborts.remove(&command.task_tag());
+        if self.session.as_ref().is_some_and(|session| session.loses_answer()) {
+            return Err(io::Error::other("an answer was lost on purpose"));
+        }
+        self.answers.open_window(self.outstanding());
+        self.answers.conclude(command, outcome);
+        Ok(())
+    }
+
+    /// Carries out a task management function, and returns its response code.
+    fn manage_tasks(&mut self, session: &Session, request: Header) -> u8 {
+        const ABORT_TASK: u8 = 1;
+        const ABORT_TASK_SET: u8 = 2;
+        const UNIT_RESET: u8 = 5;
+        const WARM_RESET: u8 = 6;
+        const COMPLETE: u8 = 0;
+        const NO_SUCH_TASK: u8 = 1;
+        const UNSUPPORTED: u8 = 5;
+        match request.flags() & !flag::FINAL {
+            ABORT_TASK => {
+                let tag = request.transfer_tag();
+                let was_running = self.aborts.remove(&tag).inspect(AbortHandle::abort).is_some();
+                if !was_running && self.transfers.remove(&tag).is_none() {
+                    return NO_SUCH_TASK;
+                }
+            }
+            ABORT_TASK_SET => self.abort_all(),
+            UNIT_RESET | WARM_RESET => {
+                self.abort_all();
+                session.target.reset();
+            }
+            _ => return UNSUPPORTED,
+        }
+        COMPLETE
+    }
+
+    fn abort_all(&mut self) {
+        self.transfers.clear();
+        self.aborts.clear();
+        self.running.clear();
+    }
+
+    /// The initiator is gone. What it had half sent may tear, and what it had sent may still land.
+    async fn wind_up(mut self, partial: Option<Pdu>) {
+        let Some(session) = self.session else { return };
+        for transfer in self.transfers.values() {
+            transfer.task.tear(&transfer.data);
+        }
+        if let Some(Pdu { header, data }) = partial.filter(|pdu| pdu.header.opcode() == opcode::COMMAND)
+            && self.answers.accepts(header)
+        {
+            session.task(header).tear(&data);
+        }
+        while self.running.next().await.is_some() {}
+    }
+}

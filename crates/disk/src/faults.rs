@@ -1,0 +1,186 @@
+//! The faults that can be asked for, and the seeded dice that decide where they strike.
+//!
+//! Save for I/O errors and flipped bits, each is something that a correct array may do.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::SECTOR;
+
+/// How badly the disk behaves. A rate is a chance for each command, from 0 to 1; zero turns a fault off.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Writes land in instalments, so that a death, a preemption or a crash leaves some of their sectors.
+    pub torn_writes: bool,
+    /// A write in flight when its connection ends may land up to this much later.
+    pub late_writes_ms: u32,
+    /// Turns the volatile cache on. A FUA write is readable for up to this long before it is durable.
+    pub write_cache_us: u32,
+    /// Reads that are made in two instalments, a moment apart.
+    pub torn_read_rate: f64,
+    /// Added to every command.
+    pub latency_us: u32,
+    /// Up to this much more, at random, which also reorders commands.
+    pub jitter_us: u32,
+    /// Commands that are held for up to `spike_ms`.
+    pub spike_rate: f64,
+    /// The longest spike.
+    pub spike_ms: u32,
+    /// The whole disk stalls this often, for `stall_ms`.
+    pub stall_every_ms: u32,
+    /// How long each of those stalls lasts.
+    pub stall_ms: u32,
+    /// Where reads and writes are slow.
+    pub slow_ranges: Vec<SlowRange>,
+    /// Where they fail every time.
+    pub bad_ranges: Vec<BadRange>,
+    /// Reads that fail.
+    pub read_error_rate: f64,
+    /// Writes that fail, having perhaps landed in part.
+    pub write_error_rate: f64,
+    /// Reads that return one wrong bit. The medium stays right.
+    pub flip_rate: f64,
+    /// Commands that take effect, and then lose their connection instead of being answered.
+    pub lost_answer_rate: f64,
+}
+
+/// A range in which every command is delayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowRange {
+    /// Where it begins.
+    pub offset: u64,
+    /// How long it is.
+    pub bytes: u64,
+    /// What it adds to a command that touches it.
+    pub delay_ms: u32,
+}
+
+/// A range in which commands fail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BadRange {
+    /// Where it begins.
+    pub offset: u64,
+    /// How long it is.
+    pub bytes: u64,
+    /// Whether reads fail.
+    pub reads: bool,
+    /// Whether writes fail.
+    pub writes: bool,
+}
+
+impl Default for Faults {
+    /// Only tearing.
+    fn default() -> Faults {
+        Faults {
+            torn_writes: true,
+            late_writes_ms: 0,
+            write_cache_us: 0,
+            torn_read_rate: 0.0,
+            latency_us: 0,
+            jitter_us: 0,
+            spike_rate: 0.0,
+            spike_ms: 0,
+            stall_every_ms: 0,
+            stall_ms: 0,
+            slow_ranges: Vec::new(),
+            bad_ranges: Vec::new(),
+            read_error_rate: 0.0,
+            write_error_rate: 0.0,
+            flip_rate: 0.0,
+            lost_answer_rate: 0.0,
+        }
+    }
+}
+
+impl Faults {
+    /// A mix of what a correct array may do. None of it may cost a caller an error.
+    pub fn nasty() -> Faults {
+        Faults {
+            late_writes_ms: 2000,
+            write_cache_us: 500,
+            torn_read_rate: 0.1,
+            jitter_us: 500,
+            spike_rate: 0.002,
+            spike_ms: 50,
+            lost_answer_rate: 0.0005,
+            ..Faults::default()
+        }
+    }
+
+    /// These faults, with the named fields replaced.
+    pub fn changed(&self, changes: Map<String, Value>) -> serde_json::Result<Faults> {
+        let mut fields: Map<String, Value> = serde_json::from_value(serde_json::to_value(self)?)?;
+        fields.extend(changes);
+        serde_json::from_value(fields.into())
+    }
+
+    pub(crate) fn slowness(&self, range: &Range<u64>) -> Duration {
+        let touched = self.slow_ranges.iter().filter(|slow| overlaps(range, slow.offset, slow.bytes));
+        Duration::from_millis(touched.map(|slow| slow.delay_ms).max().unwrap_or(0).into())
+    }
+
+    pub(crate) fn is_bad(&self, range: &Range<u64>, fails: impl Fn(&BadRange) -> bool) -> bool {
+        self.bad_ranges.iter().any(|bad| fails(bad) && overlaps(range, bad.offset, bad.bytes))
+    }
+
+    /// Whether a disk that has been up this long is in one of its regular stalls.
+    pub(crate) fn stalls_at(&self, uptime: Duration) -> bool {
+        let every = u128::from(self.stall_every_ms);
+        every > 0 && every - uptime.as_millis() % every <= self.stall_ms.into()
+    }
+}
+
+fn overlaps(range: &Range<u64>, offset: u64, bytes: u64) -> bool {
+    range.start.max(offset) < range.end.min(offset.saturating_add(bytes))
+}
+
+/// One connection's source of chance.
+pub(crate) struct Dice(RefCell<SmallRng>);
+
+/// The sectors of a transfer, dealt into two sets of runs. Offsets count from the transfer's start.
+#[derive(Default)]
+pub(crate) struct Halves {
+    pub first: Vec<Range<usize>>,
+    pub second: Vec<Range<usize>>,
+}
+
+impl Dice {
+    pub fn new(seed: u64) -> Dice {
+        Dice(RefCell::new(SmallRng::seed_from_u64(seed)))
+    }
+
+    pub fn chance(&self, rate: f64) -> bool {
+        rate > 0.0 && self.0.borrow_mut().random::<f64>() < rate
+    }
+
+    pub fn up_to(&self, most: u64) -> u64 {
+        if most == 0 { 0 } else { self.0.borrow_mut().random_range(0..=most) }
+    }
+
+    /// Cuts at a few random sectors and deals the runs out in turn. A lone sector goes either way.
+    pub fn halve(&self, bytes: usize) -> Halves {
+        const CUTS_MAX: u64 = 7;
+        let sectors = bytes as u64 / SECTOR;
+        let mut edges = vec![0, sectors];
+        if sectors > 1 {
+            edges.extend((0..=self.up_to(CUTS_MAX - 1)).map(|_| 1 + self.up_to(sectors - 2)));
+        }
+        edges.sort_unstable();
+        edges.dedup();
+        let mut halves = Halves::default();
+        for (turn, edges) in (self.up_to(1)..).zip(edges.windows(2)) {
+            let half = if turn % 2 == 0 { &mut halves.first } else { &mut halves.second };
+            half.push((edges[0] * SECTOR) as usize..(edges[1] * SECTOR) as usize);
+        }
+        halves
+    }
+}

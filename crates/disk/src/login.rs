@@ -1,0 +1,196 @@
+//! The target's side of a login: who is there, whether they know the secret, and how data will move.
+
+use std::io;
+
+use allmend_iscsi::Chap;
+use allmend_iscsi::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
+use allmend_iscsi::wire::pdu::{Header, Pdu, flag, opcode, stage};
+use allmend_iscsi::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
+use allmend_iscsi::wire::{chap, violation};
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::TARGET_NAME;
+use crate::connection::QUEUE_DEPTH;
+use crate::reservations::Port;
+
+const NAME_BYTES_MAX: usize = 223;
+
+/// A login that has succeeded, but for its last answer: that must wait until the old session is over.
+pub(crate) struct Admitted {
+    /// None for a discovery session.
+    pub port: Option<Port>,
+    pub limits: Limits,
+    pub answer: Pdu,
+}
+
+/// A login status, and what it means.
+struct Refusal(u16, &'static str);
+
+const MALFORMED: Refusal = Refusal(0x0200, "a malformed login");
+const NOT_AUTHENTICATED: Refusal = Refusal(0x0201, "a login without the right CHAP user and secret");
+
+enum Authentication {
+    Required,
+    Chosen,
+    Challenged { id: u8, challenge: Vec<u8> },
+    Done,
+}
+
+struct Login<'a> {
+    chap: Option<&'a Chap>,
+    authentication: Authentication,
+    /// Known from the first request on.
+    identity: Option<Option<Port>>,
+    limits: Limits,
+    declared_limit: bool,
+}
+
+pub(crate) async fn admit(
+    chap: Option<&Chap>,
+    inbox: &mut Inbox,
+    reader: &mut (impl AsyncRead + Unpin),
+    writer: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<Admitted> {
+    let authentication = if chap.is_some() { Authentication::Required } else { Authentication::Done };
+    let mut login = Login { chap, authentication, identity: None, limits: Limits::default(), declared_limit: false };
+    let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
+    loop {
+        let Pdu { header: request, data } = inbox.receive(reader).await?;
+        text.extend_from_slice(&data);
+        let header = Header::new(opcode::LOGIN_RESPONSE)
+            .with_stages(request.stages().0, None)
+            .with_isid(request.isid())
+            .with_task_tag(request.task_tag())
+            .with_stat_sn(stat_sn)
+            .with_exp_cmd_sn(request.cmd_sn())
+            .with_max_cmd_sn(request.cmd_sn().wrapping_add(QUEUE_DEPTH - 1));
+        stat_sn = stat_sn.wrapping_add(1);
+        match login.step(request, &mut text) {
+            Ok((keys, next)) => {
+                let header = header.with_stages(request.stages().0, next);
+                if next == Some(stage::FULL_FEATURE) {
+                    let answer = Pdu { header: header.with_tsih(1), data: keys.encode() };
+                    return Ok(Admitted { port: login.identity.flatten(), limits: login.limits, answer });
+                }
+                outbox.push(header, keys.encode());
+                outbox.send_all(writer).await?;
+            }
+            Err(Refusal(status, reason)) => {
+                outbox.push(header.with_login_status(status), Bytes::new());
+                outbox.send_all(writer).await?;
+                return Err(violation(reason));
+            }
+        }
+    }
+}
+
+impl Login<'_> {
+    /// The answer to one request, and the stage to go on to.
+    fn step(&mut self, request: Header, text: &mut Vec<u8>) -> Result<(Keys, Option<u8>), Refusal> {
+        let (present, next) = request.stages();
+        let moving = request.has(flag::FINAL);
+        if request.opcode() != opcode::LOGIN_REQUEST {
+            return Err(Refusal(0x020b, "something else than a login"));
+        }
+        if present > stage::OPERATIONAL || (moving && (next <= present || next == 2)) || text.len() > TEXT_BYTES_MAX {
+            return Err(MALFORMED);
+        }
+        if request.status() != 0 {
+            return Err(Refusal(0x0205, "an unknown version of iSCSI"));
+        }
+        if request.tsih() != 0 {
+            return Err(Refusal(0x020a, "a second connection for one session"));
+        }
+        let mut answer = Keys::default();
+        if request.has(flag::CONTINUE) {
+            return Ok((answer, None));
+        }
+        let keys = Keys::parse(&std::mem::take(text));
+        if self.identity.is_none() {
+            self.identity = Some(identify(&keys, request.isid())?);
+            answer.push("TargetPortalGroupTag", 1);
+        }
+        if present == stage::SECURITY {
+            self.authenticate(&keys, &mut answer)?;
+        }
+        let authenticated = matches!(self.authentication, Authentication::Done);
+        if present == stage::OPERATIONAL && !authenticated {
+            return Err(NOT_AUTHENTICATED);
+        }
+        self.negotiate(&keys, &mut answer);
+        if present == stage::OPERATIONAL && !std::mem::replace(&mut self.declared_limit, true) {
+            answer.push("MaxRecvDataSegmentLength", SEGMENT_BYTES_MAX);
+        }
+        Ok((answer, (moving && authenticated).then_some(next)))
+    }
+
+    fn authenticate(&mut self, keys: &Keys, answer: &mut Keys) -> Result<(), Refusal> {
+        let offers = |key, value| keys.get(key).is_some_and(|list| list.split(',').any(|item| item == value));
+        self.authentication = match (&self.authentication, self.chap) {
+            (Authentication::Done, _) if keys.get("AuthMethod").is_none() => return Ok(()),
+            (Authentication::Done, None) if offers("AuthMethod", "None") => {
+                answer.push("AuthMethod", "None");
+                Authentication::Done
+            }
+            (Authentication::Required, _) if offers("AuthMethod", "CHAP") => {
+                answer.push("AuthMethod", "CHAP");
+                Authentication::Chosen
+            }
+            (Authentication::Chosen, _) if offers("CHAP_A", chap::MD5) => {
+                let id = allmend_env::random() as u8;
+                let challenge = [allmend_env::random(), allmend_env::random()].map(u64::to_le_bytes).concat();
+                answer.push("CHAP_A", chap::MD5).push("CHAP_I", id).push("CHAP_C", chap::encode_binary(&challenge));
+                Authentication::Challenged { id, challenge }
+            }
+            // We have no second secret, so an initiator that challenges us in turn is refused.
+            (Authentication::Challenged { id, challenge }, Some(user))
+                if keys.get("CHAP_N") == Some(&user.user)
+                    && keys.get("CHAP_C").is_none()
+                    && keys.get("CHAP_R").and_then(chap::decode_binary) == Some(user.respond(*id, challenge).into()) =>
+            {
+                Authentication::Done
+            }
+            _ => return Err(NOT_AUTHENTICATED),
+        };
+        Ok(())
+    }
+
+    fn negotiate(&mut self, keys: &Keys, answer: &mut Keys) {
+        self.limits.learn(keys);
+        for (key, value) in keys.iter() {
+            match key {
+                "InitiatorName" | "InitiatorAlias" | "TargetName" | "SessionType" | "AuthMethod" => continue,
+                "MaxRecvDataSegmentLength" | "CHAP_A" | "CHAP_N" | "CHAP_R" => continue,
+                "HeaderDigest" | "DataDigest" if value.split(',').any(|digest| digest == "None") => {
+                    answer.push(key, "None")
+                }
+                "HeaderDigest" | "DataDigest" => answer.push(key, "Reject"),
+                "InitialR2T" | "DataPDUInOrder" | "DataSequenceInOrder" => answer.push(key, "Yes"),
+                "ImmediateData" => answer.push(key, if self.limits.immediate_data { "Yes" } else { "No" }),
+                "IFMarker" | "OFMarker" => answer.push(key, "No"),
+                "MaxConnections" | "MaxOutstandingR2T" => answer.push(key, 1),
+                "ErrorRecoveryLevel" | "DefaultTime2Retain" => answer.push(key, 0),
+                "DefaultTime2Wait" => answer.push(key, keys.number(key).unwrap_or(0)),
+                "MaxBurstLength" => answer.push(key, self.limits.burst_bytes),
+                "FirstBurstLength" => answer.push(key, self.limits.first_burst_bytes.min(self.limits.burst_bytes)),
+                _ => answer.push(key, "NotUnderstood"),
+            };
+        }
+    }
+}
+
+fn identify(keys: &Keys, isid: u64) -> Result<Option<Port>, Refusal> {
+    const INCOMPLETE: Refusal = Refusal(0x0207, "a login that does not name both ends");
+    let name = keys.get("InitiatorName").ok_or(INCOMPLETE)?;
+    if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
+        return Err(MALFORMED);
+    }
+    if keys.get("SessionType") == Some("Discovery") {
+        return Ok(None);
+    }
+    if keys.get("TargetName").ok_or(INCOMPLETE)? != TARGET_NAME {
+        return Err(Refusal(0x0203, "a login to another target"));
+    }
+    Ok(Some(Port { name: name.to_owned(), isid }))
+}

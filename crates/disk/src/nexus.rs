@@ -1,0 +1,140 @@
+//! One initiator port as the target knows it, and the gate that makes fencing true.
+//!
+//! Every change to the medium is made inside [`Nexus::land`], which checks the port's rights while it holds
+//! the gate. Whoever takes a right away then passes through the same gate. So when a preemption or a new
+//! login returns, each earlier write has either landed or never will. The gate belongs to one port, and
+//! costs its writes one uncontended lock.
+
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, Ordering::SeqCst};
+
+use allmend_iscsi::wire::scsi::{Sense, sense_key};
+use tokio::sync::oneshot;
+
+use crate::counters::{InitiatorReport, Tally};
+use crate::held;
+use crate::reservations::{Access, Port};
+use crate::scsi::Failure;
+
+pub(crate) struct Nexus {
+    pub port: Port,
+    pub tally: Tally,
+    /// The key that it has, or last had.
+    pub key: AtomicU64,
+    gate: Mutex<()>,
+    access: AtomicU8,
+    session: AtomicU64,
+    aborts: AtomicU64,
+    /// The sense code of a unit attention that waits to be reported, or zero.
+    attention: AtomicU16,
+    connection: Mutex<Option<Connected>>,
+}
+
+struct Connected {
+    peer: SocketAddr,
+    /// Dropping it tells the connection to end.
+    hang_up: Option<oneshot::Sender<()>>,
+}
+
+/// A command's claim to go on. It lapses at the port's next login or abort.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Ticket {
+    session: u64,
+    aborts: u64,
+}
+
+impl Nexus {
+    pub fn new(port: Port, access: Access, key: u64) -> Nexus {
+        Nexus {
+            port,
+            tally: Tally::default(),
+            key: AtomicU64::new(key),
+            gate: Mutex::default(),
+            access: AtomicU8::new(access as u8),
+            session: AtomicU64::new(0),
+            aborts: AtomicU64::new(0),
+            attention: AtomicU16::new(0),
+            connection: Mutex::default(),
+        }
+    }
+
+    /// Ends the last session and begins another. The receiver resolves when that one is to end.
+    pub fn begin_session(&self, peer: SocketAddr) -> (u64, oneshot::Receiver<()>) {
+        let (hang_up, hung_up) = oneshot::channel();
+        let mut connection = held(self.connection.lock());
+        *connection = Some(Connected { peer, hang_up: Some(hang_up) });
+        let session = self.session.fetch_add(1, SeqCst) + 1;
+        drop(connection);
+        self.drain();
+        self.tally.logins.add(1);
+        (session, hung_up)
+    }
+
+    pub fn hang_up(&self) {
+        if let Some(connected) = &mut *held(self.connection.lock()) {
+            connected.hang_up = None;
+        }
+    }
+
+    pub fn ticket(&self, session: u64) -> Ticket {
+        Ticket { session, aborts: self.aborts.load(SeqCst) }
+    }
+
+    pub fn check(&self, ticket: Ticket, needed: Access) -> Result<(), Failure> {
+        if ticket != self.ticket(self.session.load(SeqCst)) {
+            Err(Failure::Aborted)
+        } else if self.access.load(SeqCst) < needed as u8 {
+            Err(Failure::Conflict)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes a change to the medium, if the port still may.
+    pub fn land<T>(&self, ticket: Ticket, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
+        let _gate = held(self.gate.lock());
+        self.check(ticket, Access::Write)?;
+        change().map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
+    }
+
+    /// Returns once nothing that the new access forbids can still land.
+    pub fn set_access(&self, access: Access) {
+        if self.access.swap(access as u8, SeqCst) > access as u8 {
+            self.drain();
+        }
+    }
+
+    /// Returns once no command received so far can still land.
+    pub fn abort(&self) {
+        self.aborts.fetch_add(1, SeqCst);
+        self.drain();
+    }
+
+    fn drain(&self) {
+        drop(held(self.gate.lock()));
+    }
+
+    pub fn raise_attention(&self, sense: Sense) {
+        self.attention.store(sense.code, SeqCst);
+    }
+
+    pub fn take_attention(&self) -> Option<Sense> {
+        let code = self.attention.swap(0, SeqCst);
+        (code != 0).then_some(Sense { key: sense_key::UNIT_ATTENTION, code })
+    }
+
+    pub fn report(&self, registered: bool) -> InitiatorReport {
+        let connection = held(self.connection.lock());
+        let hang_up = connection.as_ref().and_then(|connected| connected.hang_up.as_ref());
+        InitiatorReport {
+            name: self.port.name.clone(),
+            isid: self.port.isid,
+            address: connection.as_ref().map(|connected| connected.peer.to_string()).unwrap_or_default(),
+            connected: hang_up.is_some_and(|hang_up| !hang_up.is_closed()),
+            key: self.key.load(SeqCst),
+            registered,
+            counters: self.tally.read(),
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! The commands that touch the medium, and every way in which they may be unkind.
+//!
+//! A delayed write lands in two instalments, one on each side of its delay. Whatever falls between them
+//! finds it torn: a read, a crash, a preemption, or the death of its initiator.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use allmend_iscsi::SECTOR_BYTES;
+use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
+use allmend_iscsi::wire::number;
+use allmend_iscsi::wire::scsi::{FUA, Sense, op};
+
+use super::{Done, Failure, Outcome, Task, pause};
+use crate::SECTOR;
+use crate::faults::Halves;
+use crate::medium::{Depth, Medium};
+use crate::reservations::Access;
+use crate::store::{CHUNK_BYTES, pieces};
+
+pub(super) const UNMAP_SECTORS_MAX: u64 = 1 << 20;
+pub(super) const UNMAP_RANGES_MAX: u64 = 256;
+/// Even with no delay to hide in, this share of writes is split, around one turn of the event loop.
+const SPLIT_RATE: f64 = 1.0 / 64.0;
+const TORN_READ_GAP_US: u64 = 1000;
+
+impl Task {
+    pub(super) async fn read(&self) -> Outcome {
+        let range = self.transfer_range(Access::Read)?;
+        let (faults, dice, tally) = (&self.faults, &self.session.dice, self.tally());
+        // Some of the delay comes afterwards, so that an answer can be out of date when it arrives.
+        let delay = self.delay(&range);
+        let afterwards = if dice.chance(0.5) { delay } else { Duration::ZERO };
+        pause(delay - afterwards).await;
+        if dice.chance(faults.read_error_rate) || faults.is_bad(&range, |bad| bad.reads) {
+            tally.io_errors.add(1);
+            return Err(Sense::READ_ERROR.into());
+        }
+        let read = || self.medium().read(range.clone()).map_err(|error| Failure::host(&error, Sense::READ_ERROR));
+        let mut data = read()?;
+        if data.len() > SECTOR_BYTES && dice.chance(faults.torn_read_rate) {
+            pause(Duration::from_micros(1 + dice.up_to(TORN_READ_GAP_US))).await;
+            let (newer, halves) = (read()?, dice.halve(data.len()));
+            let differs = |runs: &[Range<usize>]| runs.iter().any(|run| data[run.clone()] != newer[run.clone()]);
+            tally.torn_reads.add((differs(&halves.first) && differs(&halves.second)).into());
+            halves.second.into_iter().for_each(|run| data[run.clone()].copy_from_slice(&newer[run]));
+        }
+        if !data.is_empty() && dice.chance(faults.flip_rate) {
+            let byte = dice.up_to(data.len() as u64 - 1) as usize;
+            data[byte] ^= 1 << dice.up_to(7);
+            tally.flipped_bits.add(1);
+        }
+        if self.is_forced() {
+            self.persist(range).await?;
+        }
+        pause(afterwards).await;
+        tally.reads.add(1);
+        tally.read_bytes.add(data.len() as u64);
+        Ok(Done::giving(data, u64::MAX))
+    }
+
+    pub(super) async fn write(&self, data: &[u8]) -> Outcome {
+        let range = self.transfer_range(Access::Write)?;
+        let wanted_bytes = (range.end - range.start) as usize;
+        let data = whole_sectors(data, wanted_bytes);
+        if self.fails_writing(&range) {
+            self.tear(data);
+            return Err(Sense::WRITE_ERROR.into());
+        }
+        let (delay, dice) = (self.delay(&range), &self.session.dice);
+        if self.faults.torn_writes && data.len() > SECTOR_BYTES && (!delay.is_zero() || dice.chance(SPLIT_RATE)) {
+            let Halves { first, second } = dice.halve(data.len());
+            self.land(range.start, data, &first)?;
+            if delay.is_zero() {
+                allmend_env::yield_now().await;
+            }
+            let rest = self.hold(delay).await.and_then(|()| self.land(range.start, data, &second));
+            rest.inspect_err(|_| self.tally().torn_writes.add(1))?;
+        } else {
+            self.hold(delay).await?;
+            self.land(range.start, data, std::slice::from_ref(&(0..data.len())))?;
+        }
+        self.tally().writes.add(1);
+        self.tally().written_bytes.add(data.len() as u64);
+        self.finish_writing(range).await?;
+        Ok(Done::took(wanted_bytes))
+    }
+
+    /// Lands some of what has arrived of a write that will never be finished.
+    pub fn tear(&self, data: &[u8]) {
+        let is_write = matches!(self.cdb.op(), op::WRITE_10 | op::WRITE_16) && self.lun == 0;
+        if let Ok(range) = self.transfer_range(Access::Write)
+            && is_write
+            && self.faults.torn_writes
+        {
+            let wanted_bytes = (range.end - range.start) as usize;
+            let data = whole_sectors(data, wanted_bytes);
+            let some = self.session.dice.halve(data.len()).first;
+            if !some.is_empty() && self.land(range.start, data, &some).is_ok() && wanted_bytes > SECTOR_BYTES {
+                self.tally().torn_writes.add(1);
+            }
+        }
+    }
+
+    pub(super) async fn compare_and_write(&self, data: &[u8]) -> Outcome {
+        self.check(Access::Write)?;
+        let sectors = self.cdb.field(13, 1);
+        if sectors > 1 || data.len() as u64 != 2 * sectors * SECTOR || self.asks_for_protection() {
+            return Err(Sense::INVALID_FIELD.into());
+        }
+        let range = self.range(self.cdb.field(2, 8), sectors)?;
+        let Some((expected, new)) = data.split_at_checked(SECTOR_BYTES) else { return Ok(Done::default()) };
+        self.hold(self.delay(&range)).await?;
+        if self.fails_writing(&range) {
+            return Err(Sense::WRITE_ERROR.into());
+        }
+        let depth = if self.faults.write_cache_us > 0 { Depth::Cache } else { Depth::Store };
+        let swap = || self.medium().swap(range.start, expected, new, depth);
+        let difference = self.session.nexus.land(self.ticket, swap)?;
+        self.tally().compare_and_writes.add(1);
+        if let Some(offset) = difference {
+            self.tally().miscompares.add(1);
+            return Err(Failure::Check(Sense::MISCOMPARE, Some(offset as u32)));
+        }
+        self.tally().cached_sectors.add((depth == Depth::Cache).into());
+        self.finish_writing(range).await?;
+        Ok(Done::took(data.len()))
+    }
+
+    pub(super) async fn flush(&self) -> Outcome {
+        self.check(Access::Write)?;
+        self.named_range()?;
+        pause(self.delay(&(0..0))).await;
+        self.persist(0..self.medium().store.capacity_bytes()).await?;
+        self.tally().flushes.add(1);
+        Ok(Done::default())
+    }
+
+    pub(super) async fn unmap(&self, data: &[u8]) -> Outcome {
+        self.check(Access::Write)?;
+        let list_bytes = self.cdb.field(7, 2) as usize;
+        if self.cdb.0[1] != 0 {
+            return Err(Sense::INVALID_FIELD.into());
+        }
+        let list = match data.get(8..list_bytes) {
+            Some(list) => &list[..list.len().min(number(data, 2, 2) as usize)],
+            None if list_bytes == 0 => &[],
+            None => return Err(Sense::PARAMETER_LENGTH.into()),
+        };
+        let ranges = list.chunks_exact(16).map(|entry| self.range(number(entry, 0, 8), number(entry, 8, 4)));
+        let ranges = ranges.collect::<Result<Vec<_>, _>>()?;
+        let sectors: u128 = ranges.iter().map(|range| u128::from((range.end - range.start) / SECTOR)).sum();
+        if ranges.len() as u64 > UNMAP_RANGES_MAX || sectors > UNMAP_SECTORS_MAX.into() {
+            return Err(Sense::INVALID_PARAMETER.into());
+        }
+        self.hold(self.delay(&(0..0))).await?;
+        for piece in ranges.iter().flat_map(|range| pieces(range.clone(), CHUNK_BYTES)) {
+            self.session.nexus.land(self.ticket, || self.medium().unmap(piece.clone()))?;
+            self.tally().unmapped_bytes.add(piece.end - piece.start);
+            // A long unmap must not keep this initiator's heartbeat waiting.
+            allmend_env::yield_now().await;
+        }
+        for range in ranges {
+            self.persist(range).await?;
+        }
+        Ok(Done::took(list_bytes))
+    }
+
+    fn medium(&self) -> &Medium {
+        &self.session.target.medium
+    }
+
+    fn is_forced(&self) -> bool {
+        self.cdb.0[1] & FUA != 0
+    }
+
+    fn asks_for_protection(&self) -> bool {
+        self.cdb.0[1] >> 5 != 0
+    }
+
+    fn range(&self, first: u64, sectors: u64) -> Result<Range<u64>, Sense> {
+        match first.checked_add(sectors) {
+            Some(end) if end <= self.medium().store.capacity_bytes() / SECTOR => Ok(first * SECTOR..end * SECTOR),
+            _ => Err(Sense::OUT_OF_RANGE),
+        }
+    }
+
+    /// The range in a command of 10 or 16 bytes.
+    fn named_range(&self) -> Result<Range<u64>, Sense> {
+        match self.cdb.op() {
+            ..0x80 => self.range(self.cdb.field(2, 4), self.cdb.field(7, 2)),
+            _ => self.range(self.cdb.field(2, 8), self.cdb.field(10, 4)),
+        }
+    }
+
+    fn transfer_range(&self, needed: Access) -> Result<Range<u64>, Failure> {
+        self.check(needed)?;
+        let range = self.named_range()?;
+        if self.asks_for_protection() || range.end - range.start > SEGMENT_BYTES_MAX as u64 {
+            return Err(Sense::INVALID_FIELD.into());
+        }
+        Ok(range)
+    }
+
+    fn fails_writing(&self, range: &Range<u64>) -> bool {
+        let faults = &self.faults;
+        let fails = self.session.dice.chance(faults.write_error_rate) || faults.is_bad(range, |bad| bad.writes);
+        self.tally().io_errors.add(fails.into());
+        fails
+    }
+
+    /// Delays a change. If its connection has ended meanwhile, the change is dropped or lands late.
+    async fn hold(&self, delay: Duration) -> Result<(), Failure> {
+        pause(delay).await;
+        if self.session.ended.get() {
+            let (late_ms, dice) = (self.faults.late_writes_ms, &self.session.dice);
+            if late_ms == 0 || dice.chance(0.25) {
+                return Err(Failure::Aborted);
+            }
+            // Short waits are the likelier, so that many get in just ahead of the fence.
+            pause(Duration::from_millis(dice.up_to(dice.up_to(late_ms.into())))).await;
+        }
+        Ok(())
+    }
+
+    /// Lands runs of a write's data. With the cache on, some of their sectors get no further.
+    fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), Failure> {
+        let write = |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);
+        self.session.nexus.land(self.ticket, || {
+            for run in runs {
+                if self.faults.write_cache_us == 0 {
+                    write(run.clone(), Depth::Store)?;
+                    continue;
+                }
+                let Halves { first, second } = self.session.dice.halve(run.len());
+                self.tally().cached_sectors.add(second.iter().map(|part| part.len() as u64 / SECTOR).sum());
+                for (parts, depth) in [(first, Depth::Store), (second, Depth::Cache)] {
+                    parts.iter().try_for_each(|part| write(run.start + part.start..run.start + part.end, depth))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// What follows a change that has landed whole: with FUA, making it durable.
+    async fn finish_writing(&self, range: Range<u64>) -> Result<(), Failure> {
+        if self.session.ended.get() {
+            self.tally().late_writes.add(1);
+        }
+        if !self.is_forced() {
+            return Ok(());
+        }
+        pause(Duration::from_micros(self.session.dice.up_to(self.faults.write_cache_us.into()))).await;
+        // Nobody will hear that a dead initiator's write is durable, so it need not be. It stays readable
+        // and volatile until someone flushes: the trap for a recoverer that forgets to.
+        if self.session.ended.get() {
+            return Err(Failure::Aborted);
+        }
+        self.persist(range).await
+    }
+
+    async fn persist(&self, range: Range<u64>) -> Result<(), Failure> {
+        self.medium().persist(range).await.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
+    }
+}
+
+/// As much of `data` as the command calls for, in whole sectors.
+fn whole_sectors(data: &[u8], wanted_bytes: usize) -> &[u8] {
+    &data[..wanted_bytes.min(data.len() - data.len() % SECTOR_BYTES)]
+}

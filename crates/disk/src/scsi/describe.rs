@@ -1,0 +1,181 @@
+//! The commands with which the disk describes itself.
+
+use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
+use allmend_iscsi::wire::put_number;
+use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
+
+use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
+use super::{Done, Outcome};
+use crate::SECTOR;
+use crate::store::Store;
+
+/// A block of `bytes` zeros, save for the given fields: offset, width and value.
+fn fields(bytes: usize, fields: &[(usize, usize, u64)]) -> Vec<u8> {
+    let mut data = vec![0; bytes];
+    fields.iter().for_each(|&(at, width, value)| put_number(&mut data, at, width, value));
+    data
+}
+
+pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool) -> Outcome {
+    const NO_DEVICE: u8 = 0x7f;
+    let mut data = match (cdb.0[1], cdb.0[2]) {
+        (0, 0) => standard_inquiry(),
+        (1, page) => {
+            let mut data = product_page(page, store).ok_or(Sense::INVALID_FIELD)?;
+            let length = data.len() as u64 - 4;
+            data[1] = page;
+            put_number(&mut data, 2, 2, length);
+            data
+        }
+        _ => return Err(Sense::INVALID_FIELD.into()),
+    };
+    if !lun_exists {
+        data[0] = NO_DEVICE;
+    }
+    Ok(Done::giving(data, cdb.field(3, 2)))
+}
+
+fn standard_inquiry() -> Vec<u8> {
+    let mut data = fields(
+        74,
+        &[
+            (2, 1, 6),       // SPC-4
+            (3, 1, 0x12),    // hierarchical LUNs; the usual response format
+            (4, 1, 74 - 5),  // what follows
+            (7, 1, 0x02),    // commands may be queued
+            (58, 2, 0x00a0), // conforms to SAM-5,
+            (60, 2, 0x0960), // iSCSI,
+            (62, 2, 0x0460), // SPC-4
+            (64, 2, 0x04c0), // and SBC-3
+        ],
+    );
+    data[8..36].copy_from_slice(b"ALLMEND SHARED DISK     0001");
+    data
+}
+
+/// A page of vital product data, with room left for its header.
+fn product_page(page: u8, store: &dyn Store) -> Option<Vec<u8>> {
+    const LOCAL_NAME: u64 = 3 << 60;
+    let transfer_sectors_max = SEGMENT_BYTES_MAX as u64 / SECTOR;
+    Some(match page {
+        0x00 => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0xb0, 0xb1, 0xb2],
+        0x80 => format!("\0\0\0\0{:016x}", store.serial()).into_bytes(),
+        // One binary designator, of the NAA kind.
+        0x83 => fields(16, &[(4, 4, 0x0103_0008), (8, 8, LOCAL_NAME | store.serial() >> 4)]),
+        0xb0 => fields(
+            64,
+            &[
+                (5, 1, 1), // the most sectors in a COMPARE AND WRITE
+                (6, 2, 8), // the best granularity of transfers
+                (8, 4, transfer_sectors_max),
+                (12, 4, transfer_sectors_max),
+                (20, 4, UNMAP_SECTORS_MAX),
+                (24, 4, UNMAP_RANGES_MAX),
+                (28, 4, 8), // the best granularity of unmapping
+            ],
+        ),
+        // It does not rotate.
+        0xb1 => fields(64, &[(4, 2, 1)]),
+        // It has UNMAP, what is unmapped reads as zeros, and it is thin.
+        0xb2 => fields(8, &[(5, 1, 0x84), (6, 1, 2)]),
+        _ => return None,
+    })
+}
+
+pub(super) fn luns(cdb: Cdb) -> Outcome {
+    match cdb.0[2] {
+        0 | 2 => Ok(Done::giving(fields(16, &[(0, 4, 8)]), cdb.field(6, 4))),
+        1 => Ok(Done::giving(vec![0; 8], cdb.field(6, 4))),
+        _ => Err(Sense::INVALID_FIELD.into()),
+    }
+}
+
+pub(super) fn capacity(cdb: Cdb, store: &dyn Store) -> Done {
+    const THIN_AND_ZEROED: u64 = 0xc0;
+    let last = store.capacity_bytes() / SECTOR - 1;
+    if cdb.op() == op::READ_CAPACITY_10 {
+        return Done::giving(fields(8, &[(0, 4, last.min(u32::MAX.into())), (4, 4, SECTOR)]), 8);
+    }
+    Done::giving(fields(32, &[(0, 8, last), (8, 4, SECTOR), (14, 1, THIN_AND_ZEROED)]), cdb.field(10, 4))
+}
+
+pub(super) fn modes(cdb: Cdb) -> Outcome {
+    const CHANGEABLE: u8 = 1;
+    const SAVED: u8 = 3;
+    const HAS_FUA: u8 = 0x10;
+    let (values, page, subpage) = (cdb.0[2] >> 6, cdb.0[2] & 0x3f, cdb.0[3]);
+    let set = |bits| if values == CHANGEABLE { 0 } else { bits };
+    // Writes are cached.
+    let caching = fields(20, &[(0, 2, 0x0812), (2, 1, set(0x04))]);
+    // Commands may be reordered, and those that another initiator aborts are answered.
+    let control = fields(12, &[(0, 2, 0x0a0a), (3, 1, set(0x10)), (5, 1, set(0x40))]);
+    let pages = match (page, subpage) {
+        _ if values == SAVED => return Err(Sense::CANNOT_SAVE.into()),
+        (0x08, 0 | 0xff) => caching,
+        (0x0a, 0 | 0xff) => control,
+        (0x3f, 0 | 0xff) => [caching, control].concat(),
+        _ => return Err(Sense::INVALID_FIELD.into()),
+    };
+    Ok(Done::giving([vec![3 + pages.len() as u8, 0, HAS_FUA, 0], pages].concat(), cdb.field(4, 1)))
+}
+
+/// A command that is served: its code, its service actions, and the bits that it heeds in the bytes after
+/// the code.
+struct Operation(u8, &'static [u8], &'static [u8]);
+
+const X: u8 = 0xff;
+const DPO_FUA: u8 = 0x18;
+
+const OPERATIONS: [Operation; 18] = [
+    Operation(op::TEST_UNIT_READY, &[], &[0, 0, 0, 0, 0]),
+    Operation(op::REQUEST_SENSE, &[], &[0, 0, 0, X, 0]),
+    Operation(op::INQUIRY, &[], &[1, X, X, X, 0]),
+    Operation(op::MODE_SENSE_6, &[], &[0, X, X, X, 0]),
+    Operation(op::READ_CAPACITY_10, &[], &[0; 9]),
+    Operation(op::READ_10, &[], &[DPO_FUA, X, X, X, X, 0, X, X, 0]),
+    Operation(op::WRITE_10, &[], &[DPO_FUA, X, X, X, X, 0, X, X, 0]),
+    Operation(op::SYNCHRONIZE_CACHE_10, &[], &[0, X, X, X, X, 0, X, X, 0]),
+    Operation(op::UNMAP, &[], &[0, 0, 0, 0, 0, 0, X, X, 0]),
+    Operation(op::PERSISTENT_RESERVE_IN, &[0, 1, 2, 3], &[0, 0, 0, 0, 0, 0, X, X, 0]),
+    Operation(op::PERSISTENT_RESERVE_OUT, &[0, 1, 2, 3, 4, 5, 6], &[0, X, 0, 0, X, X, X, X, 0]),
+    Operation(op::READ_16, &[], &[DPO_FUA, X, X, X, X, X, X, X, X, X, X, X, X, 0, 0]),
+    Operation(op::COMPARE_AND_WRITE, &[], &[DPO_FUA, X, X, X, X, X, X, X, X, 0, 0, 0, X, 0, 0]),
+    Operation(op::WRITE_16, &[], &[DPO_FUA, X, X, X, X, X, X, X, X, X, X, X, X, 0, 0]),
+    Operation(op::SYNCHRONIZE_CACHE_16, &[], &[0, X, X, X, X, X, X, X, X, X, X, X, X, 0, 0]),
+    Operation(op::SERVICE_ACTION_IN, &[action::READ_CAPACITY_16], &[0, 0, 0, 0, 0, 0, 0, 0, 0, X, X, X, X, 0, 0]),
+    Operation(op::REPORT_LUNS, &[], &[0, X, 0, 0, 0, X, X, X, X, 0, 0]),
+    Operation(op::MAINTENANCE_IN, &[action::REPORT_SUPPORTED_OPERATIONS], &[0, 0x87, X, X, X, X, X, X, X, 0, 0]),
+];
+
+pub(super) fn operations(cdb: Cdb) -> Outcome {
+    let has_timeouts = cdb.0[2] & 0x80 != 0;
+    // We promise no time, which a descriptor of zeros says.
+    let timeouts = if has_timeouts { fields(12, &[(0, 2, 10)]) } else { Vec::new() };
+    let (code, wanted) = (cdb.0[3], cdb.field(4, 2));
+    let data = match (cdb.0[2] & 7, OPERATIONS.iter().find(|operation| operation.0 == code)) {
+        (0, _) => all_operations(&timeouts),
+        (1, Some(Operation(_, [_, ..], _))) | (2, Some(Operation(_, [], _))) | (4.., _) => {
+            return Err(Sense::INVALID_FIELD.into());
+        }
+        (_, Some(Operation(_, actions, usage))) if actions.is_empty() || actions.iter().any(|&a| wanted == a.into()) => {
+            let supported = 3 | u8::from(has_timeouts) << 7;
+            let mut data = [&[0, supported, 0, 1 + usage.len() as u8, code], *usage, &timeouts].concat();
+            data[5] |= if actions.is_empty() { 0 } else { wanted as u8 };
+            data
+        }
+        _ => vec![0, 1, 0, 0],
+    };
+    Ok(Done::giving(data, cdb.field(6, 4)))
+}
+
+fn all_operations(timeouts: &[u8]) -> Vec<u8> {
+    let mut list = Vec::new();
+    for &Operation(code, actions, usage) in &OPERATIONS {
+        let flags = u8::from(!timeouts.is_empty()) << 1 | u8::from(!actions.is_empty());
+        for &action in if actions.is_empty() { &[0] } else { actions } {
+            list.extend([code, 0, 0, action, 0, flags, 0, 1 + usage.len() as u8]);
+            list.extend(timeouts);
+        }
+    }
+    [(list.len() as u32).to_be_bytes().into(), list].concat()
+}

@@ -1,0 +1,231 @@
+//! SCSI commands: which exist, who may issue them, and how long the faults make them wait.
+
+mod blocks;
+mod describe;
+mod reserve;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allmend_iscsi::wire::pdu::Header;
+use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use crate::counters::Tally;
+use crate::faults::{Dice, Faults};
+use crate::nexus::{Nexus, Ticket};
+use crate::reservations::{Access, Port};
+use crate::target::Target;
+
+/// How often a stalled command looks whether the stall is over.
+const STALL_POLL: Duration = Duration::from_millis(10);
+
+pub(crate) type Outcome = Result<Done, Failure>;
+
+/// A command that succeeded.
+#[derive(Default)]
+pub(crate) struct Done {
+    pub data: Bytes,
+    /// How much data the command called for, in either direction.
+    pub wanted_bytes: usize,
+}
+
+impl Done {
+    fn took(wanted_bytes: usize) -> Done {
+        Done { data: Bytes::new(), wanted_bytes }
+    }
+
+    /// Returns as much of `data` as the command allows for.
+    fn giving(mut data: Vec<u8>, allowed_bytes: u64) -> Done {
+        data.truncate(allowed_bytes as usize);
+        Done { wanted_bytes: data.len(), data: data.into() }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Failure {
+    Check(Sense, Option<u32>),
+    /// The host's own storage failed.
+    Host(Sense),
+    Conflict,
+    Aborted,
+}
+
+impl From<Sense> for Failure {
+    fn from(sense: Sense) -> Failure {
+        Failure::Check(sense, None)
+    }
+}
+
+impl Failure {
+    pub fn host(error: &io::Error, otherwise: Sense) -> Failure {
+        tracing::debug!("the host's storage failed: {error}");
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        Failure::Host(if is_full { Sense::NO_SPACE } else { otherwise })
+    }
+}
+
+/// What the commands of one login share.
+pub(crate) struct Session {
+    pub target: Arc<Target>,
+    /// Whether the connection is gone.
+    pub ended: Cell<bool>,
+    nexus: Arc<Nexus>,
+    number: u64,
+    dice: Dice,
+    /// Our copy of the faults, and its version.
+    faults: RefCell<(u64, Rc<Faults>)>,
+    reported_host_error: Cell<bool>,
+}
+
+impl Session {
+    /// Returns once nothing of the port's last session can still take effect.
+    pub fn begin(target: &Arc<Target>, port: Port, peer: SocketAddr) -> (Rc<Session>, oneshot::Receiver<()>) {
+        let nexus = target.nexus(port);
+        let (number, hung_up) = nexus.begin_session(peer);
+        if number > 1 {
+            target.settle_reservations();
+        }
+        let session = Session {
+            target: target.clone(),
+            ended: Cell::new(false),
+            nexus,
+            number,
+            dice: target.dice(),
+            faults: RefCell::new((target.faults_version(), Rc::new(target.faults()))),
+            reported_host_error: Cell::new(false),
+        };
+        (Rc::new(session), hung_up)
+    }
+
+    pub fn task(self: &Rc<Self>, command: Header) -> Task {
+        self.nexus.tally.commands.add(1);
+        let ticket = self.nexus.ticket(self.number);
+        Task { session: self.clone(), faults: self.faults(), ticket, lun: command.lun(), cdb: command.cdb() }
+    }
+
+    pub fn loses_answer(&self) -> bool {
+        let lost = self.dice.chance(self.faults().lost_answer_rate);
+        self.nexus.tally.lost_answers.add(lost.into());
+        lost
+    }
+
+    fn faults(&self) -> Rc<Faults> {
+        let (mut copy, version) = (self.faults.borrow_mut(), self.target.faults_version());
+        if copy.0 != version {
+            *copy = (version, Rc::new(self.target.faults()));
+        }
+        copy.1.clone()
+    }
+}
+
+/// One command, from its arrival on.
+pub(crate) struct Task {
+    session: Rc<Session>,
+    faults: Rc<Faults>,
+    ticket: Ticket,
+    lun: u64,
+    cdb: Cdb,
+}
+
+impl Task {
+    pub async fn execute(self, data: Bytes) -> Outcome {
+        self.sit_out_stall().await;
+        let outcome = self.dispatch(data).await;
+        match &outcome {
+            Err(Failure::Conflict) => self.tally().conflicts.add(1),
+            Err(Failure::Aborted) => self.tally().aborted.add(1),
+            Err(Failure::Host(sense)) => {
+                self.tally().host_errors.add(1);
+                if !self.session.reported_host_error.replace(true) {
+                    tracing::error!("the host's storage is full or failing ({sense}); see to the disk's directory");
+                }
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    async fn dispatch(&self, data: Bytes) -> Outcome {
+        let (cdb, store) = (self.cdb, &*self.session.target.medium.store);
+        // These three answer whatever state the unit is in.
+        match cdb.op() {
+            op::INQUIRY => return describe::inquiry(cdb, store, self.lun == 0),
+            op::REPORT_LUNS => return describe::luns(cdb),
+            _ if self.lun != 0 => return Err(Sense::NO_SUCH_LUN.into()),
+            op::REQUEST_SENSE => {
+                let sense = self.session.nexus.take_attention().unwrap_or(Sense::NONE);
+                return Ok(Done::giving(sense.encode(None).into(), cdb.field(4, 1)));
+            }
+            _ => self.check(Access::Nothing)?,
+        }
+        if let Some(attention) = self.session.nexus.take_attention() {
+            return Err(attention.into());
+        }
+        match (cdb.op(), cdb.action()) {
+            (op::READ_10 | op::READ_16, _) => self.read().await,
+            (op::WRITE_10 | op::WRITE_16, _) => self.write(&data).await,
+            (op::COMPARE_AND_WRITE, _) => self.compare_and_write(&data).await,
+            (op::SYNCHRONIZE_CACHE_10 | op::SYNCHRONIZE_CACHE_16, _) => self.flush().await,
+            (op::UNMAP, _) => self.unmap(&data).await,
+            (op::PERSISTENT_RESERVE_IN, _) => self.reserve_in().await,
+            (op::PERSISTENT_RESERVE_OUT, _) => self.reserve_out(&data).await,
+            (op::TEST_UNIT_READY, _) => Ok(Done::default()),
+            (op::READ_CAPACITY_10, _) | (op::SERVICE_ACTION_IN, action::READ_CAPACITY_16) => {
+                Ok(describe::capacity(cdb, store))
+            }
+            (op::MODE_SENSE_6, _) => self.check(Access::Read).and_then(|()| describe::modes(cdb)),
+            (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
+            _ => Err(Sense::INVALID_OPERATION.into()),
+        }
+    }
+
+    fn tally(&self) -> &Tally {
+        &self.session.nexus.tally
+    }
+
+    fn check(&self, needed: Access) -> Result<(), Failure> {
+        self.session.nexus.check(self.ticket, needed)
+    }
+
+    async fn sit_out_stall(&self) {
+        let is_stalled = || self.session.target.is_stalled(&self.session.faults());
+        if is_stalled() {
+            self.tally().stalled.add(1);
+            while is_stalled() && self.check(Access::Nothing).is_ok() {
+                allmend_env::sleep(STALL_POLL).await;
+            }
+        }
+    }
+
+    /// How long the faults hold a command on this range.
+    fn delay(&self, range: &Range<u64>) -> Duration {
+        let (faults, dice, tally) = (&self.faults, &self.session.dice, self.tally());
+        let mut delay = Duration::from_micros(u64::from(faults.latency_us) + dice.up_to(faults.jitter_us.into()));
+        if !delay.is_zero() {
+            tally.delayed.add(1);
+        }
+        if dice.chance(faults.spike_rate) {
+            tally.spikes.add(1);
+            delay += Duration::from_millis(dice.up_to(faults.spike_ms.into()));
+        }
+        let slowness = faults.slowness(range);
+        if !slowness.is_zero() {
+            tally.slowed.add(1);
+        }
+        delay + slowness
+    }
+}
+
+async fn pause(duration: Duration) {
+    if !duration.is_zero() {
+        // Boxed, since a timer is large and most commands never need one.
+        Box::pin(allmend_env::sleep(duration)).await;
+    }
+}

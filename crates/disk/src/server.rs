@@ -1,0 +1,212 @@
+//! The disk on real sockets and files.
+//!
+//! Each connection has a thread. So a command needs no handoff, the kernel spreads the load over the cores,
+//! and an initiator that waits for the host's disk keeps no other waiting.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use allmend_iscsi::{Chap, Url};
+use rustix::net::{Shutdown, sockopt};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::watch;
+
+use crate::connection::{self, Addresses};
+use crate::store::FileStore;
+use crate::target::Target;
+use crate::{Faults, Report, control};
+
+const CONNECTIONS_MAX: u64 = 8192;
+/// A connection's socket and its event loop, and one to spare for the store.
+const DESCRIPTORS_EACH: u64 = 6;
+const BACKLOG: i32 = 4096;
+const KEEPALIVE: Duration = Duration::from_secs(15);
+
+/// What to serve, and how.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Where the disk's contents are kept.
+    pub dir: PathBuf,
+    /// The size of a new disk. An existing one must match it, if it is given.
+    pub size_bytes: Option<u64>,
+    /// Where to listen. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// The secret that initiators must know.
+    pub chap: Option<Chap>,
+    /// The faults to begin with.
+    pub faults: Faults,
+    /// Decides where they strike.
+    pub seed: u64,
+}
+
+impl Settings {
+    /// A disk on a free loopback port, with no secret and the default faults.
+    pub fn new(dir: impl Into<PathBuf>, size_bytes: u64) -> Settings {
+        Settings {
+            dir: dir.into(),
+            size_bytes: Some(size_bytes),
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            chap: None,
+            faults: Faults::default(),
+            seed: 0,
+        }
+    }
+}
+
+/// A running disk. Dropping it is a crash: connections break, and the volatile cache is lost.
+pub struct Server {
+    target: Arc<Target>,
+    address: SocketAddr,
+    listeners: Arc<Listeners>,
+    stop: watch::Sender<()>,
+    acceptors: Vec<JoinHandle<()>>,
+}
+
+struct Listeners {
+    portal: TcpListener,
+    control: UnixListener,
+    closed: AtomicBool,
+}
+
+impl Server {
+    /// Opens or makes the disk, and returns once it accepts connections.
+    pub fn start(settings: Settings) -> io::Result<Server> {
+        let Settings { dir, size_bytes, listen, chap, faults, seed } = settings;
+        let connections_max = CONNECTIONS_MAX.min(raise_descriptor_limit() / DESCRIPTORS_EACH);
+        let store = FileStore::open(&dir, size_bytes)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display())))?;
+        let target = Arc::new(Target::new(Arc::new(store), chap, faults, seed)?);
+        let portal = TcpListener::bind(listen).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}; choose another --listen"))
+        })?;
+        // After an outage the whole farm knocks at once.
+        rustix::net::listen(&portal, BACKLOG)?;
+        let address = portal.local_addr()?;
+        let listeners = Arc::new(Listeners { portal, control: control::listen(&dir)?, closed: false.into() });
+        let stop = watch::Sender::new(());
+        let acceptors = vec![
+            spawn("disk-accept", {
+                let (target, listeners, stop) = (target.clone(), listeners.clone(), stop.clone());
+                move || listeners.each(|| admit(&target, listeners.portal.accept()?, &stop, connections_max))
+            })?,
+            spawn("disk-control", {
+                let (target, listeners) = (target.clone(), listeners.clone());
+                move || {
+                    listeners.each(|| {
+                        let (target, (stream, _)) = (Arc::downgrade(&target), listeners.control.accept()?);
+                        spawn("disk-control", move || control::serve(&target, &stream)).map(drop)
+                    })
+                }
+            })?,
+        ];
+        Ok(Server { target, address, listeners, stop, acceptors })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// How to reach it.
+    pub fn url(&self) -> Url {
+        self.address.into()
+    }
+
+    /// Replaces the faults, for commands that arrive from now on.
+    pub fn set_faults(&self, faults: Faults) {
+        self.target.set_faults(faults);
+    }
+
+    /// Holds every command for this long. Zero ends a stall.
+    pub fn stall(&self, duration: Duration) {
+        self.target.stall(duration);
+    }
+
+    /// Its counters.
+    pub fn report(&self) -> Report {
+        self.target.report()
+    }
+
+    /// Makes durable all that has been written.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.target.medium.persist(0..self.target.medium.store.capacity_bytes()).await
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.listeners.closed.store(true, SeqCst);
+        for listener in [self.listeners.portal.as_fd(), self.listeners.control.as_fd()] {
+            // This wakes the thread that waits in `accept`.
+            let _ = rustix::net::shutdown(listener, Shutdown::Both);
+        }
+        self.acceptors.drain(..).for_each(|acceptor| drop(acceptor.join()));
+        self.stop.send_replace(());
+        futures::executor::block_on(self.stop.closed());
+    }
+}
+
+impl Listeners {
+    fn each(&self, accept: impl Fn() -> io::Result<()>) {
+        while !self.closed.load(SeqCst) {
+            if let Err(error) = accept()
+                && !self.closed.load(SeqCst)
+            {
+                tracing::warn!("turned a connection away: {error}");
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+}
+
+fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.to_owned()).spawn(run)
+}
+
+/// Gives a connection its thread. Each thread holds a receiver of `stop`, which is how they are counted.
+fn admit(
+    target: &Arc<Target>,
+    (stream, peer): (TcpStream, SocketAddr),
+    stop: &watch::Sender<()>,
+    connections_max: u64,
+) -> io::Result<()> {
+    if stop.receiver_count() as u64 >= connections_max {
+        return Err(io::Error::other(format!("{connections_max} are open already; see `ulimit -Hn`")));
+    }
+    stream.set_nonblocking(true)?;
+    stream.set_nodelay(true)?;
+    // An initiator whose machine lost power would otherwise keep its thread for ever.
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
+    let addresses = Addresses { local: stream.local_addr()?, peer };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (target, mut stop) = (target.clone(), stop.subscribe());
+    let serve = move || {
+        runtime.block_on(async {
+            let Ok(stream) = tokio::net::TcpStream::from_std(stream) else { return };
+            let (reader, writer) = stream.into_split();
+            tokio::select! {
+                biased;
+                () = connection::serve(target, addresses, reader, writer) => {}
+                _ = stop.changed() => {}
+            }
+        });
+        drop(runtime);
+    };
+    spawn("disk-initiator", serve).map(drop)
+}
+
+/// Returns how many files this process may now have open.
+fn raise_descriptor_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

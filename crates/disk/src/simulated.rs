@@ -1,0 +1,156 @@
+//! The same target under the deterministic simulator, with its store in memory.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allmend_env::net::Listener;
+use allmend_env::sim::Host;
+use allmend_iscsi::Url;
+
+use crate::connection::{self, Addresses};
+use crate::medium::Depth;
+use crate::store::{MemoryStore, Store};
+use crate::target::Target;
+use crate::{Counters, Faults, Report, SECTOR, TARGET_NAME};
+
+const PORT: u16 = 3260;
+
+/// A disk on a simulated host. Clones are handles on the same one, and work from any host.
+#[derive(Clone)]
+pub struct SimDisk(Rc<Inner>);
+
+struct Inner {
+    host: Host,
+    store: Arc<dyn Store>,
+    life: RefCell<Life>,
+}
+
+/// The present process, or the next if the disk is down, and what its predecessors counted.
+struct Life {
+    target: Arc<Target>,
+    earlier: Counters,
+    lost_sectors: u64,
+}
+
+impl SimDisk {
+    /// Serves a blank disk, with the default faults.
+    pub fn start(host: Host, capacity_bytes: u64) -> SimDisk {
+        let store: Arc<dyn Store> = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
+        let target = boot(host, &store, Faults::default());
+        let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
+        let disk = SimDisk(Rc::new(Inner { host, store, life }));
+        disk.listen();
+        disk
+    }
+
+    /// How to reach it.
+    pub fn url(&self) -> Url {
+        Url { unit: Some((TARGET_NAME.to_owned(), 0)), ..SocketAddr::new(self.0.host.ip(), PORT).into() }
+    }
+
+    /// Its machine, for cutting links or pausing it.
+    pub fn host(&self) -> Host {
+        self.0.host
+    }
+
+    /// kill -9: connections are reset, and the volatile cache is lost.
+    pub fn crash(&self) {
+        self.0.host.kill();
+        self.forget();
+    }
+
+    /// Like [`crash`](Self::crash), but nobody is told.
+    pub fn power_off(&self) {
+        self.0.host.power_off();
+        self.forget();
+    }
+
+    /// Starts it again, with the same faults. If it is running, it crashes first.
+    pub fn restart(&self) {
+        if self.0.host.is_running() {
+            self.0.host.kill();
+        }
+        self.forget();
+        self.listen();
+    }
+
+    /// The faults in force.
+    pub fn faults(&self) -> Faults {
+        self.target().faults()
+    }
+
+    /// Replaces the faults, for commands that arrive from now on.
+    pub fn set_faults(&self, faults: Faults) {
+        self.target().set_faults(faults);
+    }
+
+    /// Holds every command for this long. Zero ends a stall.
+    pub fn stall(&self, duration: Duration) {
+        self.0.host.enter(|| self.target().stall(duration));
+    }
+
+    /// Totals over all its lives.
+    pub fn counters(&self) -> Counters {
+        let mut total = self.report().total;
+        total += &self.0.life.borrow().earlier;
+        total
+    }
+
+    /// How many sectors its crashes have lost from the cache.
+    pub fn lost_sectors(&self) -> u64 {
+        self.0.life.borrow().lost_sectors
+    }
+
+    /// The counters of each initiator, since the last start.
+    pub fn report(&self) -> Report {
+        self.target().report()
+    }
+
+    /// What a read of any range of bytes would return, with no fault and no delay.
+    pub fn peek(&self, offset: u64, len: usize) -> Vec<u8> {
+        let (start, end) = (offset - offset % SECTOR, (offset + len as u64).next_multiple_of(SECTOR));
+        let sectors = self.target().medium.read(start..end).expect("memory does not fail");
+        sectors[(offset - start) as usize..][..len].to_vec()
+    }
+
+    /// Overwrites any range of bytes, durably, behind every initiator's back.
+    pub fn poke(&self, offset: u64, data: &[u8]) {
+        let lead = (offset % SECTOR) as usize;
+        let start = offset - lead as u64;
+        let mut sectors = self.peek(start, (lead + data.len()).next_multiple_of(SECTOR as usize));
+        sectors[lead..][..data.len()].copy_from_slice(data);
+        self.target().medium.write(start, &sectors, Depth::Store).expect("memory does not fail");
+    }
+
+    fn target(&self) -> Arc<Target> {
+        self.0.life.borrow().target.clone()
+    }
+
+    fn forget(&self) {
+        let (report, faults) = (self.report(), self.faults());
+        let mut life = self.0.life.borrow_mut();
+        life.earlier += &report.total;
+        life.lost_sectors += report.volatile_sectors;
+        life.target = boot(self.0.host, &self.0.store, faults);
+    }
+
+    fn listen(&self) {
+        let (target, local) = (self.target(), SocketAddr::new(self.0.host.ip(), PORT));
+        self.0.host.spawn(async move {
+            let listener = Listener::bind(local).await.expect("the disk has its host to itself");
+            loop {
+                let (stream, peer) = listener.accept().await;
+                let (reader, writer) = stream.into_split();
+                allmend_env::spawn(connection::serve(target.clone(), Addresses { local, peer }, reader, writer));
+            }
+        });
+    }
+}
+
+fn boot(host: Host, store: &Arc<dyn Store>, faults: Faults) -> Arc<Target> {
+    let target = host.enter(|| Target::new(store.clone(), None, faults, allmend_env::random()));
+    Arc::new(target.expect("the disk wrote its own reservations"))
+}

@@ -1,0 +1,183 @@
+//! All that the connections share. Reads and writes only ever look at it; they lock none of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use allmend_env::Instant;
+use allmend_iscsi::Chap;
+use allmend_iscsi::wire::scsi::{Sense, action};
+
+use crate::counters::{Counters, Report};
+use crate::faults::{Dice, Faults};
+use crate::held;
+use crate::medium::Medium;
+use crate::nexus::{Nexus, Ticket};
+use crate::reservations::{Access, Change, Effects, Port, Reservations};
+use crate::scsi::Failure;
+use crate::store::Store;
+
+/// Past this many, ports that are not connected are forgotten, save for their registrations.
+const PORTS_MAX: usize = 16384;
+
+pub(crate) struct Target {
+    pub medium: Medium,
+    pub chap: Option<Chap>,
+    pub protocol_errors: AtomicU64,
+    /// Held through a whole change of reservations, its sync included; `ports` never is.
+    changing: Mutex<()>,
+    ports: Mutex<Ports>,
+    faults: Mutex<Faults>,
+    /// Rises when `faults` changes, so that each connection can keep a copy.
+    faults_version: AtomicU64,
+    next_seed: AtomicU64,
+    started: Instant,
+    stalled_until_ns: AtomicU64,
+}
+
+struct Ports {
+    reservations: Arc<Reservations>,
+    nexuses: BTreeMap<Port, Arc<Nexus>>,
+    forgotten: Counters,
+}
+
+impl Target {
+    pub fn new(store: Arc<dyn Store>, chap: Option<Chap>, faults: Faults, seed: u64) -> io::Result<Target> {
+        let reservations = match &store.load_record()[..] {
+            [] => Arc::default(),
+            record => Arc::new(postcard::from_bytes(record).map_err(io::Error::other)?),
+        };
+        Ok(Target {
+            medium: Medium::new(store),
+            chap,
+            protocol_errors: AtomicU64::new(0),
+            changing: Mutex::default(),
+            ports: Mutex::new(Ports { reservations, nexuses: BTreeMap::new(), forgotten: Counters::default() }),
+            faults: Mutex::new(faults),
+            faults_version: AtomicU64::new(0),
+            next_seed: AtomicU64::new(seed),
+            started: allmend_env::now(),
+            stalled_until_ns: AtomicU64::new(0),
+        })
+    }
+
+    pub fn nexus(&self, port: Port) -> Arc<Nexus> {
+        let Ports { reservations, nexuses, forgotten } = &mut *held(self.ports.lock());
+        if nexuses.len() >= PORTS_MAX {
+            let idle = nexuses.extract_if(.., |_, nexus| Arc::strong_count(nexus) == 1);
+            idle.for_each(|(_, nexus)| *forgotten += &nexus.tally.read());
+        }
+        let new = |port: &Port| {
+            let key = reservations.keys.get(port).copied().unwrap_or(0);
+            Arc::new(Nexus::new(port.clone(), reservations.access(port), key))
+        };
+        nexuses.entry(port).or_insert_with_key(new).clone()
+    }
+
+    pub fn nexuses(&self) -> Vec<Arc<Nexus>> {
+        held(self.ports.lock()).nexuses.values().cloned().collect()
+    }
+
+    pub fn reservations(&self) -> Arc<Reservations> {
+        held(self.ports.lock()).reservations.clone()
+    }
+
+    /// The change is durable before anyone can see it, and in force before this returns.
+    pub fn change_reservations(&self, by: &Nexus, ticket: Ticket, change: &Change) -> Result<(), Failure> {
+        let _changing = held(self.changing.lock());
+        by.check(ticket, Access::Nothing)?;
+        let old = self.reservations();
+        let mut new = Reservations::clone(&old);
+        let effects = new.apply(&by.port, change)?;
+        if old.aptpl || new.aptpl {
+            let record = if new.aptpl { postcard::to_stdvec(&new).expect("plain data") } else { Vec::new() };
+            let saved = self.medium.store.save_record(&record);
+            saved.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))?;
+        }
+        let Effects { preempted, notice } = effects;
+        let mut ports = held(self.ports.lock());
+        for nexus in ports.nexuses.values() {
+            let is_other = nexus.port != by.port;
+            if preempted.contains(&nexus.port) {
+                nexus.tally.preempted.add(1);
+                // Access first: a command that arrived between the two would otherwise escape both.
+                nexus.set_access(new.access(&nexus.port));
+                if is_other {
+                    nexus.raise_attention(Sense::REGISTRATIONS_PREEMPTED);
+                }
+                if is_other && change.action == action::PREEMPT_AND_ABORT {
+                    nexus.abort();
+                }
+            } else {
+                nexus.set_access(new.access(&nexus.port));
+                if let Some(notice) = notice.filter(|_| is_other && old.keys.contains_key(&nexus.port)) {
+                    nexus.raise_attention(notice);
+                }
+            }
+        }
+        new.keys.get(&by.port).into_iter().for_each(|&key| by.key.store(key, SeqCst));
+        ports.reservations = Arc::new(new);
+        Ok(())
+    }
+
+    /// Returns once no change of reservations that has begun is still under way.
+    pub fn settle_reservations(&self) {
+        drop(held(self.changing.lock()));
+    }
+
+    /// Aborts every initiator's commands, and tells them. Reservations stand.
+    pub fn reset(&self) {
+        for nexus in self.nexuses() {
+            nexus.abort();
+            nexus.raise_attention(Sense::WAS_RESET);
+        }
+    }
+
+    pub fn faults(&self) -> Faults {
+        held(self.faults.lock()).clone()
+    }
+
+    pub fn faults_version(&self) -> u64 {
+        self.faults_version.load(SeqCst)
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        *held(self.faults.lock()) = faults;
+        self.faults_version.fetch_add(1, SeqCst);
+    }
+
+    /// Dice for the next connection.
+    pub fn dice(&self) -> Dice {
+        Dice::new(self.next_seed.fetch_add(0x9e37_79b9_7f4a_7c15, SeqCst))
+    }
+
+    /// Holds every command for this long from now, in place of any earlier stall.
+    pub fn stall(&self, duration: Duration) {
+        let until = if duration.is_zero() { Instant::ZERO } else { allmend_env::now() + duration };
+        self.stalled_until_ns.store(until.as_nanos(), SeqCst);
+    }
+
+    pub fn is_stalled(&self, faults: &Faults) -> bool {
+        let until_ns = self.stalled_until_ns.load(SeqCst);
+        (until_ns > 0 && allmend_env::now().as_nanos() < until_ns)
+            || (faults.stall_every_ms > 0 && faults.stalls_at(self.started.elapsed()))
+    }
+
+    pub fn report(&self) -> Report {
+        let volatile_sectors = self.medium.cached_sectors();
+        let ports = held(self.ports.lock());
+        let is_registered = |nexus: &Nexus| ports.reservations.keys.contains_key(&nexus.port);
+        let initiators: Vec<_> = ports.nexuses.values().map(|nexus| nexus.report(is_registered(nexus))).collect();
+        let mut total = ports.forgotten.clone();
+        initiators.iter().for_each(|initiator| total += &initiator.counters);
+        Report {
+            capacity_bytes: self.medium.store.capacity_bytes(),
+            volatile_sectors,
+            protocol_errors: self.protocol_errors.load(SeqCst),
+            total,
+            initiators,
+        }
+    }
+}
