@@ -1,6 +1,8 @@
 //! The `allmend` command. Each subcommand lives in a file of its name.
 
 mod bench;
+mod disk;
+mod size;
 
 use std::process::ExitCode;
 
@@ -18,12 +20,14 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    Disk(disk::Args),
 }
 
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Bench(args) => bench::run(args),
+            Command::Disk(args) => disk::run(args),
         }
     }
 }

@@ -88,7 +88,9 @@ impl Answers {
             Ok(done) => return self.succeed(command, done),
             Err(Failure::Conflict) => (status::RESERVATION_CONFLICT, None),
             Err(Failure::Aborted) => (status::TASK_ABORTED, None),
-            Err(Failure::Check(sense, information)) => (status::CHECK_CONDITION, Some(sense.encode(information))),
+            Err(Failure::Check(sense, information)) => {
+                (status::CHECK_CONDITION, Some(sense.encode(information)))
+            }
             Err(Failure::Host(sense)) => (status::CHECK_CONDITION, Some(sense.encode(None))),
         };
         let data = sense.map(|sense| [&(sense.len() as u16).to_be_bytes()[..], &sense].concat());
@@ -101,7 +103,8 @@ impl Answers {
             return self.status(with_residual(response(command, status::GOOD), command, wanted_bytes), data);
         }
         let Limits { segment_bytes, burst_bytes, .. } = self.limits;
-        let mut header = Header::new(opcode::DATA_IN).with_task_tag(command.task_tag()).with_transfer_tag(NO_TAG);
+        let mut header =
+            Header::new(opcode::DATA_IN).with_task_tag(command.task_tag()).with_transfer_tag(NO_TAG);
         loop {
             let burst_left = burst_bytes - header.buffer_offset() % burst_bytes;
             let bytes = segment_bytes.min(burst_left);
@@ -109,8 +112,12 @@ impl Answers {
                 let last = header.with_flags(flag::FINAL | flag::STATUS);
                 return self.status(with_residual(last, command, wanted_bytes), data);
             }
-            self.push(header.with_flags(if bytes == burst_left { flag::FINAL } else { 0 }), data.split_to(bytes));
-            header = header.with_data_sn(header.data_sn() + 1).with_buffer_offset(header.buffer_offset() + bytes);
+            self.push(
+                header.with_flags(if bytes == burst_left { flag::FINAL } else { 0 }),
+                data.split_to(bytes),
+            );
+            header =
+                header.with_data_sn(header.data_sn() + 1).with_buffer_offset(header.buffer_offset() + bytes);
         }
     }
 }
@@ -126,5 +133,7 @@ fn with_residual(header: Header, command: Header, wanted_bytes: usize) -> Header
         Ordering::Equal => 0,
         Ordering::Greater => flag::OVERFLOW,
     };
-    header.with_flags(header.flags() | flag).with_residual_bytes(wanted_bytes.abs_diff(command.expected_bytes()))
+    header
+        .with_flags(header.flags() | flag)
+        .with_residual_bytes(wanted_bytes.abs_diff(command.expected_bytes()))
 }

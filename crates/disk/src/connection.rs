@@ -129,7 +129,9 @@ impl Connection {
             while self.has_room() && !self.logged_out {
                 if let Some(Some(finished)) = self.running.next().now_or_never() {
                     self.finish(finished)?;
-                } else if let Some(pdu) = inbox.take().inspect_err(|oversized| self.answers.reject(oversized.0))? {
+                } else if let Some(pdu) =
+                    inbox.take().inspect_err(|oversized| self.answers.reject(oversized.0))?
+                {
                     let header = pdu.header;
                     self.receive(pdu).inspect_err(|_| self.answers.reject(header))?;
                 } else {
@@ -217,7 +219,14 @@ impl Connection {
         if data.len() == wanted_bytes || wanted_bytes > SEGMENT_BYTES_MAX {
             self.start(task, command, data);
         } else {
-            self.ask_for_data(Transfer { task, command, data: data.into(), burst_end: 0, bursts: 0, data_sn: 0 });
+            self.ask_for_data(Transfer {
+                task,
+                command,
+                data: data.into(),
+                burst_end: 0,
+                bursts: 0,
+                data_sn: 0,
+            });
         }
         Ok(())
     }

@@ -137,7 +137,9 @@ fn obey(target: &Target, line: &str) -> io::Result<Value> {
         Request::Flip { offset, bit } if offset < target.medium.store.capacity_bytes() && bit < 8 => {
             target.medium.flip(offset, bit)?;
         }
-        Request::Flip { .. } => return Err(io::Error::other("name a byte within the disk, and a bit from 0 to 7")),
+        Request::Flip { .. } => {
+            return Err(io::Error::other("name a byte within the disk, and a bit from 0 to 7"));
+        }
     }
     Ok(Value::Null)
 }

@@ -13,6 +13,7 @@
 //! ```
 
 mod answers;
+pub mod bench;
 mod connection;
 pub mod control;
 mod counters;

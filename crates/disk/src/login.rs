@@ -53,7 +53,8 @@ pub(crate) async fn admit(
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Admitted> {
     let authentication = if chap.is_some() { Authentication::Required } else { Authentication::Done };
-    let mut login = Login { chap, authentication, identity: None, limits: Limits::default(), declared_limit: false };
+    let mut login =
+        Login { chap, authentication, identity: None, limits: Limits::default(), declared_limit: false };
     let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
     loop {
         let Pdu { header: request, data } = inbox.receive(reader).await?;
@@ -93,7 +94,10 @@ impl Login<'_> {
         if request.opcode() != opcode::LOGIN_REQUEST {
             return Err(Refusal(0x020b, "something else than a login"));
         }
-        if present > stage::OPERATIONAL || (moving && (next <= present || next == 2)) || text.len() > TEXT_BYTES_MAX {
+        if present > stage::OPERATIONAL
+            || (moving && (next <= present || next == 2))
+            || text.len() > TEXT_BYTES_MAX
+        {
             return Err(MALFORMED);
         }
         if request.status() != 0 {
@@ -140,14 +144,18 @@ impl Login<'_> {
             (Authentication::Chosen, _) if offers("CHAP_A", chap::MD5) => {
                 let id = allmend_env::random() as u8;
                 let challenge = [allmend_env::random(), allmend_env::random()].map(u64::to_le_bytes).concat();
-                answer.push("CHAP_A", chap::MD5).push("CHAP_I", id).push("CHAP_C", chap::encode_binary(&challenge));
+                answer
+                    .push("CHAP_A", chap::MD5)
+                    .push("CHAP_I", id)
+                    .push("CHAP_C", chap::encode_binary(&challenge));
                 Authentication::Challenged { id, challenge }
             }
             // We have no second secret, so an initiator that challenges us in turn is refused.
             (Authentication::Challenged { id, challenge }, Some(user))
                 if keys.get("CHAP_N") == Some(&user.user)
                     && keys.get("CHAP_C").is_none()
-                    && keys.get("CHAP_R").and_then(chap::decode_binary) == Some(user.respond(*id, challenge).into()) =>
+                    && keys.get("CHAP_R").and_then(chap::decode_binary)
+                        == Some(user.respond(*id, challenge).into()) =>
             {
                 Authentication::Done
             }
@@ -173,7 +181,9 @@ impl Login<'_> {
                 "ErrorRecoveryLevel" | "DefaultTime2Retain" => answer.push(key, 0),
                 "DefaultTime2Wait" => answer.push(key, keys.number(key).unwrap_or(0)),
                 "MaxBurstLength" => answer.push(key, self.limits.burst_bytes),
-                "FirstBurstLength" => answer.push(key, self.limits.first_burst_bytes.min(self.limits.burst_bytes)),
+                "FirstBurstLength" => {
+                    answer.push(key, self.limits.first_burst_bytes.min(self.limits.burst_bytes))
+                }
                 _ => answer.push(key, "NotUnderstood"),
             };
         }

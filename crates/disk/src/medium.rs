@@ -97,7 +97,8 @@ impl Medium {
     pub async fn persist(&self, range: Range<u64>) -> io::Result<()> {
         for piece in pieces(range.clone(), CHUNK_BYTES).take(self.shards.len()) {
             if !held(self.shard(piece.start).read()).is_empty() {
-                self.destage(&mut held(self.shard(piece.start).write()), range.clone())?;
+                let mut cache = held(self.shard(piece.start).write());
+                self.destage(&mut cache, range.clone())?;
             }
         }
         self.store.sync(range).finish().await

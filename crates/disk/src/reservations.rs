@@ -64,7 +64,9 @@ impl Reservations {
         match &self.reservation {
             None => Access::Write,
             Some(_) if self.is_holder(port) => Access::Write,
-            Some(standing) if standing.kind.admits_registrants() && self.keys.contains_key(port) => Access::Write,
+            Some(standing) if standing.kind.admits_registrants() && self.keys.contains_key(port) => {
+                Access::Write
+            }
             Some(standing) if standing.kind.admits_readers() => Access::Read,
             Some(_) => Access::Nothing,
         }
@@ -121,7 +123,11 @@ impl Reservations {
             effects = self.end_reservation();
         }
         self.aptpl = change.aptpl;
-        if self.keys.len() > REGISTRATIONS_MAX { Err(Sense::TOO_MANY_REGISTRATIONS.into()) } else { Ok(effects) }
+        if self.keys.len() > REGISTRATIONS_MAX {
+            Err(Sense::TOO_MANY_REGISTRATIONS.into())
+        } else {
+            Ok(effects)
+        }
     }
 
     fn reserve(&mut self, port: &Port, kind: ReservationKind) -> Result<Effects, Failure> {
@@ -141,7 +147,12 @@ impl Reservations {
         }
     }
 
-    fn preempt(&mut self, port: &Port, key: u64, kind: Result<ReservationKind, Sense>) -> Result<Effects, Failure> {
+    fn preempt(
+        &mut self,
+        port: &Port,
+        key: u64,
+        kind: Result<ReservationKind, Sense>,
+    ) -> Result<Effects, Failure> {
         let takes_reservation = self.holder_key() == Some(key);
         if key == 0 && !takes_reservation {
             return Err(Sense::INVALID_PARAMETER.into());

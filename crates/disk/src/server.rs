@@ -80,11 +80,15 @@ impl Server {
     pub fn start(settings: Settings) -> io::Result<Server> {
         let Settings { dir, size_bytes, listen, chap, faults, seed } = settings;
         let connections_max = CONNECTIONS_MAX.min(raise_descriptor_limit() / DESCRIPTORS_EACH);
-        let store = FileStore::open(&dir, size_bytes)
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display())))?;
+        let store = FileStore::open(&dir, size_bytes).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display()))
+        })?;
         let target = Arc::new(Target::new(Arc::new(store), chap, faults, seed)?);
         let portal = TcpListener::bind(listen).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}; choose another --listen"))
+            io::Error::new(
+                error.kind(),
+                format!("cannot listen on {listen}: {error}; choose another --listen"),
+            )
         })?;
         // After an outage the whole farm knocks at once.
         rustix::net::listen(&portal, BACKLOG)?;

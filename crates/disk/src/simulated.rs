@@ -144,7 +144,12 @@ impl SimDisk {
             loop {
                 let (stream, peer) = listener.accept().await;
                 let (reader, writer) = stream.into_split();
-                allmend_env::spawn(connection::serve(target.clone(), Addresses { local, peer }, reader, writer));
+                allmend_env::spawn(connection::serve(
+                    target.clone(),
+                    Addresses { local, peer },
+                    reader,
+                    writer,
+                ));
             }
         });
     }

@@ -54,7 +54,11 @@ impl Target {
             chap,
             protocol_errors: AtomicU64::new(0),
             changing: Mutex::default(),
-            ports: Mutex::new(Ports { reservations, nexuses: BTreeMap::new(), forgotten: Counters::default() }),
+            ports: Mutex::new(Ports {
+                reservations,
+                nexuses: BTreeMap::new(),
+                forgotten: Counters::default(),
+            }),
             faults: Mutex::new(faults),
             faults_version: AtomicU64::new(0),
             next_seed: AtomicU64::new(seed),
@@ -169,7 +173,8 @@ impl Target {
         let volatile_sectors = self.medium.cached_sectors();
         let ports = held(self.ports.lock());
         let is_registered = |nexus: &Nexus| ports.reservations.keys.contains_key(&nexus.port);
-        let initiators: Vec<_> = ports.nexuses.values().map(|nexus| nexus.report(is_registered(nexus))).collect();
+        let initiators: Vec<_> =
+            ports.nexuses.values().map(|nexus| nexus.report(is_registered(nexus))).collect();
         let mut total = ports.forgotten.clone();
         initiators.iter().for_each(|initiator| total += &initiator.counters);
         Report {

@@ -200,9 +200,16 @@ impl Disk {
         self.check_range(offset, SECTOR)?;
         self.count(|stats| stats.compare_and_writes += 1);
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, FUA, offset / SECTOR, 1);
-        match self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await.result {
+        let reply = self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await;
+        match reply.result {
             Ok(_) => Ok(Swap::Done),
-            Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => Ok(Swap::Miscompare),
+            Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => {
+                // The first attempt may be readable and not durable, and the caller is about to trust it.
+                if reply.reissued {
+                    self.flush().await?;
+                }
+                Ok(Swap::Miscompare)
+            }
             Err(error) => Err(error),
         }
     }

@@ -36,12 +36,14 @@ impl Task {
             tally.io_errors.add(1);
             return Err(Sense::READ_ERROR.into());
         }
-        let read = || self.medium().read(range.clone()).map_err(|error| Failure::host(&error, Sense::READ_ERROR));
+        let read =
+            || self.medium().read(range.clone()).map_err(|error| Failure::host(&error, Sense::READ_ERROR));
         let mut data = read()?;
         if data.len() > SECTOR_BYTES && dice.chance(faults.torn_read_rate) {
             pause(Duration::from_micros(1 + dice.up_to(TORN_READ_GAP_US))).await;
             let (newer, halves) = (read()?, dice.halve(data.len()));
-            let differs = |runs: &[Range<usize>]| runs.iter().any(|run| data[run.clone()] != newer[run.clone()]);
+            let differs =
+                |runs: &[Range<usize>]| runs.iter().any(|run| data[run.clone()] != newer[run.clone()]);
             tally.torn_reads.add((differs(&halves.first) && differs(&halves.second)).into());
             halves.second.into_iter().for_each(|run| data[run.clone()].copy_from_slice(&newer[run]));
         }
@@ -68,7 +70,10 @@ impl Task {
             return Err(Sense::WRITE_ERROR.into());
         }
         let (delay, dice) = (self.delay(&range), &self.session.dice);
-        if self.faults.torn_writes && data.len() > SECTOR_BYTES && (!delay.is_zero() || dice.chance(SPLIT_RATE)) {
+        if self.faults.torn_writes
+            && data.len() > SECTOR_BYTES
+            && (!delay.is_zero() || dice.chance(SPLIT_RATE))
+        {
             let Halves { first, second } = dice.halve(data.len());
             self.land(range.start, data, &first)?;
             if delay.is_zero() {
@@ -96,7 +101,8 @@ impl Task {
             let wanted_bytes = (range.end - range.start) as usize;
             let data = whole_sectors(data, wanted_bytes);
             let some = self.session.dice.halve(data.len()).first;
-            if !some.is_empty() && self.land(range.start, data, &some).is_ok() && wanted_bytes > SECTOR_BYTES {
+            if !some.is_empty() && self.land(range.start, data, &some).is_ok() && wanted_bytes > SECTOR_BYTES
+            {
                 self.tally().torn_writes.add(1);
             }
         }
@@ -180,7 +186,9 @@ impl Task {
 
     fn range(&self, first: u64, sectors: u64) -> Result<Range<u64>, Sense> {
         match first.checked_add(sectors) {
-            Some(end) if end <= self.medium().store.capacity_bytes() / SECTOR => Ok(first * SECTOR..end * SECTOR),
+            Some(end) if end <= self.medium().store.capacity_bytes() / SECTOR => {
+                Ok(first * SECTOR..end * SECTOR)
+            }
             _ => Err(Sense::OUT_OF_RANGE),
         }
     }
@@ -204,7 +212,8 @@ impl Task {
 
     fn fails_writing(&self, range: &Range<u64>) -> bool {
         let faults = &self.faults;
-        let fails = self.session.dice.chance(faults.write_error_rate) || faults.is_bad(range, |bad| bad.writes);
+        let fails =
+            self.session.dice.chance(faults.write_error_rate) || faults.is_bad(range, |bad| bad.writes);
         self.tally().io_errors.add(fails.into());
         fails
     }
@@ -225,7 +234,8 @@ impl Task {
 
     /// Lands runs of a write's data. With the cache on, some of their sectors get no further.
     fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), Failure> {
-        let write = |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);
+        let write =
+            |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);
         self.session.nexus.land(self.ticket, || {
             for run in runs {
                 if self.faults.write_cache_us == 0 {
@@ -235,7 +245,9 @@ impl Task {
                 let Halves { first, second } = self.session.dice.halve(run.len());
                 self.tally().cached_sectors.add(second.iter().map(|part| part.len() as u64 / SECTOR).sum());
                 for (parts, depth) in [(first, Depth::Store), (second, Depth::Cache)] {
-                    parts.iter().try_for_each(|part| write(run.start + part.start..run.start + part.end, depth))?;
+                    parts
+                        .iter()
+                        .try_for_each(|part| write(run.start + part.start..run.start + part.end, depth))?;
                 }
             }
             Ok(())

@@ -142,9 +142,17 @@ const OPERATIONS: [Operation; 18] = [
     Operation(op::COMPARE_AND_WRITE, &[], &[DPO_FUA, X, X, X, X, X, X, X, X, 0, 0, 0, X, 0, 0]),
     Operation(op::WRITE_16, &[], &[DPO_FUA, X, X, X, X, X, X, X, X, X, X, X, X, 0, 0]),
     Operation(op::SYNCHRONIZE_CACHE_16, &[], &[0, X, X, X, X, X, X, X, X, X, X, X, X, 0, 0]),
-    Operation(op::SERVICE_ACTION_IN, &[action::READ_CAPACITY_16], &[0, 0, 0, 0, 0, 0, 0, 0, 0, X, X, X, X, 0, 0]),
+    Operation(
+        op::SERVICE_ACTION_IN,
+        &[action::READ_CAPACITY_16],
+        &[0, 0, 0, 0, 0, 0, 0, 0, 0, X, X, X, X, 0, 0],
+    ),
     Operation(op::REPORT_LUNS, &[], &[0, X, 0, 0, 0, X, X, X, X, 0, 0]),
-    Operation(op::MAINTENANCE_IN, &[action::REPORT_SUPPORTED_OPERATIONS], &[0, 0x87, X, X, X, X, X, X, X, 0, 0]),
+    Operation(
+        op::MAINTENANCE_IN,
+        &[action::REPORT_SUPPORTED_OPERATIONS],
+        &[0, 0x87, X, X, X, X, X, X, X, 0, 0],
+    ),
 ];
 
 pub(super) fn operations(cdb: Cdb) -> Outcome {
@@ -157,7 +165,9 @@ pub(super) fn operations(cdb: Cdb) -> Outcome {
         (1, Some(Operation(_, [_, ..], _))) | (2, Some(Operation(_, [], _))) | (4.., _) => {
             return Err(Sense::INVALID_FIELD.into());
         }
-        (_, Some(Operation(_, actions, usage))) if actions.is_empty() || actions.iter().any(|&a| wanted == a.into()) => {
+        (_, Some(Operation(_, actions, usage)))
+            if actions.is_empty() || actions.iter().any(|&a| wanted == u64::from(a)) =>
+        {
             let supported = 3 | u8::from(has_timeouts) << 7;
             let mut data = [&[0, supported, 0, 1 + usage.len() as u8, code], *usage, &timeouts].concat();
             data[5] |= if actions.is_empty() { 0 } else { wanted as u8 };

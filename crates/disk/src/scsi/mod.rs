@@ -144,7 +144,9 @@ impl Task {
             Err(Failure::Host(sense)) => {
                 self.tally().host_errors.add(1);
                 if !self.session.reported_host_error.replace(true) {
-                    tracing::error!("the host's storage is full or failing ({sense}); see to the disk's directory");
+                    tracing::error!(
+                        "the host's storage is full or failing ({sense}); see to the disk's directory"
+                    );
                 }
             }
             _ => {}
@@ -207,7 +209,8 @@ impl Task {
     /// How long the faults hold a command on this range.
     fn delay(&self, range: &Range<u64>) -> Duration {
         let (faults, dice, tally) = (&self.faults, &self.session.dice, self.tally());
-        let mut delay = Duration::from_micros(u64::from(faults.latency_us) + dice.up_to(faults.jitter_us.into()));
+        let mut delay =
+            Duration::from_micros(u64::from(faults.latency_us) + dice.up_to(faults.jitter_us.into()));
         if !delay.is_zero() {
             tally.delayed.add(1);
         }

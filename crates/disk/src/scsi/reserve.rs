@@ -16,7 +16,9 @@ impl Task {
         let body = match self.cdb.action() {
             action::READ_KEYS => state.keys.values().flat_map(|key| key.to_be_bytes()).collect(),
             action::READ_RESERVATION => reservation(&state),
-            action::READ_FULL_STATUS => state.keys.iter().flat_map(|(port, &key)| status(&state, port, key)).collect(),
+            action::READ_FULL_STATUS => {
+                state.keys.iter().flat_map(|(port, &key)| status(&state, port, key)).collect()
+            }
             action::REPORT_CAPABILITIES => {
                 // APTPL is supported, and may be active; the mask of types is valid, and has all six.
                 let capabilities = vec![0, 8, 0x01, 0x80 | u8::from(state.aptpl), 0xea, 0x01, 0, 0];

@@ -57,7 +57,9 @@ impl FileStore {
         let in_memory = fstatfs(&directory)?.f_type as u64 == TMPFS_MAGIC;
         let layout = match fs::read(dir.join(LAYOUT_FILE)) {
             Ok(text) => Layout::check(&text, capacity_bytes)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Layout::make(dir, capacity_bytes, in_memory)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Layout::make(dir, capacity_bytes, in_memory)?
+            }
             Err(error) => return Err(error),
         };
         let stripe = |index| {
@@ -91,12 +93,16 @@ impl FileStore {
 
 impl Layout {
     fn make(dir: &Path, capacity_bytes: Option<u64>, in_memory: bool) -> io::Result<Layout> {
-        let capacity_bytes = capacity_bytes.ok_or_else(|| io::Error::other("it holds no disk yet; give a --size"))?;
-        if !(SECTOR..=CAPACITY_BYTES_MAX).contains(&capacity_bytes) || !capacity_bytes.is_multiple_of(SECTOR) {
+        let capacity_bytes =
+            capacity_bytes.ok_or_else(|| io::Error::other("it holds no disk yet; give a --size"))?;
+        if !(SECTOR..=CAPACITY_BYTES_MAX).contains(&capacity_bytes) || !capacity_bytes.is_multiple_of(SECTOR)
+        {
             return Err(io::Error::other("give a size that is a multiple of 512 bytes, and at most 16P"));
         }
         if dir.join("reservations").exists() {
-            return Err(io::Error::other(format!("{LAYOUT_FILE} is missing; restore it, or empty the directory")));
+            return Err(io::Error::other(format!(
+                "{LAYOUT_FILE} is missing; restore it, or empty the directory"
+            )));
         }
         let stripes = if in_memory { STRIPES_IN_MEMORY } else { STRIPES_ON_DISK };
         let stripes = stripes.max(capacity_bytes.div_ceil(FILE_BYTES_MAX) | 1);
@@ -112,10 +118,13 @@ impl Layout {
 
     fn check(text: &[u8], wanted_bytes: Option<u64>) -> io::Result<Layout> {
         let layout = serde_json::from_slice(text).ok().filter(|layout: &Layout| layout.stripes > 0);
-        let layout = layout.ok_or_else(|| io::Error::other(format!("{LAYOUT_FILE} is damaged; restore it")))?;
+        let layout =
+            layout.ok_or_else(|| io::Error::other(format!("{LAYOUT_FILE} is damaged; restore it")))?;
         if wanted_bytes.is_some_and(|wanted| wanted != layout.capacity_bytes) {
             let bytes = layout.capacity_bytes;
-            return Err(io::Error::other(format!("it holds a disk of {bytes} bytes; leave out --size to serve it")));
+            return Err(io::Error::other(format!(
+                "it holds a disk of {bytes} bytes; leave out --size to serve it"
+            )));
         }
         Ok(layout)
     }
@@ -170,7 +179,9 @@ impl Store for FileStore {
 
     fn unmap(&self, range: Range<u64>) -> io::Result<()> {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.change(range.start, |file, position| Ok(fallocate(file, punch, position, range.end - range.start)?))
+        self.change(range.start, |file, position| {
+            Ok(fallocate(file, punch, position, range.end - range.start)?)
+        })
     }
 
     fn sync(&self, range: Range<u64>) -> Syncs {

@@ -60,7 +60,8 @@ impl Syncs {
 
 /// Cuts a range at every multiple of `step`.
 pub(crate) fn pieces(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
-    let piece = move |start: u64| (start < range.end).then(|| start..range.end.min((start / step + 1) * step));
+    let piece =
+        move |start: u64| (start < range.end).then(|| start..range.end.min((start / step + 1) * step));
     std::iter::successors(piece(range.start), move |last| piece(last.end))
 }
 

@@ -1,0 +1,262 @@
+//! `allmend disk`: serve the stand-in for a SAN, make it misbehave, and measure it.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use allmend_disk::bench::{self, Load};
+use allmend_disk::control::Control;
+use allmend_disk::{Faults, Report, Server, Settings};
+use allmend_iscsi::{Chap, Options, Url};
+use anyhow::{Context, ensure};
+use clap::{Subcommand, ValueEnum};
+use serde_json::{Map, Value};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Serve a shared disk over iSCSI, inject faults into it, and measure it.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  allmend disk serve --dir /var/tmp/disk --size 200T")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Serve a thin disk from a directory, and print its URL.
+    #[command(
+        after_help = "Example:\n  allmend disk serve --dir /var/tmp/disk --size 200T --fault latency_us=500"
+    )]
+    Serve(Serve),
+    /// Show or change the faults of a running disk.
+    #[command(after_help = "Example:\n  allmend disk faults --dir /var/tmp/disk --preset nasty spike_ms=200")]
+    Faults {
+        #[command(flatten)]
+        served: Served,
+        /// Start from this set, not from the faults in force.
+        #[arg(long)]
+        preset: Option<Preset>,
+        /// The faults to change. With none, all are shown.
+        #[arg(value_name = "NAME=VALUE", value_parser = fault)]
+        changes: Vec<(String, Value)>,
+    },
+    /// Make a running disk hold every command for a while.
+    #[command(after_help = "Example:\n  allmend disk stall --dir /var/tmp/disk 20s")]
+    Stall {
+        #[command(flatten)]
+        served: Served,
+        /// For how long; 0s ends a stall.
+        #[arg(value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
+    /// Break every connection to a running disk.
+    #[command(after_help = "Example:\n  allmend disk disconnect --dir /var/tmp/disk")]
+    Disconnect(Served),
+    /// Corrupt one bit of a running disk, for good.
+    #[command(after_help = "Example:\n  allmend disk flip --dir /var/tmp/disk 4096 3")]
+    Flip {
+        #[command(flatten)]
+        served: Served,
+        /// The byte's offset.
+        #[arg(value_parser = crate::size::parse)]
+        offset: u64,
+        /// The bit, from 0 to 7.
+        bit: u8,
+    },
+    /// Show a running disk's counters.
+    #[command(after_help = "Example:\n  allmend disk stats --dir /var/tmp/disk --json")]
+    Stats {
+        #[command(flatten)]
+        served: Served,
+        /// Print every counter of every initiator, as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Measure any iSCSI disk with many initiators.
+    #[command(
+        after_help = "Example:\n  allmend disk bench iscsi://127.0.0.1:3260 --overwrite --block-size 1M"
+    )]
+    Bench(Bench),
+}
+
+#[derive(clap::Args)]
+struct Served {
+    /// The directory that the disk is served from.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Serve {
+    /// Where to keep the disk's contents. It takes only the space that is written.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The size of a new disk, such as 200T.
+    #[arg(long, value_parser = crate::size::parse)]
+    size: Option<u64>,
+    /// Where to listen. Port 0 picks a free one.
+    #[arg(long, default_value = "127.0.0.1:3260")]
+    listen: SocketAddr,
+    /// Admit only initiators that know the secret in this file, which holds one line: USER:SECRET.
+    #[arg(long, value_name = "FILE")]
+    chap_file: Option<PathBuf>,
+    /// The set of faults to start from.
+    #[arg(long, default_value = "tearing")]
+    preset: Preset,
+    /// A fault to set; `allmend disk faults` lists them. May be repeated.
+    #[arg(long, value_name = "NAME=VALUE", value_parser = fault)]
+    fault: Vec<(String, Value)>,
+    /// Decides where the faults strike.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+#[derive(clap::Args)]
+struct Bench {
+    /// The disk: iscsi://HOST:PORT[/TARGET/LUN].
+    url: Url,
+    /// Measure FUA writes, which destroys what is on the disk. Without it, reads are measured.
+    #[arg(long)]
+    overwrite: bool,
+    /// How many sessions, each on a thread of its own.
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..))]
+    initiators: u16,
+    /// How many commands each keeps in flight.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    depth: u16,
+    /// The size of each command.
+    #[arg(long, default_value = "4K", value_parser = crate::size::parse)]
+    block_size: u64,
+    /// How much of the disk to use, from its start.
+    #[arg(long, default_value = "2G", value_parser = crate::size::parse)]
+    span: u64,
+    /// For how long.
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The file with the CHAP secret: USER:SECRET.
+    #[arg(long, value_name = "FILE")]
+    chap_file: Option<PathBuf>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Preset {
+    /// No fault at all.
+    None,
+    /// Writes tear when an initiator dies or is preempted.
+    Tearing,
+    /// Also a volatile cache, late writes, torn reads, jitter, spikes and lost answers.
+    Nasty,
+}
+
+impl Preset {
+    fn with(self, changes: Vec<(String, Value)>) -> anyhow::Result<Faults> {
+        let faults = match self {
+            Preset::None => Faults { torn_writes: false, ..Faults::default() },
+            Preset::Tearing => Faults::default(),
+            Preset::Nasty => Faults::nasty(),
+        };
+        faults.changed(Map::from_iter(changes)).context("cannot set that fault")
+    }
+}
+
+fn fault(text: &str) -> Result<(String, Value), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write NAME=VALUE, such as latency_us=500")?;
+    let value =
+        serde_json::from_str(value).map_err(|_| "the value must be a number, true, false or a JSON list")?;
+    Ok((name.replace('-', "_"), value))
+}
+
+fn chap(file: Option<&Path>) -> anyhow::Result<Option<Chap>> {
+    file.map(|file| Chap::from_file(file).with_context(|| format!("cannot use {}", file.display())))
+        .transpose()
+}
+
+pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
+    match action {
+        Action::Serve(args) => allmend_env::block_on(serve(args))?,
+        Action::Faults { served, preset, mut changes } => {
+            let control = Control::new(served.dir);
+            if let Some(preset) = preset {
+                control.set_faults(&preset.with(std::mem::take(&mut changes))?)?;
+            }
+            let faults = control.change_faults(Map::from_iter(changes))?;
+            writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&faults)?)?;
+        }
+        Action::Stall { served, duration } => Control::new(served.dir).stall(duration)?,
+        Action::Disconnect(served) => Control::new(served.dir).disconnect()?,
+        Action::Flip { served, offset, bit } => Control::new(served.dir).flip(offset, bit)?,
+        Action::Stats { served, json } => print_stats(&Control::new(served.dir).report()?, json)?,
+        Action::Bench(args) => measure(args)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn serve(args: Serve) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let server = Server::start(Settings {
+        dir: args.dir,
+        size_bytes: args.size,
+        listen: args.listen,
+        chap: chap(args.chap_file.as_deref())?,
+        faults: args.preset.with(args.fault)?,
+        seed: args.seed,
+    })?;
+    writeln!(std::io::stdout(), "{}", server.url())?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    server.flush().await.context("cannot flush the disk; see to the host's storage")
+}
+
+fn print_stats(report: &Report, json: bool) -> anyhow::Result<()> {
+    let mut out = std::io::stdout().lock();
+    if json {
+        return Ok(writeln!(out, "{}", serde_json::to_string_pretty(report)?)?);
+    }
+    writeln!(
+        out,
+        "{:<24} {:<16} {:<12} {:>12} {:>10} {:>12}",
+        "FROM", "KEY", "STATE", "COMMANDS", "READ MiB", "WRITTEN MiB"
+    )?;
+    for initiator in report.initiators.iter().filter(|initiator| initiator.connected || initiator.key != 0) {
+        let (from, key, counters) = (&initiator.address, initiator.key, &initiator.counters);
+        let state = match (initiator.connected, initiator.registered) {
+            (_, false) if counters.preempted > 0 => "fenced",
+            (true, true) => "registered",
+            (true, false) => "connected",
+            (false, true) => "disconnected",
+            (false, false) => "left",
+        };
+        let (commands, read, written) =
+            (counters.commands, counters.read_bytes >> 20, counters.written_bytes >> 20);
+        writeln!(out, "{from:<24} {key:016x} {state:<12} {commands:>12} {read:>10} {written:>12}")?;
+    }
+    writeln!(out)?;
+    let totals: Map<String, Value> = serde_json::from_value(serde_json::to_value(&report.total)?)?;
+    for (name, count) in totals.iter().filter(|&(_, count)| count != 0) {
+        writeln!(out, "{name:<24} {count}")?;
+    }
+    Ok(())
+}
+
+fn measure(args: Bench) -> anyhow::Result<()> {
+    ensure!(args.block_size > 0 && args.block_size <= args.span, "give a --block-size within the --span");
+    let options = Options { chap: chap(args.chap_file.as_deref())?, ..Options::default() };
+    let load = Load {
+        writes: args.overwrite,
+        initiators: args.initiators.into(),
+        depth: args.depth.into(),
+        block_bytes: args.block_size,
+        span_bytes: args.span,
+        duration: args.duration,
+    };
+    let result = bench::run(&args.url, &options, &load)?;
+    println!("{}", if args.json { serde_json::to_string(&result)? } else { result.to_string() });
+    Ok(())
+}
