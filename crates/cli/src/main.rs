@@ -3,6 +3,7 @@
 mod bench;
 mod disk;
 mod size;
+mod torture;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,7 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Disk(disk::Args),
+    Torture(torture::Args),
 }
 
 impl Command {
@@ -28,6 +30,7 @@ impl Command {
         match self {
             Command::Bench(args) => bench::run(args),
             Command::Disk(args) => disk::run(args),
+            Command::Torture(args) => torture::run(args),
         }
     }
 }

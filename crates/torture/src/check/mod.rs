@@ -1,0 +1,68 @@
+//! Judges a recorded run. It reads only the record, so a kept run can be judged again.
+
+mod call;
+mod model;
+mod object;
+mod order;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::thread;
+
+use anyhow::Result;
+
+use crate::history::{self, Op, SHARDS};
+use crate::report::Report;
+use crate::timeline::{Micros, SECOND, Timeline};
+
+/// How long a recovery may take, and so how long a call may wait.
+pub const RECOVERY_LIMIT: Micros = 30 * SECOND;
+/// How long a change may stay uncommitted: the promised second, and room for a busy machine.
+const COMMIT_LIMIT: Micros = 3 * SECOND;
+/// Each thread holds a shard in memory.
+const THREAD_LIMIT: usize = 8;
+
+/// Checks the history under `dir` against every promise.
+pub fn check(dir: &Path, timeline: &Timeline) -> Result<Report> {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(THREAD_LIMIT);
+    let check_shards = |first| -> Result<Report> {
+        let mut report = Report::default();
+        for shard in (first..SHARDS).step_by(threads) {
+            check_ops(&history::read_shard(dir, shard)?, timeline, &mut report);
+        }
+        Ok(report)
+    };
+    let mut report = Report::of(timeline);
+    recovery::check(timeline, &mut report);
+    thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|first| scope.spawn(move || check_shards(first))).collect();
+        for worker in workers {
+            report.merge(worker.join().expect("the checker does not panic")?);
+        }
+        Ok(report)
+    })
+}
+
+/// Checks calls that are sorted by object and then by starting time.
+fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
+    report.calls += ops.len() as u64;
+    for op in ops {
+        call::check(op, timeline, report);
+    }
+    for ops in ops.chunk_by(|a, b| a.object == b.object) {
+        object::check(ops, timeline, report);
+    }
+}
+
+/// Whether a crash may undo this change, provided that no other node saw it.
+fn may_be_lost(op: &Op, timeline: &Timeline) -> bool {
+    let life = timeline.life(op.life);
+    let recent = |troubled| timeline.working_time(op.life, op.end, troubled) < COMMIT_LIMIT;
+    !op.confirmed && life.crashed && life.troubled.is_some_and(recent)
+}
+
+fn quote(op: &Op, timeline: &Timeline) -> String {
+    format!("{:<10} {op}", timeline.name(op.life))
+}

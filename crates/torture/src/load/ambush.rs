@@ -1,0 +1,91 @@
+//! Extra clients around one fault, aimed at what the steady load seldom hits.
+//!
+//! A worker on a stopped node soon blocks, and asks its kernel's cache nothing more. So *watchers* read
+//! something on the victim just before the fault, have a witness change it just after, and read it on the
+//! victim again. *Writers* close files on the victim as fast as they can, so that the fault falls right after
+//! one close and in the middle of another.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::client::{Client, Step};
+use super::target::Target;
+use super::{Load, Mount};
+use crate::wait::until;
+
+const WATCHERS: usize = 10;
+const WRITERS: usize = 3;
+/// A writer gives up on a fault that does not come.
+const WRITER_VISITS: usize = 200;
+
+/// The clients that lie in wait for one fault.
+#[derive(Default)]
+pub struct Ambush {
+    /// How many watchers have yet to read on the victim, and to change on the witness.
+    cold: AtomicUsize,
+    unchanged: AtomicUsize,
+    /// How many visits the writers have made.
+    written: AtomicUsize,
+    sprung: AtomicBool,
+}
+
+impl Ambush {
+    /// Returns once the victim's caches are warm and its writers are busy.
+    pub fn lay(load: &Arc<Load>, victim: &Mount, witness: &Mount) -> Arc<Self> {
+        let ambush = Arc::new(Self { cold: WATCHERS.into(), unchanged: WATCHERS.into(), ..Self::default() });
+        for index in 0..WATCHERS + WRITERS {
+            let (ambush, victim, witness) = (ambush.clone(), victim.clone(), witness.clone());
+            load.spawn(move |load| {
+                let _recorded =
+                    Client::attach(load, &victim).and_then(|victim| match index.checked_sub(WATCHERS) {
+                        None => ambush.watch(victim, Client::attach(load, &witness)?),
+                        Some(writer) => ambush.write(victim, writer),
+                    });
+            });
+        }
+        until(Duration::from_secs(2), || {
+            ambush.cold.load(SeqCst) == 0 && ambush.written.load(SeqCst) >= WRITERS
+        });
+        ambush
+    }
+
+    /// Says that the fault has been injected.
+    pub fn spring(&self) {
+        self.sprung.store(true, SeqCst);
+    }
+
+    /// Whether the witness has made all its changes.
+    pub fn is_spent(&self) -> bool {
+        self.unchanged.load(SeqCst) == 0
+    }
+
+    fn watch(&self, mut victim: Client, mut witness: Client) -> Step {
+        let targets = victim.load.targets();
+        let (target, way) = (Target(victim.rng.random_range(targets / 3..targets)), victim.rng.random());
+        victim.visit(|victim| victim.look(target, way));
+        self.cold.fetch_sub(1, SeqCst);
+        until(Duration::from_secs(10), || self.sprung.load(SeqCst));
+        // One change may miss the name or the bytes that were read.
+        for _ in 0..3 {
+            witness.visit(|witness| witness.change(target));
+        }
+        self.unchanged.fetch_sub(1, SeqCst);
+        victim.visit(|victim| victim.look(target, way));
+        Ok(())
+    }
+
+    fn write(&self, mut victim: Client, writer: usize) -> Step {
+        for _ in 0..WRITER_VISITS {
+            if self.sprung.load(SeqCst) || victim.saw_failure {
+                break;
+            }
+            let target = Target::cool_grown(victim.load.targets(), &mut victim.rng);
+            victim.visit(|victim| if writer == 0 { victim.change(target) } else { victim.write_frame() });
+            self.written.fetch_add(1, SeqCst);
+        }
+        Ok(())
+    }
+}

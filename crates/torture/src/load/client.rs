@@ -1,0 +1,260 @@
+//! One thread's calls on one mount. Every call is timed and recorded, whatever comes of it.
+//!
+//! A client reaches files from a descriptor of the load's root, never by an absolute path: when a mount is
+//! gone its calls must fail, not find the empty directory beneath.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat, Timespec, Timestamps};
+use rustix::io::Errno;
+
+use super::{Load, Mount};
+use crate::history::{Answer, Call, Chore, Object, Op};
+use crate::promise::Promise;
+use crate::sys;
+use crate::timeline::{LifeId, Micros};
+
+/// How many descriptors a client keeps open between visits.
+const HELD_LIMIT: usize = 12;
+/// How many calls are sent to the recorder at a time.
+const BATCH: usize = 256;
+
+/// The rest of a visit is pointless, because a call failed. That call has been recorded.
+pub struct Stop;
+/// The result of a part of a visit.
+pub type Step<T = ()> = Result<T, Stop>;
+
+pub struct Client {
+    pub load: Arc<Load>,
+    pub rng: SmallRng,
+    pub life: LifeId,
+    pub node: usize,
+    pub root: Arc<File>,
+    /// Where calls that need only succeed are filed.
+    pub chores: Object,
+    /// Whether a call has failed for any reason but lack of space.
+    pub saw_failure: bool,
+    /// Descriptors that were opened in an earlier visit, by path.
+    held: Vec<(String, Arc<File>)>,
+    ops: Vec<Op>,
+    /// Where in `ops` this visit began.
+    visit: usize,
+    /// When the call in progress began, or zero.
+    busy_since: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// Joins `mount`, unless it is already dead.
+    pub fn attach(load: &Arc<Load>, mount: &Mount) -> Step<Self> {
+        let (id, busy_since) = load.enrol(mount.life);
+        let mut client = Self {
+            load: load.clone(),
+            rng: SmallRng::seed_from_u64(load.seed.rotate_left(32) ^ u64::from(id)),
+            life: mount.life,
+            node: mount.node,
+            root: Arc::new(File::open("/dev/null").map_err(|_| Stop)?),
+            chores: Object::Chores(id),
+            saw_failure: false,
+            held: Vec::new(),
+            ops: Vec::new(),
+            visit: 0,
+            busy_since,
+        };
+        // The node's next life mounts in the same place, and must not be taken for this one.
+        let open = || {
+            File::open(mount.root()).and_then(|root| {
+                if load.is_mounted(mount.node, mount.life) { Ok(root) } else { Err(Errno::NOTCONN.into()) }
+            })
+        };
+        client.root = Arc::new(client.chore(Chore::Open, open)?);
+        Ok(client)
+    }
+
+    /// Runs one visit, and returns how many calls it made.
+    pub fn visit(&mut self, visit: impl FnOnce(&mut Self) -> Step) -> usize {
+        self.visit = self.ops.len();
+        let _recorded = visit(self);
+        let calls = self.ops.len() - self.visit;
+        if self.ops.len() >= BATCH {
+            self.load.submit(std::mem::take(&mut self.ops));
+        }
+        calls
+    }
+
+    /// Runs `action`, and returns its result with the times between which it ran.
+    pub fn timed<T>(&mut self, action: impl FnOnce() -> T) -> (T, (Micros, Micros)) {
+        let start = self.load.clock.now();
+        self.busy_since.store(start.max(1), Relaxed);
+        let result = action();
+        self.busy_since.store(0, Relaxed);
+        (result, (start, self.load.clock.now() + 1))
+    }
+
+    /// Records a call that was made during `span`.
+    pub fn note(
+        &mut self,
+        object: Object,
+        call: Call,
+        span: (Micros, Micros),
+        answer: Answer,
+    ) -> Step<Answer> {
+        let (life, (start, end)) = (self.life, span);
+        self.ops.push(Op { object, life, start, end, call, answer: answer.clone(), confirmed: false });
+        match answer {
+            Answer::Failed(errno) => {
+                self.saw_failure |= errno != libc::ENOSPC;
+                Err(Stop)
+            }
+            answer => Ok(answer),
+        }
+    }
+
+    /// Makes and records a call whose answer the history must explain.
+    pub fn call(
+        &mut self,
+        object: Object,
+        call: Call,
+        action: impl FnOnce() -> io::Result<Answer>,
+    ) -> Step<Answer> {
+        let (result, span) = self.timed(action);
+        self.note(object, call, span, result.unwrap_or_else(|error| failed(&error)))
+    }
+
+    /// Makes and records a call that need only succeed.
+    pub fn chore<T, E: Into<io::Error>>(
+        &mut self,
+        chore: Chore,
+        action: impl FnOnce() -> Result<T, E>,
+    ) -> Step<T> {
+        let (result, span) = self.timed(|| action().map_err(Into::into));
+        let answer = result.as_ref().map_or_else(failed, |_| Answer::Done);
+        self.note(self.chores, Call::Chore(chore), span, answer)?;
+        result.map_err(|_| Stop)
+    }
+
+    /// Makes and records a read that says for itself whether `promise` held.
+    pub fn verify(
+        &mut self,
+        promise: Promise,
+        action: impl FnOnce() -> io::Result<Result<(), String>>,
+    ) -> Step {
+        let answer = || Ok(action()?.map_or_else(Answer::Wrong, |()| Answer::Done));
+        self.call(self.chores, Call::Verify(promise), answer).map(drop)
+    }
+
+    /// Marks this visit's changes as covered by a close or an fsync.
+    pub fn confirm(&mut self) {
+        self.ops[self.visit..].iter_mut().for_each(|op| op.confirmed = op.call.mutates() && !op.failed());
+    }
+
+    pub fn open(&mut self, path: &str, flags: OFlags) -> Step<File> {
+        let root = self.root.clone();
+        let chore = if flags.contains(OFlags::CREATE) { Chore::Create } else { Chore::Open };
+        self.chore(chore, || open_at(&root, path, flags))
+    }
+
+    pub fn mkdir(&mut self, path: &str) -> Step {
+        let root = self.root.clone();
+        self.chore(Chore::Mkdir, || rustix::fs::mkdirat(&root, path, Mode::RWXU))
+    }
+
+    pub fn close(&mut self, file: File) -> Step {
+        self.chore(Chore::Close, || sys::close(file))
+    }
+
+    pub fn sync(&mut self, file: &File) -> Step {
+        let data_only = self.rng.random_ratio(1, 3);
+        self.chore(Chore::Sync, || if data_only { file.sync_data() } else { file.sync_all() })
+    }
+
+    /// A descriptor for reading and writing `path`, from an earlier visit if there is one.
+    pub fn held(&mut self, path: &str) -> Step<Arc<File>> {
+        if let Some((_, file)) = self.held.iter().find(|(held, _)| held == path) {
+            return Ok(file.clone());
+        }
+        if self.held.len() == HELD_LIMIT {
+            let (_, evicted) = self.held.swap_remove(self.rng.random_range(0..HELD_LIMIT));
+            Arc::into_inner(evicted).map_or(Ok(()), |file| self.close(file))?;
+        }
+        let file = Arc::new(self.open(path, OFlags::RDWR)?);
+        self.held.push((path.to_owned(), file.clone()));
+        Ok(file)
+    }
+
+    /// Changes `path` through a fresh descriptor that is then closed, or a held one that may be synced.
+    pub fn with_writer(&mut self, path: &str, change: impl FnOnce(&mut Self, &File) -> Step) -> Step {
+        if self.rng.random_ratio(1, 10) {
+            let file = self.open(path, OFlags::RDWR | OFlags::DSYNC)?;
+            change(self, &file)?;
+            // The flag covers writes and nothing else.
+            let writes = self.ops[self.visit..]
+                .iter_mut()
+                .filter(|op| matches!(op.call, Call::Set(_) | Call::Put { .. }));
+            writes.for_each(|op| op.confirmed = true);
+            self.close(file)?;
+        } else if self.rng.random() {
+            let file = self.open(path, OFlags::RDWR)?;
+            change(self, &file)?;
+            self.close(file)?;
+        } else {
+            let file = self.held(path)?;
+            change(self, &file)?;
+            if self.rng.random_ratio(2, 3) {
+                return Ok(());
+            }
+            self.sync(&file)?;
+        }
+        self.confirm();
+        Ok(())
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.load.submit(std::mem::take(&mut self.ops));
+    }
+}
+
+pub fn failed(error: &io::Error) -> Answer {
+    Answer::Failed(error.raw_os_error().unwrap_or(libc::EIO))
+}
+
+pub fn open_at(dir: &File, path: &str, flags: OFlags) -> io::Result<File> {
+    Ok(rustix::fs::openat(dir, path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+pub fn stat_at(dir: &File, path: &str) -> io::Result<Stat> {
+    Ok(rustix::fs::statat(dir, path, AtFlags::SYMLINK_NOFOLLOW)?)
+}
+
+/// What one read from the start of `file` returns.
+pub fn read_once(file: &File, limit_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(limit_bytes);
+    rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), 0)?;
+    Ok(bytes)
+}
+
+/// Opens `path` and reads it once.
+pub fn read_at(dir: &File, path: &str, limit_bytes: usize) -> io::Result<Vec<u8>> {
+    read_once(&open_at(dir, path, OFlags::RDONLY)?, limit_bytes)
+}
+
+/// Writes `bytes` with one call, which is promised to be atomic.
+pub fn write_once(file: &File, bytes: &[u8], offset: u64) -> io::Result<Answer> {
+    Ok(match file.write_at(bytes, offset)? {
+        written if written == bytes.len() => Answer::Done,
+        written => Answer::Wrong(format!("{written} of {} bytes written", bytes.len())),
+    })
+}
+
+/// Access and modification times of so many seconds.
+pub fn times(seconds: u32) -> Timestamps {
+    let time = Timespec { tv_sec: seconds.into(), tv_nsec: 0 };
+    Timestamps { last_access: time, last_modification: time }
+}

@@ -1,0 +1,128 @@
+//! Shared files that change their size: appended to, written past their end, and truncated either way.
+//!
+//! A file is a row of equal pieces, each one write or a hole. No piece is ever overwritten, since a crash may
+//! tear an overwrite but never an extension.
+
+use std::io;
+
+use rand::Rng;
+use rustix::fs::OFlags;
+
+use super::client::{Client, Step, read_at, read_once, stat_at, write_once};
+use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Via};
+use crate::pattern::Pattern;
+
+/// Pieces of the first three sizes straddle pages. The kernel splits a positioned write of such a piece in
+/// two, so those files are logs: only appended to and emptied.
+const PIECES_BYTES: [usize; 7] = [40, 1000, 5000, 256, 1024, 4096, 16_384];
+const LOG_SIZES: usize = 3;
+/// A file that is found longer than this is cut back.
+const LONG_PIECES: u32 = 14;
+/// A read that fills this may not have reached the end.
+const READ_LIMIT_PIECES: usize = 256;
+
+#[derive(Clone, Copy)]
+struct Grown(u32);
+
+impl Grown {
+    fn path(self) -> String {
+        format!("files/grown.{}", self.0)
+    }
+
+    fn piece_bytes(self) -> usize {
+        PIECES_BYTES[self.0 as usize % PIECES_BYTES.len()]
+    }
+
+    fn is_log(self) -> bool {
+        self.0 as usize % PIECES_BYTES.len() < LOG_SIZES
+    }
+
+    fn offset(self, pieces: u32) -> u64 {
+        u64::from(pieces) * self.piece_bytes() as u64
+    }
+
+    fn pattern(self) -> Pattern {
+        Pattern(2 << 32 | u64::from(self.0))
+    }
+
+    fn size(self, len_bytes: i64) -> Answer {
+        let piece_bytes = self.piece_bytes() as i64;
+        match len_bytes % piece_bytes {
+            0 => Answer::Value((len_bytes / piece_bytes) as u32),
+            _ => Answer::Wrong(format!("{len_bytes} bytes, in a file of {piece_bytes}-byte writes")),
+        }
+    }
+
+    fn pieces(self, bytes: &[u8]) -> Answer {
+        let author = |piece: &[u8]| match self.pattern().author(piece)? {
+            NOTHING | MIXED if piece.len() < self.piece_bytes() => Ok(MIXED),
+            _ if piece.len() < self.piece_bytes() => Ok(SHORT),
+            author => Ok(author),
+        };
+        bytes
+            .chunks(self.piece_bytes())
+            .map(author)
+            .collect::<Result<_, _>>()
+            .map_or_else(Answer::Wrong, Answer::Pieces)
+    }
+}
+
+impl Client {
+    pub fn make_grown(&mut self, index: u32) -> Step {
+        let file = self.open(&Grown(index).path(), OFlags::WRONLY | OFlags::CREATE)?;
+        self.sync(&file)?;
+        self.close(file)
+    }
+
+    /// Changes the file's size. `alone` says that no other client is changing it.
+    pub fn resize(&mut self, index: u32, alone: bool) -> Step {
+        let (grown, object, stamp) = (Grown(index), Object::Grown(index), self.load.stamp());
+        let piece = grown.pattern().fill(stamp, grown.piece_bytes());
+        if self.rng.random_ratio(3, 5) {
+            let file = self.open(&grown.path(), OFlags::WRONLY | OFlags::APPEND)?;
+            // With O_APPEND, Linux ignores the offset.
+            self.call(object, Call::Append(stamp), || write_once(&file, &piece, 0))?;
+            self.close(file)?;
+            self.confirm();
+            return Ok(());
+        }
+        self.with_writer(&grown.path(), |client, file| {
+            let size = || Ok(grown.size(rustix::fs::fstat(file)?.st_size));
+            let Answer::Value(len) = client.call(object, Call::Size(Via::Stat), size)? else { return Ok(()) };
+            let pieces = match (grown.is_log(), len > LONG_PIECES) {
+                (true, true) => 0,
+                (true, false) => return Ok(()),
+                (false, false) if alone && client.rng.random() => {
+                    let at = len + client.rng.random_range(0..3);
+                    let put = || write_once(file, &piece, grown.offset(at));
+                    return client.call(object, Call::Put { piece: at, stamp }, put).map(drop);
+                }
+                (false, _) => client.rng.random_range(0..LONG_PIECES.min(len + 4)),
+            };
+            let truncate = || file.set_len(grown.offset(pieces)).map(|()| Answer::Done);
+            client.call(object, Call::Truncate { pieces }, truncate).map(drop)
+        })
+    }
+
+    pub fn read_grown(&mut self, index: u32, way: u32) -> Step {
+        let (grown, object, root) = (Grown(index), Object::Grown(index), self.root.clone());
+        let (path, limit_bytes) = (grown.path(), READ_LIMIT_PIECES * grown.piece_bytes());
+        // A read that races with a truncate on another node is allowed to ask for a second try.
+        let pieces = |read: &dyn Fn() -> io::Result<Vec<u8>>| {
+            let bytes =
+                read().or_else(
+                    |error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) },
+                );
+            Ok(grown.pieces(&bytes?))
+        };
+        match way % 4 {
+            0 | 2 => {
+                let file = self.held(&path)?;
+                self.call(object, Call::Read(Via::Descriptor), || pieces(&|| read_once(&file, limit_bytes)))
+            }
+            1 => self.call(object, Call::Read(Via::Open), || pieces(&|| read_at(&root, &path, limit_bytes))),
+            _ => self.call(object, Call::Size(Via::Stat), || Ok(grown.size(stat_at(&root, &path)?.st_size))),
+        }
+        .map(drop)
+    }
+}

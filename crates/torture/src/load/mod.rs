@@ -1,0 +1,310 @@
+//! The clients. They make only POSIX calls, on one directory for each node, and know nothing of faults.
+//!
+//! Each runs on a thread with descriptors of its own. A call into a dead mount may never return, so nobody
+//! joins such a thread without a time limit.
+
+mod ambush;
+mod client;
+mod frames;
+mod grown;
+mod names;
+mod overwritten;
+mod ring;
+mod roles;
+mod space;
+mod target;
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
+use std::thread;
+
+pub use ambush::Ambush;
+pub use client::{Client, Step, Stop};
+use frames::Frame;
+pub use space::Space;
+use target::{Target, Turns};
+
+use crate::history::{BLANK, Chore, Op, Stamp};
+use crate::sys;
+use crate::timeline::{Clock, LifeId, Micros};
+
+const WORKERS_PER_NODE: usize = 4;
+const NODES_PER_RELAY: usize = 3;
+/// Enough ways of looking at an object to take each path once.
+const WAYS: u32 = 16;
+
+/// A node's mount point, for one life of that node.
+#[derive(Clone)]
+pub struct Mount {
+    pub node: usize,
+    pub life: LifeId,
+    pub dir: PathBuf,
+}
+
+impl Mount {
+    /// The directory that all of the load is under.
+    pub fn root(&self) -> PathBuf {
+        self.dir.join("torture")
+    }
+}
+
+/// What the clients of one run share.
+pub struct Load {
+    seed: u64,
+    clock: Clock,
+    mounts: Vec<RwLock<Option<Mount>>>,
+    turns: Vec<Turns>,
+    frames: Mutex<Vec<Frame>>,
+    next_stamp: AtomicU32,
+    next_client: AtomicU32,
+    running: AtomicBool,
+    threads: AtomicUsize,
+    /// For each client, when its call in progress began.
+    busy: Mutex<Vec<(LifeId, Weak<AtomicU64>)>>,
+    recorder: RwLock<Option<Sender<Vec<Op>>>>,
+}
+
+/// Work that a client was given.
+pub struct Errand<T> {
+    receiver: Receiver<T>,
+    result: Option<T>,
+}
+
+impl<T> Errand<T> {
+    pub fn is_done(&mut self) -> bool {
+        match self.receiver.try_recv() {
+            Ok(result) => self.result = Some(result),
+            Err(TryRecvError::Empty) => return self.result.is_some(),
+            Err(TryRecvError::Disconnected) => {}
+        }
+        true
+    }
+
+    /// There is no result if a call failed. That call is in the history.
+    pub fn result(self) -> Option<T> {
+        self.result
+    }
+}
+
+impl Load {
+    /// Clients for `nodes` nodes, and the batches of calls that they will make.
+    pub fn new(nodes: usize, seed: u64, clock: Clock) -> (Arc<Self>, Receiver<Vec<Op>>) {
+        let (recorder, batches) = mpsc::channel();
+        let load = Self {
+            seed,
+            clock,
+            mounts: (0..nodes).map(|_| RwLock::default()).collect(),
+            turns: (0..Target::count(nodes)).map(|_| Turns::default()).collect(),
+            frames: Mutex::default(),
+            next_stamp: AtomicU32::new(BLANK + 1),
+            next_client: AtomicU32::new(0),
+            running: AtomicBool::new(true),
+            threads: AtomicUsize::new(0),
+            busy: Mutex::default(),
+            recorder: RwLock::new(Some(recorder)),
+        };
+        (Arc::new(load), batches)
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.mounts.len()
+    }
+
+    pub fn mount(&self, node: usize) -> Option<Mount> {
+        self.mounts[node].read().unwrap().clone()
+    }
+
+    /// Moves a node's clients to `mount`, or makes them let go of the one that they have.
+    pub fn set_mount(&self, node: usize, mount: Option<Mount>) {
+        *self.mounts[node].write().unwrap() = mount;
+    }
+
+    /// Has a new client of `mount` do `work`.
+    pub fn errand<T: Send + 'static>(
+        self: &Arc<Self>,
+        mount: &Mount,
+        work: impl FnOnce(&mut Client) -> Step<T> + Send + 'static,
+    ) -> Errand<T> {
+        let (mount, (sender, receiver)) = (mount.clone(), mpsc::channel());
+        self.spawn(move |load| {
+            if let Ok(result) = Client::attach(load, &mount).and_then(|mut client| work(&mut client)) {
+                let _nobody_waits = sender.send(result);
+            }
+        });
+        Errand { receiver, result: None }
+    }
+
+    /// Starts the steady load, at about `rate` calls a second in all.
+    pub fn start(self: &Arc<Self>, rate: u32) {
+        let rate = f64::from(rate) / (self.nodes() * WORKERS_PER_NODE) as f64;
+        for node in 0..self.nodes() {
+            (0..WORKERS_PER_NODE).for_each(|_| self.spawn(move |load| roles::worker(load, node, rate)));
+            self.spawn(move |load| roles::bystander(load, node));
+            if node.is_multiple_of(NODES_PER_RELAY) {
+                self.spawn(move |load| roles::relay(load, node));
+            }
+        }
+    }
+
+    /// Asks the steady load to end.
+    pub fn stop(&self) {
+        self.running.store(false, SeqCst);
+    }
+
+    /// Whether every client has ended.
+    pub fn is_idle(&self) -> bool {
+        self.threads.load(SeqCst) == 0
+    }
+
+    /// Ends the history.
+    pub fn close_history(&self) {
+        self.recorder.write().unwrap().take();
+    }
+
+    /// The life and starting time of the oldest call in progress.
+    pub fn oldest_call(&self) -> Option<(LifeId, Micros)> {
+        let mut busy = self.busy.lock().unwrap();
+        busy.retain(|(_, since)| since.strong_count() > 0);
+        let calls = busy.iter().filter_map(|(life, since)| Some((*life, since.upgrade()?.load(Relaxed))));
+        calls.filter(|(_, since)| *since > 0).min_by_key(|(_, since)| *since)
+    }
+
+    fn spawn(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let load = self.clone();
+        load.threads.fetch_add(1, SeqCst);
+        thread::spawn(move || {
+            sys::leave_shared_descriptors().expect("Linux has had close_range since 5.9");
+            work(&load);
+            load.threads.fetch_sub(1, SeqCst);
+        });
+    }
+
+    fn enrol(&self, life: LifeId) -> (u32, Arc<AtomicU64>) {
+        let busy_since = Arc::default();
+        self.busy.lock().unwrap().push((life, Arc::downgrade(&busy_since)));
+        (self.next_client.fetch_add(1, Relaxed), busy_since)
+    }
+
+    fn submit(&self, batch: Vec<Op>) {
+        if let Some(recorder) = &*self.recorder.read().unwrap() {
+            let _recorder_reports_its_own_failure = recorder.send(batch);
+        }
+    }
+
+    fn is_mounted(&self, node: usize, life: LifeId) -> bool {
+        self.mounts[node].read().unwrap().as_ref().is_some_and(|mount| mount.life == life)
+    }
+
+    fn is_running(&self) -> bool {
+        self.running.load(SeqCst)
+    }
+
+    fn stamp(&self) -> Stamp {
+        self.next_stamp.fetch_add(1, Relaxed)
+    }
+
+    fn targets(&self) -> u32 {
+        self.turns.len() as u32
+    }
+
+    fn frames(&self) -> MutexGuard<'_, Vec<Frame>> {
+        self.frames.lock().unwrap()
+    }
+}
+
+impl Client {
+    /// Makes every directory and shared object.
+    pub fn populate(&mut self) -> Step {
+        ["files", "quiet", "frames", "private"].into_iter().try_for_each(|dir| self.mkdir(dir))?;
+        for node in 0..self.load.nodes() {
+            self.mkdir(&format!("frames/{node}"))?;
+            self.mkdir(&format!("private/{node}"))?;
+        }
+        (0..names::HOT_DIRS).try_for_each(|index| self.make_hot_dir(index))?;
+        self.make_ring()?;
+        for target in (0..self.load.targets()).map(Target) {
+            self.visit(|client| client.make(target));
+        }
+        let root = self.root.clone();
+        self.chore(Chore::Sync, || root.sync_all())?;
+        if self.saw_failure { Err(Stop) } else { Ok(()) }
+    }
+
+    /// Reads everything back, once the load has ended.
+    pub fn audit(&mut self) -> Step {
+        for target in (0..self.load.targets()).map(Target) {
+            self.visit(|client| (0..WAYS).try_for_each(|way| client.look(target, way)));
+        }
+        let frames = self.load.frames().clone();
+        for frame in frames {
+            self.visit(|client| client.read_frame(frame).map(drop));
+        }
+        self.count_ring()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::history::{Answer, Call};
+    use crate::promise::Promise;
+    use crate::report::Report;
+    use crate::timeline::{Life, Timeline};
+    use crate::wait::until;
+    use crate::{check, history};
+
+    const NODES: usize = 3;
+
+    /// Runs the load on one local directory that poses as every mount, with `meddle` just before the audit.
+    fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (load, batches) = Load::new(NODES, 1, Clock::start());
+        let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
+        fs::create_dir(mount(0).root()).unwrap();
+        (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));
+        load.errand(&mount(0), Client::populate).receiver.recv().unwrap();
+        load.start(1_000_000);
+        until(Duration::MAX, || load.next_stamp.load(Relaxed) > 50_000);
+        load.stop();
+        until(Duration::MAX, || load.is_idle());
+        meddle(mount(0).root());
+        load.errand(&mount(1), Client::audit).receiver.recv().unwrap();
+        load.close_history();
+        // On tmpfs a long append grows the file a page at a time. Allmend promises more.
+        let sizes_midway = |op: &Op| matches!((op.call, &op.answer), (Call::Size(_), Answer::Wrong(_)));
+        history::record(dir.path(), batches.into_iter().flatten().filter(|op| !sizes_midway(op))).unwrap();
+        check::check(dir.path(), &Timeline { lives: vec![Life::default(); NODES], ..Timeline::default() })
+            .unwrap()
+    }
+
+    #[test]
+    fn a_local_file_system_breaks_no_promise() {
+        let report = rehearse(drop);
+        assert!(report.violated().is_empty() && report.undecided.is_empty(), "{report}");
+        for promise in
+            [Promise::FreshDescriptor, Promise::FreshListing, Promise::OneOrder, Promise::UnlinkedOpen]
+        {
+            assert!(report.observations(promise) > 0, "{report}");
+        }
+    }
+
+    #[test]
+    fn changes_behind_the_clients_backs_are_caught() {
+        let report = rehearse(|root| {
+            fs::copy(root.join("files/overwritten.7"), root.join("files/overwritten.0")).unwrap();
+            fs::remove_file(root.join("hot.0/anchor.9")).unwrap();
+            fs::remove_dir_all(root.join("frames/0")).unwrap();
+        });
+        assert_eq!(
+            report.violated(),
+            [Promise::NoUnwritten, Promise::FreshOpen, Promise::FreshListing],
+            "{report}"
+        );
+    }
+}

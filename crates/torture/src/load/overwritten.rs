@@ -1,0 +1,106 @@
+//! Shared files that keep their size: overwritten in place, or only given new times.
+//!
+//! Every other file gets its old mtime back after each write, as `rsync -t` does. Nothing that the kernel
+//! compares has then changed, and only a real invalidation can make the new bytes show.
+
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{AtFlags, OFlags};
+
+use super::client::{Client, Step, failed, open_at, read_once, stat_at, times};
+use crate::history::{Answer, Call, Chore, Object, Via};
+use crate::pattern::{Pattern, WORD_BYTES, stamp_of};
+
+/// From a size that fits in an inode to one that takes many pages.
+const SIZES_BYTES: [usize; 7] = [200, 4096, 12_288, 3000, 8000, 70_000, 160_000];
+const RESTORED_MTIME: u32 = 1_000_000_000;
+
+fn size_bytes(index: u32) -> usize {
+    SIZES_BYTES[index as usize % SIZES_BYTES.len()]
+}
+
+fn pattern(index: u32) -> Pattern {
+    Pattern(1 << 32 | u64::from(index))
+}
+
+fn path(index: u32) -> String {
+    format!("files/overwritten.{index}")
+}
+
+fn times_path(index: u32) -> String {
+    format!("files/times.{index}")
+}
+
+impl Client {
+    pub fn make_overwritten(&mut self, index: u32) -> Step {
+        let file = self.open(&path(index), OFlags::WRONLY | OFlags::CREATE)?;
+        self.close(file)?;
+        self.overwrite(index)
+    }
+
+    pub fn overwrite(&mut self, index: u32) -> Step {
+        let stamp = self.load.stamp();
+        let bytes = pattern(index).fill(stamp, size_bytes(index));
+        self.with_writer(&path(index), |client, file| {
+            let (result, span) = client.timed(|| file.write_all_at(&bytes, 0));
+            let answer = result.map_or_else(|error| failed(&error), |()| Answer::Done);
+            let head = client.note(Object::Head(index), Call::Set(stamp), span, answer.clone());
+            client.note(Object::Tail(index), Call::Set(stamp), span, answer).and(head)?;
+            if index.is_multiple_of(2) {
+                client.chore(Chore::SetTimes, || rustix::fs::futimens(file, &times(RESTORED_MTIME)))?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn read_overwritten(&mut self, index: u32, way: u32) -> Step {
+        let (path, size, root) = (path(index), size_bytes(index), self.root.clone());
+        let held = if way.is_multiple_of(2) { Some(self.held(&path)?) } else { None };
+        let (result, span) = self.timed(|| match &held {
+            Some(file) => read_once(file, size + WORD_BYTES),
+            None => read_once(&open_at(&root, &path, OFlags::RDONLY)?, size + WORD_BYTES),
+        });
+        let [head, tail] = match result.map(|bytes| (pattern(index).author(&bytes), bytes)) {
+            Ok((Ok(_), bytes)) if bytes.len() == size => {
+                let words = bytes.as_chunks().0;
+                [words[0], words[words.len() - 1]].map(|word| Answer::Value(stamp_of(&word)))
+            }
+            Ok((author, bytes)) => {
+                let what = author.err().unwrap_or_else(|| format!("{} bytes, not {size}", bytes.len()));
+                [Answer::Wrong(what.clone()), Answer::Wrong(what)]
+            }
+            Err(error) => [failed(&error), failed(&error)],
+        };
+        let call = Call::Get(if held.is_some() { Via::Descriptor } else { Via::Open });
+        self.note(Object::Head(index), call, span, head)?;
+        self.note(Object::Tail(index), call, span, tail).map(drop)
+    }
+
+    pub fn make_times(&mut self, index: u32) -> Step {
+        let file = self.open(&times_path(index), OFlags::WRONLY | OFlags::CREATE)?;
+        self.close(file)?;
+        self.set_times(index)
+    }
+
+    pub fn set_times(&mut self, index: u32) -> Step {
+        let (stamp, path, root) = (self.load.stamp(), times_path(index), self.root.clone());
+        self.call(Object::Times(index), Call::Set(stamp), || {
+            rustix::fs::utimensat(&root, &path, &times(stamp), AtFlags::empty())?;
+            Ok(Answer::Done)
+        })?;
+        if stamp.is_multiple_of(4) {
+            let file = self.held(&path)?;
+            self.chore(Chore::Sync, || file.sync_all())?;
+            self.confirm();
+        }
+        Ok(())
+    }
+
+    pub fn read_times(&mut self, index: u32, way: u32) -> Step {
+        let (path, root) = (times_path(index), self.root.clone());
+        let held = if way.is_multiple_of(4) { Some(self.held(&path)?) } else { None };
+        let stat = || held.map_or_else(|| stat_at(&root, &path), |file| Ok(rustix::fs::fstat(file)?));
+        self.call(Object::Times(index), Call::Get(Via::Stat), || Ok(Answer::Value(stat()?.st_mtime as u32)))
+            .map(drop)
+    }
+}

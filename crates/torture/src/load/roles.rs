@@ -1,0 +1,131 @@
+//! What the threads that run from the start of the load to its end do.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rustix::fs::{AtFlags, OFlags};
+
+use super::Load;
+use super::client::{Client, Step, stat_at};
+use super::target::Target;
+use crate::history::{Chore, Object};
+
+const PINNED_LIMIT: usize = 3;
+const IDLE: Duration = Duration::from_millis(20);
+/// A change that fails may or may not have happened, and many of those at once are costly to check.
+const AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+/// Runs `session` on each life of `node` in turn, until the load ends.
+fn on_each_life(load: &Arc<Load>, node: usize, mut session: impl FnMut(Client)) {
+    while load.is_running() {
+        if let Some(client) = load.mount(node).and_then(|mount| Client::attach(load, &mount).ok()) {
+            session(client);
+        }
+        sleep(IDLE);
+    }
+}
+
+/// Spreads calls over time. It makes up for at most a second of a stall.
+struct Pace {
+    due: Instant,
+    per_call: Duration,
+}
+
+impl Pace {
+    fn wait(&mut self, calls: usize) {
+        let now = Instant::now();
+        self.due = self.due.max(now - Duration::from_secs(1)) + self.per_call * calls as u32;
+        sleep(self.due.saturating_duration_since(now));
+    }
+}
+
+/// Visits shared objects and frames from one node, at `rate` calls a second.
+pub fn worker(load: &Arc<Load>, node: usize, rate: f64) {
+    let mut pace = Pace { due: Instant::now(), per_call: Duration::from_secs_f64(1.0 / rate) };
+    on_each_life(load, node, |mut client| {
+        let mut pinned = VecDeque::new();
+        while client.is_current() {
+            pace.wait(client.visit(|client| client.work(&mut pinned)));
+            if client.saw_failure {
+                sleep(AFTER_FAILURE);
+            }
+        }
+    });
+}
+
+/// Works in a directory that no other node touches, and so should not notice when one dies.
+pub fn bystander(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut client| {
+        let path = format!("private/{node}/{}", load.stamp());
+        let Ok(dir) = client.mkdir(&path).and_then(|()| client.open(&path, OFlags::RDONLY)) else { return };
+        (client.root, client.chores) = (Arc::new(dir), Object::Private(client.life.0));
+        while client.is_current() {
+            client.visit(Client::work_alone);
+            sleep(5 * IDLE);
+        }
+    });
+}
+
+/// Reads on one node, changes on another, and at once reads on the first again: the shortest path to a stale
+/// cache, which independent workers take only by chance.
+pub fn relay(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut reader| {
+        let Some(mount) = load.mount(reader.rng.random_range(0..load.nodes())) else { return };
+        let Ok(mut writer) = Client::attach(load, &mount) else { return };
+        for _ in 0..50 {
+            if !reader.is_current() || !writer.is_current() || writer.saw_failure {
+                break;
+            }
+            let (target, way) = (Target(reader.rng.random_range(0..load.targets())), reader.rng.random());
+            reader.visit(|reader| reader.look(target, way));
+            writer.visit(|writer| writer.change(target));
+            reader.visit(|reader| reader.look(target, way));
+            sleep(IDLE);
+        }
+    });
+}
+
+impl Client {
+    fn is_current(&self) -> bool {
+        self.load.is_running() && self.load.is_mounted(self.node, self.life)
+    }
+
+    fn work(&mut self, pinned: &mut VecDeque<File>) -> Step {
+        match self.rng.random_range(0..100) {
+            0..4 => self.write_frame(),
+            4..12 => self.tend_frame(),
+            12 => self.turn_ring(),
+            13..16 if pinned.len() == PINNED_LIMIT => {
+                pinned.pop_front().map_or(Ok(()), |file| self.unpin(file))
+            }
+            13..16 => {
+                let group = Target::busy_names(&mut self.rng);
+                self.pin(group).map(|file| pinned.extend(file))
+            }
+            _ => {
+                let target =
+                    Target((self.rng.random::<f64>().powi(3) * f64::from(self.load.targets())) as u32);
+                let way = self.rng.random();
+                if self.rng.random_bool(target.change_share()) {
+                    self.change(target)
+                } else {
+                    self.look(target, way)
+                }
+            }
+        }
+    }
+
+    fn work_alone(&mut self) -> Step {
+        let (name, dir) = (self.load.stamp().to_string(), self.root.clone());
+        let file = self.open(&name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        self.chore(Chore::Write, || file.write_all_at(&[1; 8192], 0))?;
+        self.close(file)?;
+        self.chore(Chore::Stat, || stat_at(&dir, &name))?;
+        self.chore(Chore::Remove, || rustix::fs::unlinkat(&dir, &name, AtFlags::empty()))
+    }
+}

@@ -1,0 +1,72 @@
+//! Filling the volume and emptying it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{AtFlags, OFlags};
+
+use super::client::{Client, Step};
+use super::names::list;
+use crate::history::Chore;
+use crate::pattern::Pattern;
+
+const WRITE_BYTES: usize = 1 << 20;
+
+/// The size of a volume, and how much of it is free.
+#[derive(Clone, Copy, Default)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl Client {
+    pub fn space(&mut self) -> Step<Space> {
+        let root = self.root.clone();
+        let stat = self.chore(Chore::Stat, || rustix::fs::fstatvfs(&root))?;
+        Ok(Space { total_bytes: stat.f_blocks * stat.f_frsize, free_bytes: stat.f_bavail * stat.f_frsize })
+    }
+
+    /// Opens a new file with no name, whose space is held for as long as it is open.
+    pub fn orphan(&mut self) -> Step<File> {
+        let (path, root) = (format!("orphan.{}", self.load.stamp()), self.root.clone());
+        let file = self.open(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &path, AtFlags::empty()))?;
+        self.chore(Chore::Sync, || root.sync_all())?;
+        Ok(file)
+    }
+
+    /// Adds up to `limit_bytes` to `file`, and returns how many fitted.
+    pub fn fill(&mut self, file: &File, limit_bytes: u64) -> Step<u64> {
+        // Not zeros: a block that is reused without being written must show.
+        let bytes = Pattern(5 << 32).fill(self.load.stamp(), WRITE_BYTES);
+        let start = self.chore(Chore::Stat, || file.metadata())?.len();
+        let mut added = 0;
+        while added < limit_bytes {
+            let Ok(written) = self.chore(Chore::Write, || file.write_at(&bytes, start + added)) else {
+                break;
+            };
+            added += written as u64;
+        }
+        self.chore(Chore::Sync, || file.sync_all())?;
+        Ok(added)
+    }
+
+    /// Removes all that is under the directory at `path`.
+    pub fn empty(&mut self, path: &str) -> Step {
+        let root = self.root.clone();
+        for name in self.chore(Chore::List, || list(&root, path))? {
+            let child = format!("{path}/{name}");
+            let is_dir =
+                self.chore(Chore::Remove, || match rustix::fs::unlinkat(&root, &child, AtFlags::empty()) {
+                    Err(rustix::io::Errno::ISDIR) => Ok(true),
+                    removed => removed.map(|()| false).map_err(io::Error::from),
+                })?;
+            if is_dir {
+                self.empty(&child)?;
+                self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &child, AtFlags::REMOVEDIR))?;
+            }
+        }
+        Ok(())
+    }
+}

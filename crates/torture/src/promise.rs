@@ -1,0 +1,54 @@
+//! The promises, as the README and `docs/semantics.md` make them. Every check ends in one of these.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! promises {
+    ($($name:ident: $text:literal,)*) => {
+        /// Something that the file system says it will always do.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum Promise {
+            $(#[doc = $text] $name,)*
+        }
+
+        impl Promise {
+            /// Every promise, in the order of the report.
+            pub const ALL: &[Promise] = &[$(Promise::$name,)*];
+
+            /// The promise in one line.
+            pub fn text(self) -> &'static str {
+                match self {
+                    $(Promise::$name => $text,)*
+                }
+            }
+        }
+    };
+}
+
+promises! {
+    Durable: "what was closed or synced survives the writer's crash",
+    SeenSurvives: "so does what another node saw, or was written seconds before",
+    Atomic: "a change cut short by a crash happened whole or not at all",
+    NoUnwritten: "a size covers only written bytes, and holes read as zeros",
+    FreshOpen: "a fresh open sees every completed write",
+    FreshDescriptor: "so does a descriptor that was already open",
+    FreshStat: "so does stat",
+    FreshName: "so does a lookup, of a present or an absent name",
+    FreshListing: "so does a listing, with each untouched name exactly once",
+    FreshWhenCutOff: "a stopped, cut-off or killed node gives no stale answer",
+    OneOrder: "racing creates, renames, unlinks and appends take one order",
+    NoLoop: "racing directory renames lose no directory",
+    UnlinkedOpen: "an open file outlives its last name",
+    Recovered: "a dead node is recovered within 30 s",
+    RecoveredOnce: "its slot's generation rises exactly once",
+    NoHang: "no call on a surviving node hangs",
+    NoError: "no call on a surviving node fails",
+    Bystanders: "a death does not stall files that the dead never touched",
+    FencedCannotWrite: "the disk accepts no write from a fenced node",
+    FencedStops: "a fenced node fails every call and exits",
+    NoNeedlessDeath: "short pauses, disk outages and others' faults kill nobody",
+    LargestSide: "the largest side of a partition goes on",
+    Rejoins: "a node can always mount again, and leave cleanly",
+    HonestEnospc: "ENOSPC comes only from a full volume, and never from close",
+    SpaceReturns: "the space of deleted files and dead nodes' orphans returns",
+    FsckClean: "fsck finds no block leaked or owned twice, nor other damage",
+}
