@@ -207,6 +207,15 @@ impl<'a> Client<'a> {
         })
     }
 
+    pub fn expect_names(&mut self, path: &str, expected: usize) -> Outcome {
+        let mut names = 0;
+        self.list(path, |_| names += 1)?;
+        if names != expected {
+            return Err(self.wrong(path, format_args!("lists {names} names, not {expected}")));
+        }
+        Ok(())
+    }
+
     pub fn readlink(&mut self, path: &str) -> Outcome<Vec<u8>> {
         self.call(Call::Readlink, path, |root, _| Ok(fs::readlinkat(root, path, Vec::new())?.into_bytes()))
     }

@@ -21,7 +21,15 @@ use crate::node::{Node, unix_seconds};
 use crate::pool::{Pool, Schedule};
 use crate::record::{Record, TICKS_PER_SECOND};
 use crate::recorder::{HUNG, Recorder};
-use crate::workload::{self, Kind, Layout, Workload};
+use crate::workload::crowd::{Crowd, Shape};
+use crate::workload::farm::Farm;
+use crate::workload::hotdir::Hotdir;
+use crate::workload::logs::Logs;
+use crate::workload::private::Private;
+use crate::workload::search::Search;
+use crate::workload::stream::Stream;
+use crate::workload::trees::Trees;
+use crate::workload::{Kind, Layout, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -103,10 +111,16 @@ pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record
     let layout =
         Layout { nodes: config.mounts.len(), part: config.part, seed: config.seed, scale: config.scale };
     match config.workload {
-        Kind::Farm => drive(config, layout, workload::farm::Farm::new(layout), progress),
-        Kind::Hotdir => drive(config, layout, workload::hotdir::Hotdir::new(layout), progress),
-        Kind::Private => drive(config, layout, workload::private::Private::new(layout), progress),
-        Kind::Stream => drive(config, layout, workload::stream::Stream::new(layout), progress),
+        Kind::Farm => drive(config, layout, Farm::new(layout), progress),
+        Kind::Hotdir => drive(config, layout, Hotdir::new(layout), progress),
+        Kind::Private => drive(config, layout, Private::new(layout), progress),
+        Kind::Stream => drive(config, layout, Stream::new(layout), progress),
+        Kind::Search => drive(config, layout, Search::new(layout), progress),
+        Kind::Logs => drive(config, layout, Logs::new(layout), progress),
+        Kind::Trees => drive(config, layout, Trees::new(layout), progress),
+        Kind::Many => drive(config, layout, Crowd::new(layout, Shape::Many), progress),
+        Kind::Wide => drive(config, layout, Crowd::new(layout, Shape::Wide), progress),
+        Kind::Walk => drive(config, layout, Crowd::new(layout, Shape::Walk), progress),
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Args {
     /// One directory for each node, all showing the same files. With --merge, record files.
     #[arg(value_name = "DIR", required = true)]
     paths: Vec<PathBuf>,
-    /// farm, hotdir, private or stream.
+    /// farm, hotdir, private or stream; also search, logs, trees, many, wide or walk (see docs/bench.md).
     #[arg(long, short, default_value = "farm")]
     workload: Kind,
     /// Metadata operations a second, over all parts. Waits count from when work is due. [default: flat out]
@@ -40,7 +40,7 @@ pub struct Args {
     /// How long to run, checked but not timed, before that.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
-    /// Threads for each node when flat out. [default: 4; 1 for stream]
+    /// Threads for each node when flat out. [default: 1 to 4, by workload]
     #[arg(long, conflicts_with = "rate", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Multiplies the numbers of jobs and files, and the size of stream's frames.

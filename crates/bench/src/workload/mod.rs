@@ -4,10 +4,14 @@
 //! calls in one directory. No step waits for another, even of the same job, so a stall in one
 //! directory is never charged to calls in a different one.
 
+pub(crate) mod crowd;
 pub(crate) mod farm;
 pub(crate) mod hotdir;
+pub(crate) mod logs;
 pub(crate) mod private;
+pub(crate) mod search;
 pub(crate) mod stream;
+pub(crate) mod trees;
 
 use std::fmt;
 use std::str::FromStr;
@@ -29,11 +33,34 @@ pub enum Kind {
     Private,
     /// Each node writes 64 MiB frames, and another reads them.
     Stream,
+    /// A storm of failed lookups along a search path.
+    Search,
+    /// Logs that are appended to on one node and followed on another.
+    Logs,
+    /// Trees that are built on one node and deleted on another.
+    Trees,
+    /// Lookups and creates among many files, a thousand to a directory.
+    Many,
+    /// The same, all in one directory.
+    Wide,
+    /// A walk over many files.
+    Walk,
 }
 
 impl Kind {
     /// Every workload.
-    pub const ALL: &[Kind] = &[Kind::Farm, Kind::Hotdir, Kind::Private, Kind::Stream];
+    pub const ALL: &[Kind] = &[
+        Kind::Farm,
+        Kind::Hotdir,
+        Kind::Private,
+        Kind::Stream,
+        Kind::Search,
+        Kind::Logs,
+        Kind::Trees,
+        Kind::Many,
+        Kind::Wide,
+        Kind::Walk,
+    ];
 }
 
 impl fmt::Display for Kind {
