@@ -1,0 +1,97 @@
+//! Checkpoints, which free the ring and the memory of dirty blocks.
+//!
+//! A checkpoint takes no lock and stops no commit, and what it has to write is fixed when it begins. So it
+//! always ends, and so does every wait for room.
+
+use std::rc::Rc;
+
+use allmend_env::failpoint;
+use allmend_format::BLOCK_BYTES;
+use allmend_format::record::Head;
+
+use crate::Result;
+use crate::state::{Phase, Shared, State, alarm};
+
+impl Shared {
+    /// Whether the ring could take the open commit, were a largest transaction added to it.
+    pub(crate) fn ring_has_room(&self, state: &State) -> bool {
+        state.open - state.tail + state.batch.bytes_after_next_max() as u64 <= self.ring.capacity_bytes()
+    }
+
+    pub(crate) fn memory_has_room(&self, state: &State) -> bool {
+        state.dirty.len() * BLOCK_BYTES <= self.config.dirty_bytes_max
+    }
+
+    pub(crate) fn needs_checkpoint(&self, state: &State) -> bool {
+        let percent = u64::from(self.config.checkpoint_at_percent.min(100));
+        let over = |used: u64, limit: u64| used > limit / 100 * percent;
+        !self.ring_has_room(state)
+            || over(state.open - state.tail, self.ring.capacity_bytes())
+            || over((state.dirty.len() * BLOCK_BYTES) as u64, self.config.dirty_bytes_max as u64)
+    }
+
+    /// The task that checkpoints, and the only writer of the head.
+    pub(crate) async fn run_checkpoints(self: Rc<Self>) -> Result<()> {
+        loop {
+            self.check()?;
+            let (phase, needed, due) = {
+                let state = self.state.borrow();
+                let due = state.unchecked_since.map(|since| since + self.config.checkpoint_after);
+                (state.phase, self.needs_checkpoint(&state), due)
+            };
+            if phase == Phase::Closing {
+                return self.close().await;
+            }
+            if needed || due.is_some_and(|due| due <= allmend_env::now()) {
+                self.checkpoint().await?;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = self.checkpoint_wanted.notified() => {}
+                () = alarm(due) => {}
+            }
+        }
+    }
+
+    async fn checkpoint(self: &Rc<Self>) -> Result<()> {
+        failpoint("journal.checkpoint.begin").await;
+        self.state.borrow_mut().unchecked_since = None;
+        let tail = self.send_all_home().await?;
+        failpoint("journal.checkpoint.before_tail").await;
+        self.ring.write_head(Head { stamp: self.stamp, tail: Some(tail) }).await?;
+        failpoint("journal.checkpoint.after_tail").await;
+        self.move_tail(tail);
+        Ok(())
+    }
+
+    async fn close(self: &Rc<Self>) -> Result<()> {
+        let tail = self.send_all_home().await?;
+        self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
+        self.state.borrow_mut().phase = Phase::Closed;
+        self.move_tail(tail);
+        Ok(())
+    }
+
+    /// Returns a position, past every record so far, before which no replay needs anything.
+    async fn send_all_home(self: &Rc<Self>) -> Result<u64> {
+        self.commit_all().await?;
+        let (tail, addrs) = {
+            let state = self.state.borrow();
+            (state.durable, state.dirty.addrs())
+        };
+        self.send_home(&addrs, tail).await?;
+        // A block that was freed meanwhile has not gone home. Until its freeing is durable, a crash would
+        // bring it back, and its chain must still be there.
+        self.commit_all().await?;
+        Ok(tail)
+    }
+
+    fn move_tail(&self, tail: u64) {
+        let state = &mut *self.state.borrow_mut();
+        state.tail = tail;
+        state.dirty.trim(tail);
+        state.stats.checkpoints += 1;
+        self.made_room.notify_waiters();
+    }
+}

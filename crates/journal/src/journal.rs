@@ -1,0 +1,209 @@
+//! The handle through which a node changes metadata.
+//!
+//! Transactions survive a crash whole and in order: what a replay finds is everything up to some [`Lsn`].
+//! The caller holds, exclusively, the lock of every block that it changes, and gives no such lock up, even
+//! in part, before [`Journal::release`] has returned. Every call may be cancelled.
+
+use std::rc::Rc;
+
+use allmend_env::failpoint;
+use allmend_format::record::{Head, Stamp};
+use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
+use allmend_iscsi::Disk;
+
+use crate::ring::Ring;
+use crate::state::{Phase, Shared, State, Stats};
+use crate::{Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
+
+/// The number of a transaction in its journal, counted from one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Lsn(pub u64);
+
+impl Lsn {
+    /// Comes before every transaction, and so is always durable.
+    pub const ZERO: Self = Self(0);
+}
+
+/// One part of a transaction.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// The first image of a block that was just allocated.
+    Create(Block),
+    /// A new image of a block.
+    Write(Block),
+    /// The block is freed. It is not written home again, nor replayed.
+    Forget(BlockAddr),
+}
+
+/// Proof that a transaction fits. It holds until the next `await` or [`Journal::append`].
+#[derive(Debug)]
+#[must_use]
+pub struct Room {
+    after: Lsn,
+}
+
+/// A node's journal. Clones share it. Dropping the last without [`Journal::close`] is like a crash.
+#[derive(Clone)]
+pub struct Journal(Rc<Handle>);
+
+/// Ends the background tasks when dropped.
+struct Handle(Rc<Shared>);
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.fail(Error::Closed);
+    }
+}
+
+impl Journal {
+    /// Starts an empty journal in the slot of `me`, whose earlier one must be closed or replayed.
+    pub async fn open(disk: Disk, superblock: Superblock, me: NodeId, config: Config) -> Result<Self> {
+        assert!(config.commits_in_flight > 0, "a journal must be allowed to commit");
+        let ring = Ring::new(&disk, &superblock, me.slot);
+        let stamp = Stamp::new(superblock.volume, me, allmend_env::random());
+        failpoint("journal.open.before_head").await;
+        ring.write_head(Head { stamp, tail: Some(0) }).await?;
+        failpoint("journal.open.after_head").await;
+        let shared = Rc::new(Shared::new(ring, stamp, config));
+        shared.spawn(shared.clone().run_commits());
+        shared.spawn(shared.clone().run_checkpoints());
+        Ok(Self(Rc::new(Handle(shared))))
+    }
+
+    fn shared(&self) -> &Rc<Shared> {
+        &self.0.0
+    }
+
+    fn state(&self) -> std::cell::Ref<'_, State> {
+        self.shared().state.borrow()
+    }
+
+    /// Waits until a largest transaction fits. This needs nothing but the disk, so locks may be held.
+    pub async fn room(&self) -> Result<Room> {
+        let shared = self.shared();
+        let settled = |state: &mut State| {
+            let fits = shared.ring_has_room(state) && shared.memory_has_room(state) && !state.batch.is_full();
+            fits || state.phase != Phase::Open
+        };
+        if !settled(&mut shared.state.borrow_mut()) {
+            allmend_env::reached("a transaction waited for room in the journal");
+            shared.state.borrow_mut().stats.waits_for_room += 1;
+        }
+        shared.until(&shared.made_room, settled).await?;
+        let state = self.state();
+        if state.phase == Phase::Open { Ok(Room { after: state.last_lsn }) } else { Err(Error::Closed) }
+    }
+
+    /// Adds one transaction. Its changes take effect in order.
+    pub fn append(&self, room: Room, changes: Vec<Change>) -> Lsn {
+        let state = &mut *self.shared().state.borrow_mut();
+        assert_eq!(room.after, state.last_lsn, "another transaction has used this room");
+        let forgets = changes.iter().filter(|change| matches!(change, Change::Forget(_))).count();
+        let blocks = changes.len() - forgets;
+        assert!(
+            blocks <= MAX_TRANSACTION_BLOCKS && forgets <= MAX_TRANSACTION_FORGETS,
+            "a transaction of {blocks} blocks and {forgets} forgets is too large"
+        );
+        if changes.is_empty() {
+            return state.last_lsn;
+        }
+        state.last_lsn.0 += 1;
+        state.stats.transactions += 1;
+        for change in changes {
+            let created = matches!(change, Change::Create(_));
+            match change {
+                Change::Create(block) | Change::Write(block) => {
+                    let addr = block.addr();
+                    if state.dirty.change(block, created, state.open) {
+                        state.batch.blocks.push(addr);
+                    }
+                }
+                Change::Forget(addr) => {
+                    state.dirty.forget(addr, state.last_lsn, state.open);
+                    state.batch.forgets.push(addr);
+                }
+            }
+        }
+        self.shared().batch_grew(state);
+        state.last_lsn
+    }
+
+    /// The newest image of a block, unless its home has it.
+    pub fn dirty(&self, addr: BlockAddr) -> Option<Block> {
+        self.state().dirty.newest(addr).cloned()
+    }
+
+    /// Whether the block was created and no write to its home has begun since.
+    pub fn never_home(&self, addr: BlockAddr) -> bool {
+        self.state().dirty.never_home(addr)
+    }
+
+    /// The newest transaction.
+    pub fn last(&self) -> Lsn {
+        self.state().last_lsn
+    }
+
+    /// Whether the transactions up to `lsn` would survive a crash.
+    pub fn is_durable(&self, lsn: Lsn) -> bool {
+        self.state().durable_lsn >= lsn
+    }
+
+    /// Commits the transactions up to `lsn` without delay, and waits until they are durable.
+    pub async fn durable(&self, lsn: Lsn) -> Result<()> {
+        let shared = self.shared();
+        assert!(lsn <= self.last(), "{lsn:?} is not a transaction of this journal");
+        if lsn > self.state().sealed_lsn {
+            shared.hurry(&mut shared.state.borrow_mut());
+        }
+        shared.until(&shared.committed, |state| state.durable_lsn >= lsn).await
+    }
+
+    /// Waits until the blocks forgotten up to `lsn` may be reused: no crash can bring them back, and no
+    /// write of this journal can land on them.
+    pub async fn settled(&self, lsn: Lsn) -> Result<()> {
+        self.durable(lsn).await?;
+        self.shared().until(&self.shared().went_home, |state| !state.dirty.is_writing_forgotten(lsn)).await
+    }
+
+    /// Commits the changes to `owner`'s blocks and writes them home. A replay may still write them again.
+    pub async fn write_home(&self, owner: Owner) -> Result<()> {
+        self.shared().write_home(owner).await.map(drop)
+    }
+
+    /// Like [`Journal::write_home`], and no replay will touch those blocks: another node may now change them.
+    pub async fn release(&self, owner: Owner) -> Result<()> {
+        self.shared().release(owner).await
+    }
+
+    /// Whether [`Journal::release`] would have anything to do.
+    pub fn holds(&self, owner: Owner) -> bool {
+        self.state().dirty.holdings.contains_key(&owner)
+    }
+
+    /// Refuses further transactions, writes everything home and leaves nothing to replay.
+    pub async fn close(&self) -> Result<()> {
+        let shared = self.shared();
+        if self.state().phase == Phase::Open {
+            shared.state.borrow_mut().phase = Phase::Closing;
+            shared.checkpoint_wanted.notify_one();
+        }
+        shared.until(&shared.made_room, |state| state.phase == Phase::Closed).await
+    }
+
+    /// Returns if the node is fenced or the disk cannot be written. Every call fails from then on.
+    pub async fn failed(&self) -> Error {
+        let never = self.shared().until(&self.shared().failed, |_| false).await;
+        never.expect_err("only a failure ends this wait")
+    }
+
+    /// Its counters.
+    pub fn stats(&self) -> Stats {
+        let state = self.state();
+        Stats {
+            used_bytes: state.open - state.tail,
+            capacity_bytes: self.shared().ring.capacity_bytes(),
+            dirty_blocks: state.dirty.len() as u64,
+            ..state.stats.clone()
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads a ring's commits in order, from the tail to the first gap.
+//!
+//! A gap is normally the end: a commit that was never written, or torn by the crash. But every commit says
+//! how much had been acknowledged when it was sent. If one beyond the gap says that the missing one had
+//! been, the disk has lost it, and that is an error. Damage to the very last commits, or a gap longer than
+//! the longest commit, cannot be told from the end.
+
+use std::collections::VecDeque;
+
+use allmend_env::Task;
+use allmend_format::SECTOR_BYTES;
+use allmend_format::record::{COMMIT_BYTES_MAX, CommitHeader, Record, Stamp};
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::Result;
+use crate::ring::{READ_ATTEMPTS, Ring};
+
+const READ_BYTES: usize = 384 << 10;
+/// Enough to see past the end of an almost empty journal in one round trip.
+const READS_AHEAD_MIN: usize = 3;
+const READS_AHEAD_MAX: usize = 12;
+/// The reading node has work of its own, and heartbeats to send.
+const YIELD_EVERY_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Reader<'a> {
+    ring: &'a Ring,
+    stamp: Stamp,
+    tail: u64,
+    /// The position of the buffer's first byte.
+    position: u64,
+    buffer: BytesMut,
+    ahead: VecDeque<Task<Result<Bytes>>>,
+    requested: u64,
+    rereads: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(ring: &'a Ring, stamp: Stamp, tail: u64) -> Self {
+        Self {
+            ring,
+            stamp,
+            tail,
+            position: tail,
+            buffer: BytesMut::new(),
+            ahead: VecDeque::new(),
+            requested: tail,
+            rereads: 0,
+        }
+    }
+
+    /// Shows `visit` each record, with the position of its commit. Returns the position of the end.
+    pub async fn read(mut self, mut visit: impl FnMut(u64, Record<'_>) -> Result<()>) -> Result<u64> {
+        let mut yielded = self.position;
+        loop {
+            let header = self.header().await?;
+            let bytes = header.map_or(SECTOR_BYTES, |header| header.commit_bytes());
+            if !self.fill(bytes).await? {
+                break;
+            }
+            let Some(records) = header.and_then(|header| header.records(&self.buffer)) else {
+                if self.reads_differently(bytes).await? {
+                    continue;
+                }
+                if header.is_some() {
+                    allmend_env::reached("a replay ended at a torn commit");
+                }
+                break;
+            };
+            for record in records {
+                let record = record.map_err(|_| self.ring.damaged(self.position, "a record is malformed"))?;
+                visit(self.position, record)?;
+            }
+            self.skip(bytes);
+            self.rereads = 0;
+            if self.position - yielded >= YIELD_EVERY_BYTES {
+                yielded = self.position;
+                allmend_env::yield_now().await;
+            }
+        }
+        self.check_beyond_gap().await
+    }
+
+    /// Reads the next `bytes` again. A bit that flipped on the way here must not pass for the end.
+    async fn reads_differently(&mut self, bytes: usize) -> Result<bool> {
+        self.rereads += 1;
+        if self.rereads > READ_ATTEMPTS {
+            return Err(self.ring.damaged(self.position, "it reads differently every time"));
+        }
+        let mut again = Vec::with_capacity(bytes);
+        while again.len() < bytes {
+            let (_, read) = self.ring.read(self.position + again.len() as u64, bytes - again.len());
+            again.extend_from_slice(&read.await?);
+        }
+        let differs = self.buffer[..bytes] != again;
+        self.buffer[..bytes].copy_from_slice(&again);
+        Ok(differs)
+    }
+
+    async fn check_beyond_gap(mut self) -> Result<u64> {
+        let gap = self.position;
+        let mut last_seen = gap;
+        while self.position - last_seen <= COMMIT_BYTES_MAX as u64 && self.fill(SECTOR_BYTES).await? {
+            if let Some(header) = self.header().await?.filter(|_| self.position > gap) {
+                if header.acknowledged > gap {
+                    return Err(self.ring.damaged(gap, "a commit is unreadable, and later ones rely on it"));
+                }
+                allmend_env::reached("a commit had overtaken one that was lost");
+                last_seen = self.position;
+            }
+            self.skip(SECTOR_BYTES);
+        }
+        Ok(gap)
+    }
+
+    async fn header(&mut self) -> Result<Option<CommitHeader>> {
+        self.fill(SECTOR_BYTES).await?;
+        Ok(CommitHeader::decode(&self.buffer, self.stamp, self.position))
+    }
+
+    fn skip(&mut self, bytes: usize) {
+        self.buffer.advance(bytes);
+        self.position += bytes as u64;
+    }
+
+    /// Gets `bytes` into the buffer, unless that would mean going round the ring a second time.
+    async fn fill(&mut self, bytes: usize) -> Result<bool> {
+        while self.buffer.len() < bytes {
+            self.read_ahead();
+            let Some(read) = self.ahead.pop_front() else { return Ok(false) };
+            self.buffer.extend_from_slice(&read.await?);
+        }
+        Ok(true)
+    }
+
+    /// The further it has got, the further it reads ahead.
+    fn read_ahead(&mut self) {
+        let limit = self.tail + self.ring.capacity_bytes();
+        let reads_done = (self.position - self.tail) as usize / READ_BYTES;
+        let wanted =
+            if self.ahead.is_empty() { READS_AHEAD_MIN } else { (reads_done / 2).min(READS_AHEAD_MAX) };
+        while self.ahead.len() < wanted && self.requested < limit {
+            let (bytes, read) =
+                self.ring.read(self.requested, READ_BYTES.min((limit - self.requested) as usize));
+            self.requested += bytes as u64;
+            self.ahead.push_back(allmend_env::spawn(read));
+        }
+    }
+}

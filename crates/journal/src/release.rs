@@ -1,0 +1,63 @@
+//! Giving an owner's blocks away, so that no replay of this journal touches them again.
+//!
+//! It takes up to three round trips to the disk, each of which is skipped when it has nothing to do: the
+//! commit, the homes, the release record. None may overlap the next. A home written before its commit could
+//! be half of a transaction, and a release logged before its homes could disown a torn block.
+
+use std::rc::Rc;
+
+use allmend_env::failpoint;
+use allmend_format::Owner;
+
+use crate::Result;
+use crate::state::Shared;
+
+impl Shared {
+    /// Returns the bound before which the owner's chains are home, or `None` if the ring has none of them.
+    pub(crate) async fn write_home(self: &Rc<Self>, owner: Owner) -> Result<Option<u64>> {
+        self.check()?;
+        let changed = self.state.borrow().dirty.holdings.get(&owner).map(|holding| holding.changed_before);
+        let Some(before) = changed else { return Ok(None) };
+        self.commit(before).await?;
+        failpoint("journal.release.before_home").await;
+        let addrs = self.state.borrow().dirty.addrs_of(owner);
+        self.send_home(&addrs, before).await?;
+        Ok(Some(before))
+    }
+
+    pub(crate) async fn release(self: &Rc<Self>, owner: Owner) -> Result<()> {
+        let Some(before) = self.write_home(owner).await? else {
+            self.state.borrow_mut().stats.free_releases += 1;
+            return Ok(());
+        };
+        failpoint("journal.release.before_record").await;
+        self.until(&self.made_room, |state| self.ring_has_room(state) && !state.batch.is_full()).await?;
+        let Some(logged_before) = self.log_release(owner, before) else { return Ok(()) };
+        self.commit(logged_before).await?;
+        failpoint("journal.release.after_record").await;
+
+        let holdings = &mut self.state.borrow_mut().dirty.holdings;
+        if holdings.get(&owner).is_some_and(|holding| holding.released_before == Some(logged_before)) {
+            holdings.remove(&owner);
+        }
+        Ok(())
+    }
+
+    /// Returns the bound that takes in the record, or `None` if a checkpoint or another release has made
+    /// it needless.
+    fn log_release(&self, owner: Owner, before: u64) -> Option<u64> {
+        let state = &mut *self.state.borrow_mut();
+        let holding = state.dirty.holdings.get_mut(&owner)?;
+        if holding.released_before.is_some() {
+            return holding.released_before;
+        }
+        // What was changed after the release began stays this node's.
+        if holding.changed_before == before {
+            holding.released_before = Some(state.open + 1);
+        }
+        state.batch.releases.push((owner, before));
+        state.stats.releases += 1;
+        self.batch_grew(state);
+        Some(state.end())
+    }
+}

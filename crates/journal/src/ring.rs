@@ -1,0 +1,92 @@
+//! One slot's journal on the disk: its head sector, and the ring that positions wrap around.
+
+use std::ops::Range;
+
+use allmend_format::record::Head;
+use allmend_format::{SECTOR_BYTES, Slot, Superblock, VolumeId};
+use allmend_iscsi::Disk;
+use bytes::Bytes;
+
+use crate::{Error, Result};
+
+/// A commit up to this size overtakes file data and checkpoints, without being a burden to heartbeats.
+const URGENT_BYTES_MAX: usize = 32 << 10;
+
+/// How often to read something that fails its checksum, in case the fault lay on the way here.
+pub(crate) const READ_ATTEMPTS: usize = 16;
+
+pub(crate) struct Ring {
+    pub disk: Disk,
+    pub volume: VolumeId,
+    slot: Slot,
+    head_offset: u64,
+    area: Range<u64>,
+}
+
+impl Ring {
+    pub fn new(disk: &Disk, superblock: &Superblock, slot: Slot) -> Self {
+        let (head_offset, area) = (superblock.journal_head_offset(slot), superblock.journal_area(slot));
+        Self { disk: disk.clone(), volume: superblock.volume, slot, head_offset, area }
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.area.end - self.area.start
+    }
+
+    fn offset(&self, position: u64) -> u64 {
+        self.area.start + position % self.capacity_bytes()
+    }
+
+    /// How many of the `bytes` at `position` come before the ring wraps.
+    fn before_wrap(&self, position: u64, bytes: usize) -> usize {
+        (self.area.end - self.offset(position)).min(bytes as u64) as usize
+    }
+
+    pub fn damaged(&self, position: u64, problem: &'static str) -> Error {
+        Error::Damaged { slot: self.slot, offset: self.offset(position), problem }
+    }
+
+    pub async fn read_head(&self) -> Result<Head> {
+        for _ in 0..READ_ATTEMPTS {
+            let sector = self.disk.read(self.head_offset, SECTOR_BYTES).await?;
+            if let Some(head) = Head::decode(&sector, self.volume, self.slot) {
+                return Ok(head);
+            }
+        }
+        Err(Error::DamagedHead(self.slot))
+    }
+
+    pub async fn write_head(&self, head: Head) -> Result<()> {
+        Ok(self.disk.urgent().write(self.head_offset, Bytes::copy_from_slice(&head.encode())).await?)
+    }
+
+    /// Starts to read up to `bytes` at `position`, and says how many it will be.
+    pub fn read(&self, position: u64, bytes: usize) -> (usize, impl Future<Output = Result<Bytes>> + use<>) {
+        let (disk, offset, bytes) =
+            (self.disk.clone(), self.offset(position), self.before_wrap(position, bytes));
+        (bytes, async move { Ok(disk.read(offset, bytes).await?) })
+    }
+
+    pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
+        let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
+        let wrapped = data.split_off(self.before_wrap(position, data.len()));
+        let first = disk.write(self.offset(position), data);
+        if wrapped.is_empty() {
+            return Ok(first.await?);
+        }
+        allmend_env::reached("a commit wrapped around the ring");
+        let (first, second) = futures::future::join(first, disk.write(self.area.start, wrapped)).await;
+        Ok(first.and(second)?)
+    }
+}
+
+/// Gives every slot of a new volume an empty journal. It writes one sector for each.
+pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let heads = superblock.all_slots().flat_map(|slot| Head::unused(superblock.volume, slot).encode());
+    Ok(disk.write(superblock.journal_head_offset(Slot(0)), heads.collect()).await?)
+}
+
+/// Throws away what the journal of `slot` holds. It is for `fsck`, when a journal is damaged.
+pub async fn discard(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
+    Ring::new(disk, superblock, slot).write_head(Head::unused(superblock.volume, slot)).await
+}

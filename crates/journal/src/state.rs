@@ -1,0 +1,146 @@
+//! What a journal's handle and its two background tasks share, and how they wait for each other.
+//!
+//! Along the ring, `tail <= durable <= open`. Commits from `durable` to `open` are on their way to the disk,
+//! and the one at `open` still gathers changes.
+
+use std::cell::RefCell;
+
+use allmend_env::Instant;
+use allmend_format::record::Stamp;
+use serde::Serialize;
+use tokio::sync::Notify;
+
+use crate::commit::Batch;
+use crate::dirty::Dirty;
+use crate::ring::Ring;
+use crate::{Config, Error, Lsn, Result};
+
+/// What a journal has done since it was opened, and how full it is.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Stats {
+    /// Transactions appended.
+    pub transactions: u64,
+    /// Commits written.
+    pub commits: u64,
+    /// Their size, padding included.
+    pub committed_bytes: u64,
+    /// Checkpoints finished.
+    pub checkpoints: u64,
+    /// Writes to homes, each of one or more adjacent blocks.
+    pub home_writes: u64,
+    /// Blocks written home.
+    pub home_blocks: u64,
+    /// Release records logged.
+    pub releases: u64,
+    /// Releases that needed no I/O.
+    pub free_releases: u64,
+    /// Transactions that had to wait for room.
+    pub waits_for_room: u64,
+    /// How much of the ring a replay would read now.
+    pub used_bytes: u64,
+    /// The size of the ring.
+    pub capacity_bytes: u64,
+    /// Blocks whose homes are out of date now.
+    pub dirty_blocks: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Phase {
+    #[default]
+    Open,
+    Closing,
+    Closed,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    /// What the head on the disk says.
+    pub tail: u64,
+    pub durable: u64,
+    pub open: u64,
+    pub batch: Batch,
+    pub dirty: Dirty,
+    pub last_lsn: Lsn,
+    pub sealed_lsn: Lsn,
+    pub durable_lsn: Lsn,
+    /// When the oldest record was added that no checkpoint has set out to cover.
+    pub unchecked_since: Option<Instant>,
+    pub phase: Phase,
+    pub failure: Option<Error>,
+    pub stats: Stats,
+}
+
+impl State {
+    /// The bound that takes in every record so far.
+    pub fn end(&self) -> u64 {
+        self.open + u64::from(!self.batch.is_empty())
+    }
+}
+
+pub(crate) struct Shared {
+    pub ring: Ring,
+    pub stamp: Stamp,
+    pub config: Config,
+    pub state: RefCell<State>,
+    /// For the task that commits.
+    pub commit_wanted: Notify,
+    /// For the task that checkpoints.
+    pub checkpoint_wanted: Notify,
+    /// `durable` has moved.
+    pub committed: Notify,
+    /// A home write has ended.
+    pub went_home: Notify,
+    /// There may be more room, or the phase has changed.
+    pub made_room: Notify,
+    pub failed: Notify,
+}
+
+impl Shared {
+    pub fn new(ring: Ring, stamp: Stamp, config: Config) -> Self {
+        Self {
+            ring,
+            stamp,
+            config,
+            state: RefCell::default(),
+            commit_wanted: Notify::new(),
+            checkpoint_wanted: Notify::new(),
+            committed: Notify::new(),
+            went_home: Notify::new(),
+            made_room: Notify::new(),
+            failed: Notify::new(),
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.state.borrow().failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns, without yielding again, as soon as `done` holds. It is asked now and after each `event`.
+    pub async fn until(&self, event: &Notify, mut done: impl FnMut(&mut State) -> bool) -> Result<()> {
+        loop {
+            self.check()?;
+            if done(&mut self.state.borrow_mut()) {
+                return Ok(());
+            }
+            event.notified().await;
+        }
+    }
+
+    /// Stops the journal for good. What is durable will be replayed.
+    pub fn fail(&self, error: Error) {
+        self.state.borrow_mut().failure.get_or_insert(error);
+        self.commit_wanted.notify_one();
+        self.checkpoint_wanted.notify_one();
+        for event in [&self.committed, &self.went_home, &self.made_room, &self.failed] {
+            event.notify_waiters();
+        }
+    }
+}
+
+/// Waits for `deadline`, or for ever if there is none.
+pub(crate) async fn alarm(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => allmend_env::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,253 @@
+//! One behaviour at a time.
+
+use std::time::Duration;
+
+use allmend_disk::Faults;
+use allmend_env::sim::{self, Fault, Sim};
+use allmend_env::{sleep, spawn, timeout};
+use allmend_format::{Block, NodeId, SECTOR_BYTES, Slot};
+use allmend_iscsi::Disk;
+use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, scan};
+use futures::future::join_all;
+
+use crate::rig::{Rig, key_of, owner, scribble};
+
+const ME: NodeId = NodeId { slot: Slot(0), generation: 1 };
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Case {
+    rig: Rig,
+    disk: Disk,
+    journal: Journal,
+}
+
+fn case(config: Config, test: impl AsyncFnOnce(Case)) {
+    Sim::new(1).block_on(async {
+        let rig = Rig::new().await;
+        let disk = rig.connect(key_of(ME)).await;
+        let journal = Journal::open(disk.clone(), rig.superblock.clone(), ME, config).await.unwrap();
+        test(Case { rig, disk, journal }).await;
+    });
+}
+
+async fn write(journal: &Journal, block: &Block) -> Lsn {
+    journal.append(journal.room().await.unwrap(), vec![Change::Write(block.clone())])
+}
+
+impl Case {
+    fn block(&self, number: u64) -> Block {
+        let mut block = self.rig.block(self.rig.addr(number), owner(number));
+        scribble(&mut block, 100);
+        block
+    }
+
+    async fn commit(&self, block: &Block) {
+        self.journal.durable(write(&self.journal, block).await).await.unwrap();
+    }
+
+    async fn writes_during(&self, work: impl Future) -> u64 {
+        let before = self.disk.stats().writes;
+        work.await;
+        self.disk.stats().writes - before
+    }
+
+    async fn fence_and_replay(&self) -> Result<Replayed, Error> {
+        self.rig.disk.preempt_and_abort(key_of(ME)).await.map(drop).unwrap();
+        self.rig.replay(&self.rig.disk, ME).await
+    }
+
+    async fn spoil_sector(&self, position: u64) {
+        let offset = self.rig.superblock.journal_area(ME.slot).start + position;
+        self.rig.disk.write(offset, vec![0xaa; SECTOR_BYTES].into()).await.unwrap();
+    }
+}
+
+#[test]
+fn a_small_change_to_a_full_block_costs_one_sector() {
+    case(Config::default(), async |case| {
+        let mut block = case.block(0);
+        scribble(&mut block, 4000);
+        case.commit(&block).await;
+        let before = case.journal.stats().committed_bytes;
+        scribble(&mut block, 100);
+        assert_eq!(case.writes_during(case.commit(&block)).await, 1);
+        assert_eq!(case.journal.stats().committed_bytes - before, SECTOR_BYTES as u64);
+    });
+}
+
+#[test]
+fn a_change_that_nobody_waits_for_is_durable_within_half_a_second() {
+    case(Config::default(), async |case| {
+        let lsn = write(&case.journal, &case.block(0)).await;
+        sleep(SECOND / 2).await;
+        assert!(case.journal.is_durable(lsn));
+    });
+}
+
+#[test]
+fn a_release_writes_only_what_is_still_to_do() {
+    case(Config::default(), async |case| {
+        let release = async |number| {
+            case.writes_during(async { case.journal.release(owner(number)).await.unwrap() }).await
+        };
+        write(&case.journal, &case.block(0)).await;
+        assert_eq!(release(0).await, 3, "commit, home and record");
+        assert_eq!(release(0).await, 0);
+        case.commit(&case.block(1)).await;
+        assert_eq!(release(1).await, 2, "home and record");
+        case.commit(&case.block(2)).await;
+        sleep(Config::default().checkpoint_after + SECOND).await;
+        assert_eq!(release(2).await, 0);
+    });
+}
+
+#[test]
+fn releases_together_share_their_commits() {
+    case(Config::default(), async |case| {
+        for number in 0..50 {
+            write(&case.journal, &case.block(number)).await;
+        }
+        join_all((0..50).map(|number| case.journal.release(owner(number)))).await;
+        assert!(case.journal.stats().commits < 15, "{:?}", case.journal.stats());
+    });
+}
+
+#[test]
+fn adjacent_blocks_go_home_in_one_write() {
+    case(Config::default(), async |case| {
+        for number in 0..50 {
+            write(&case.journal, &case.block(number)).await;
+        }
+        case.journal.close().await.unwrap();
+        assert_eq!((case.journal.stats().home_writes, case.journal.stats().home_blocks), (1, 50));
+        assert_eq!(case.journal.room().await.unwrap_err(), Error::Closed);
+        assert_eq!(case.fence_and_replay().await, Ok(Replayed::default()));
+    });
+}
+
+#[test]
+fn a_block_that_never_rests_starves_neither_checkpoint_nor_release() {
+    case(Config { checkpoint_after: SECOND / 100, ..Config::default() }, async |case| {
+        let (journal, mut block) = (case.journal.clone(), case.block(0));
+        case.commit(&block).await;
+        spawn(async move {
+            loop {
+                scribble(&mut block, 8);
+                write(&journal, &block).await;
+                sleep(Duration::from_micros(10)).await;
+            }
+        });
+        timeout(SECOND / 10, case.journal.release(owner(0))).await.unwrap().unwrap();
+        sleep(SECOND / 10).await;
+        assert!(case.journal.stats().checkpoints > 1);
+    });
+}
+
+#[test]
+fn commits_go_on_while_a_checkpoint_is_stuck() {
+    case(Config { checkpoint_after: Duration::ZERO, ..Config::default() }, async |case| {
+        sim::on_failpoint(|_, name| {
+            (name == "journal.home.before_write").then_some(Fault::Delay(60 * SECOND))
+        });
+        for _ in 0..20 {
+            timeout(SECOND, case.commit(&case.block(0))).await.unwrap();
+        }
+        assert_eq!(case.journal.stats().checkpoints, 0);
+    });
+}
+
+#[test]
+fn a_block_created_over_one_that_is_owed_to_its_home_is_not_new() {
+    case(Config::default(), async |case| {
+        let (journal, fresh, reused) = (&case.journal, case.block(0), case.block(1));
+        write(journal, &reused).await;
+        journal.append(
+            journal.room().await.unwrap(),
+            vec![Change::Create(fresh.clone()), Change::Create(reused.clone())],
+        );
+        assert!(journal.never_home(fresh.addr()) && !journal.never_home(reused.addr()));
+        journal.write_home(fresh.owner()).await.unwrap();
+        assert!(!journal.never_home(fresh.addr()) && journal.dirty(fresh.addr()).is_none());
+    });
+}
+
+#[test]
+fn a_fenced_journal_fails_every_call() {
+    case(Config::default(), async |case| {
+        case.fence_and_replay().await.unwrap();
+        let lsn = write(&case.journal, &case.block(0)).await;
+        assert!(case.journal.failed().await.is_fenced());
+        assert!(case.journal.durable(lsn).await.is_err() && case.journal.room().await.is_err());
+        assert!(case.journal.release(owner(9)).await.is_err() && case.journal.close().await.is_err());
+    });
+}
+
+#[test]
+fn a_node_that_never_opened_its_journal_does_not_inherit_the_last() {
+    case(Config::default(), async |case| {
+        case.commit(&case.block(0)).await;
+        let successor = NodeId { generation: 2, ..ME };
+        assert_eq!(case.rig.replay(&case.rig.disk, successor).await, Ok(Replayed::default()));
+    });
+}
+
+#[test]
+fn damage_among_acknowledged_commits_is_an_error_and_replays_nothing() {
+    case(Config::default(), async |case| {
+        for number in 0..3 {
+            case.commit(&case.block(number)).await;
+        }
+        case.spoil_sector(SECTOR_BYTES as u64).await;
+        assert!(matches!(case.fence_and_replay().await, Err(Error::Damaged { .. })));
+        assert!(case.rig.read_home(&case.disk, case.rig.addr(0)).await.is_err());
+    });
+}
+
+#[test]
+fn a_commit_that_overtook_a_lost_one_is_dropped_quietly() {
+    case(Config::default(), async |case| {
+        case.commit(&case.block(0)).await;
+        sim::on_failpoint(|_, name| {
+            (name == "journal.commit.after_write").then_some(Fault::Delay(60 * SECOND))
+        });
+        for number in 1..3 {
+            assert!(timeout(SECOND, case.commit(&case.block(number))).await.is_err());
+        }
+        assert_eq!(scan(&case.disk, &case.rig.superblock, ME.slot, |_, _| {}).await.unwrap().images, 3);
+        case.spoil_sector(SECTOR_BYTES as u64).await;
+        assert_eq!(case.fence_and_replay().await.unwrap().blocks, 1);
+    });
+}
+
+#[test]
+fn a_journal_that_is_full_to_the_brim_replays() {
+    case(Config::put_off_checkpoints(), async |case| {
+        sim::on_failpoint(|_, name| {
+            (name == "journal.checkpoint.begin").then_some(Fault::Delay(600 * SECOND))
+        });
+        let mut block = case.block(0);
+        while timeout(SECOND, case.journal.room()).await.is_ok() {
+            scribble(&mut block, 4000);
+            case.commit(&block).await;
+        }
+        let replayed = case.fence_and_replay().await.unwrap();
+        assert!(replayed.journal_bytes > case.journal.stats().capacity_bytes - (512 << 10));
+        case.rig.check_home(&case.disk, &block).await;
+    });
+}
+
+#[test]
+fn a_bit_flipped_in_transit_does_not_pass_for_the_end() {
+    case(Config::default(), async |case| {
+        let mut block = case.block(0);
+        for _ in 0..20 {
+            scribble(&mut block, 4000);
+            case.commit(&block).await;
+        }
+        case.rig.target.set_faults(Faults { flip_rate: 0.3, ..Faults::default() });
+        for _ in 0..200 {
+            let summary = scan(&case.disk, &case.rig.superblock, ME.slot, |_, _| {}).await.unwrap();
+            assert_eq!(summary.used_bytes, case.journal.stats().used_bytes);
+        }
+    });
+}
