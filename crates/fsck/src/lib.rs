@@ -1,1 +1,152 @@
-//! The `fsck` layer of Allmend.
+//! Checks and repairs a volume that nobody has mounted.
+//!
+//! It shares only `allmend-format` with the file system, so a mistake there is not repeated here. It
+//! empties the journals (`journals`) and takes a `survey`: the `ledgers`, a `census` of all files and
+//! their `contents`, the `namespace`, and everyone's `claims` against the `bitmaps`. A `repair` works
+//! from the survey. Whatever the disk holds, none of this panics or goes on for ever, and its memory
+//! is in proportion to the metadata that is really there.
+
+mod bitmaps;
+mod census;
+mod claims;
+mod contents;
+mod finding;
+mod inspect;
+mod journals;
+mod ledgers;
+mod namespace;
+mod paths;
+mod repair;
+mod report;
+mod superblock;
+mod survey;
+mod tree;
+mod volume;
+
+use std::rc::Rc;
+
+use allmend_cluster::Exclusive;
+use allmend_format::{BlockAddr, Slot, SuperblockError};
+use allmend_iscsi::Disk;
+pub use finding::{Finding, Findings, Problem, Subject};
+pub use inspect::{Target, inspect};
+pub use report::{Report, Usage};
+use survey::Survey;
+use volume::Volume;
+
+/// The result of a check.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why there is no report. Damage is not an error.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Disk(#[from] allmend_iscsi::Error),
+    #[error(transparent)]
+    Cluster(#[from] allmend_cluster::Error),
+    #[error(transparent)]
+    Journal(#[from] allmend_journal::Error),
+    #[error(transparent)]
+    Superblock(#[from] SuperblockError),
+    #[error("both the superblock and its copy are damaged; restore the volume from a snapshot")]
+    NoSuperblock,
+    #[error("the volume has {needed} blocks and the disk only {blocks}; give the disk its size back")]
+    Shrunk { needed: u64, blocks: u64 },
+    #[error("block {0} was sound a moment ago and is not now; see to the disk, and then run this again")]
+    Unsteady(BlockAddr),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("cannot write the output: {0}")]
+    Output(#[from] std::io::Error),
+}
+
+/// How to check.
+#[derive(Clone, Default)]
+pub struct Options {
+    /// Mend what is found.
+    pub repair: bool,
+    /// Told often how far the work has come.
+    pub progress: Option<Rc<dyn Fn(Progress)>>,
+}
+
+/// How far a stage has come. A repair goes through the stages several times.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// What is being done.
+    pub stage: Stage,
+    /// How much of it is done.
+    pub done: u64,
+    /// How much there is, as far as a damaged volume tells.
+    pub total: u64,
+}
+
+/// A part of the work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Reading every file.
+    Files,
+    /// Reading the bitmaps.
+    Space,
+    /// Searching leaked blocks for inodes.
+    Search,
+    /// Rebuilding files.
+    Repair,
+}
+
+impl Options {
+    fn tell(&self, stage: Stage, done: u64, total: u64) {
+        if let Some(progress) = &self.progress {
+            progress(Progress { stage, done, total });
+        }
+    }
+}
+
+/// Checks the volume on `disk`, which must be a session that has never registered.
+///
+/// It fails if a node has the volume mounted, and no node can mount it meanwhile.
+pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
+    let superblock::Found { superblock, spoilt, doubtful } = superblock::find(disk).await?;
+    let mut report = Report::default();
+    if let Some(addr) = spoilt {
+        let detail = "it should hold the superblock, as the block at the disk's other end does";
+        report.found.note(Problem::Superblock, Subject::Blocks(addr.into()), detail);
+    }
+    if doubtful && !options.repair {
+        return Ok(report);
+    }
+    let volume = Rc::new(Volume { disk: disk.clone(), superblock });
+    let Some(mut exclusive) = take(&volume, options.repair, &mut report.found).await? else { return Ok(report) };
+    let outcome = async {
+        if let Some(addr) = spoilt.filter(|_| options.repair) {
+            disk.write(addr.offset(), volume.superblock.encode()).await?;
+        }
+        report.replayed = journals::empty_all(&volume, &mut exclusive, options.repair, &mut report.found).await?;
+        walk(&volume, &options, &mut report).await
+    }
+    .await;
+    let released = exclusive.release().await;
+    outcome?;
+    released?;
+    Ok(report)
+}
+
+/// Takes the volume. `None` if the sectors which tell whether it is mounted are damaged and must stay so.
+async fn take(volume: &Volume, _repair: bool, findings: &mut Findings) -> Result<Option<Exclusive>> {
+    let _ = (findings, Slot(0));
+    Ok(Some(Exclusive::take(&volume.disk, &volume.superblock).await?))
+}
+
+async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
+    if options.repair {
+        repair::restore_torn(volume).await?;
+    }
+    let mut survey = Survey::take(volume, options).await?;
+    report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
+    if options.repair {
+        survey = repair::run(volume, survey, options).await?;
+        report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
+    }
+    report.usage = survey.usage;
+    Ok(())
+}

@@ -1,0 +1,217 @@
+//! What one file's items must be, judged without looking at any other file.
+//!
+//! The check and the repair both pass a file through here, so that what the repair keeps is exactly
+//! what the check accepts. It relies on items arriving in rising order of keys.
+
+use std::fmt;
+
+use allmend_format::inode::{FileKind, Flag, Inode};
+use allmend_format::item::{
+    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS,
+    xattr_keys,
+};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
+
+use crate::Problem;
+use crate::finding::Findings;
+use crate::tree::Visitor;
+
+/// What an item turned out to be.
+pub(crate) enum Item<'a> {
+    /// A node of the tree, which is no item but belongs to the file as they do.
+    Node(BlockAddr),
+    Mapping(Mapping),
+    /// An entry, and its key unless it needs another key or another name.
+    Entry(DirEntry<'a>, Option<u64>),
+    /// A chunk of inline bytes, or a part of an extended attribute.
+    Bytes(u64, &'a [u8]),
+}
+
+/// How a file keeps its contents.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Layout {
+    Mappings,
+    Chunks,
+    Entries,
+    Nothing,
+}
+
+impl Layout {
+    pub fn of(inode: &Inode) -> Self {
+        match inode.kind() {
+            FileKind::Directory => Self::Entries,
+            FileKind::Symlink => Self::Chunks,
+            FileKind::Regular if inode.has(Flag::Inline) => Self::Chunks,
+            FileKind::Regular => Self::Mappings,
+            _ => Self::Nothing,
+        }
+    }
+}
+
+/// Passes the usable items of a file to `keep`, and notes what is wrong with the rest.
+pub(crate) struct Contents<'a, Keep> {
+    superblock: &'a Superblock,
+    block: &'a Block,
+    layout: Layout,
+    keep: Keep,
+    findings: Findings,
+    blocks: u64,
+    /// Entries, or inline bytes.
+    size: u64,
+    /// The lowest block of the file that the next mapping may have.
+    mapped_end: u64,
+    /// Written blocks cover the file up to here without a gap.
+    solid_end: u64,
+    written_end: u64,
+    /// The last hash of a name, and the names seen under it.
+    bucket: (u64, Vec<Vec<u8>>),
+    /// The key that continues the current run of chunks, and how many more bytes it may have.
+    next_chunk: Option<(u64, usize)>,
+}
+
+impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
+    pub fn new(superblock: &'a Superblock, block: &'a Block, keep: Keep) -> Self {
+        Self {
+            superblock,
+            block,
+            layout: Layout::of(block.inode()),
+            keep,
+            findings: Findings::default(),
+            blocks: 0,
+            size: 0,
+            mapped_end: 0,
+            solid_end: 0,
+            written_end: 0,
+            bucket: (0, Vec::new()),
+            next_chunk: Some((0, BLOCK_BYTES)),
+        }
+    }
+
+    /// Holds the inode against its items, and returns all that is wrong with the file.
+    pub fn finish(mut self) -> Findings {
+        let inode = self.block.inode();
+        let (size, blocks, counted) = (inode.size.get(), inode.blocks.get(), self.blocks);
+        if blocks != counted {
+            self.flaw(Problem::BlockCount, format_args!("it counts {blocks} blocks and has {counted}"));
+        }
+        if inode.has(Flag::Inline) != (self.layout == Layout::Chunks) {
+            self.flaw(Problem::BadItem, format_args!("its inline flag does not suit its kind"));
+        }
+        if self.block.version() > VERSION_MAX || inode.content_version.get() > self.block.version() {
+            self.flaw(Problem::TreeVersion, format_args!("its version is impossible"));
+        }
+        if self.layout == Layout::Mappings {
+            self.check_coverage(inode);
+        } else if let counted = self.size
+            && size != counted
+        {
+            self.flaw(Problem::Size, format_args!("its size is {size} and should be {counted}"));
+        }
+        self.findings
+    }
+
+    fn check_coverage(&mut self, inode: &Inode) {
+        let size = inode.size.get();
+        let (size_blocks, gap) = (size.div_ceil(BLOCK_BYTES as u64), self.solid_end);
+        if gap < size_blocks && !inode.has(Flag::Sparse) {
+            let detail = format_args!("its size of {size} covers its block {gap}, which is not written");
+            self.flaw(Problem::SizeOverUnwritten, detail);
+        }
+        if self.written_end > size_blocks && !inode.has(Flag::Trimming) {
+            self.flaw(Problem::DataPastSize, format_args!("it has written blocks past its size of {size}"));
+        }
+    }
+
+    fn mapping(&mut self, key: u64, value: &[u8]) -> Option<Item<'static>> {
+        let mapping = Mapping::decode(key, value, self.superblock).ok()?;
+        if mapping.index < self.mapped_end {
+            return None;
+        }
+        self.mapped_end = mapping.end();
+        self.blocks += mapping.extent.blocks;
+        if mapping.written {
+            self.written_end = mapping.end();
+            if mapping.index == self.solid_end {
+                self.solid_end = mapping.end();
+            }
+        }
+        Some(Item::Mapping(mapping))
+    }
+
+    fn entry<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
+        let entry = DirEntry::decode(value).ok()?;
+        self.size += 1;
+        let keys = DirEntry::keys(entry.name, self.superblock);
+        let name = entry.name.escape_ascii();
+        if !keys.contains(&key) {
+            self.flaw(Problem::MisfiledName, format_args!("\"{name}\" is filed where no lookup finds it"));
+        } else if !self.is_first_use(*keys.start(), entry.name) {
+            self.flaw(Problem::DuplicateName, format_args!("it has the name \"{name}\" twice"));
+        } else {
+            return Some(Item::Entry(entry, Some(key)));
+        }
+        Some(Item::Entry(entry, None))
+    }
+
+    fn xattr<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
+        if !key.is_multiple_of(XATTR_PLACE_KEYS) {
+            return self.chunk(key, value);
+        }
+        let keys = xattr_keys(value, self.superblock);
+        let sound = (1..=NAME_BYTES_MAX).contains(&value.len())
+            && keys.contains(&key)
+            && self.is_first_use(*keys.start(), value);
+        self.next_chunk = sound.then_some((key + 1, XATTR_BYTES_MAX));
+        sound.then_some(Item::Bytes(key, value))
+    }
+
+    fn chunk<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
+        let (_, room) = self.next_chunk.filter(|(next, _)| *next == key && !value.is_empty())?;
+        let room = room.checked_sub(value.len())?;
+        self.next_chunk = (value.len() == CHUNK_BYTES).then_some((key + 1, room));
+        Some(Item::Bytes(key, value))
+    }
+
+    fn is_first_use(&mut self, hash: u64, name: &[u8]) -> bool {
+        let (last_hash, names) = &mut self.bucket;
+        if std::mem::replace(last_hash, hash) != hash {
+            names.clear();
+        }
+        let first = !names.iter().any(|seen| seen == name);
+        names.push(name.to_vec());
+        first
+    }
+
+    fn file(&self) -> FileId {
+        self.block.owner().as_file()
+    }
+}
+
+/// No file lives through this many changes, and one that claims to is about to run out of versions.
+pub(crate) const VERSION_MAX: u64 = 1 << 62;
+
+impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
+    fn node(&mut self, addr: BlockAddr) {
+        self.blocks += 1;
+        (self.keep)(Item::Node(addr));
+    }
+
+    fn item(&mut self, key: u64, value: &[u8]) {
+        let item = match self.layout {
+            _ if XATTRS.contains(&key) => self.xattr(key, value),
+            _ if !CONTENT.contains(&key) => None,
+            Layout::Mappings => self.mapping(key, value),
+            Layout::Entries => self.entry(key, value),
+            Layout::Chunks => self.chunk(key, value).inspect(|_| self.size += value.len() as u64),
+            Layout::Nothing => None,
+        };
+        match item {
+            Some(item) => (self.keep)(item),
+            None => self.flaw(Problem::BadItem, format_args!("its item under key {key:#x} makes no sense")),
+        }
+    }
+
+    fn flaw(&mut self, problem: Problem, detail: fmt::Arguments<'_>) {
+        self.findings.note(problem, self.file(), detail);
+    }
+}

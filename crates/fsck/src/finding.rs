@@ -1,0 +1,179 @@
+//! What can be wrong with a volume, and a list of it that stays small however much is.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use allmend_format::{BlockAddr, Extent, FileId, GroupId, Slot};
+use serde::Serialize;
+
+/// How many findings of one kind are described. The rest are only counted.
+const DESCRIBED_MAX: u64 = 100;
+
+/// A kind of damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Problem {
+    /// The superblock or its copy is unusable, or they differ.
+    Superblock,
+    /// A slot's control sector or journal, or the view, is unusable.
+    Slot,
+    /// A metadata block cannot be read, fails its checksum, or is not the one that belongs there.
+    BadBlock,
+    /// A tree node is at the wrong level, or holds keys that belong elsewhere.
+    TreeOrder,
+    /// A tree node is not the version that its parent expects: a write was lost.
+    TreeVersion,
+    /// An item in a tree makes no sense for its file.
+    BadItem,
+    /// A file that was never given a hole has a size over blocks that were never written.
+    SizeOverUnwritten,
+    /// A file has written blocks past its size, and is not being trimmed.
+    DataPastSize,
+    /// A directory's count of entries, or an inline file's size, is wrong.
+    Size,
+    /// A file's count of blocks is wrong.
+    BlockCount,
+    /// A file's count of links is wrong.
+    LinkCount,
+    /// A directory does not know the directory that holds it.
+    Parent,
+    /// A name lies under a key where no lookup will find it.
+    MisfiledName,
+    /// A directory has the same name twice.
+    DuplicateName,
+    /// A name leads to no inode.
+    DanglingName,
+    /// A name states the wrong kind of file.
+    NameKind,
+    /// A directory has a second name.
+    DirectoryNamedTwice,
+    /// A directory lies within itself.
+    DirectoryLoop,
+    /// A file has links and no name.
+    Unreachable,
+    /// A file waits to be deleted or trimmed, and no ledger lists it.
+    UnlistedOrphan,
+    /// A ledger contradicts itself or lists space that cannot be.
+    Ledger,
+    /// The ledgers' totals are not the volume's use.
+    Totals,
+    /// Blocks belong to two files or pools.
+    OwnedTwice,
+    /// Blocks belong to a file or a pool, and a bitmap offers them to others.
+    MarkedFree,
+    /// Blocks have left their group and belong to nothing.
+    Leaked,
+    /// A group's header miscounts its bitmaps.
+    GroupCount,
+}
+
+/// What a finding is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Subject {
+    Volume,
+    Slot(Slot),
+    Group(GroupId),
+    Inode(BlockAddr),
+    Blocks(Extent),
+}
+
+impl From<FileId> for Subject {
+    fn from(file: FileId) -> Self {
+        Self::Inode(file.block())
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Volume => write!(f, "volume"),
+            Self::Slot(slot) => write!(f, "slot {slot}"),
+            Self::Group(group) => write!(f, "group {}", group.0),
+            Self::Inode(block) => write!(f, "inode {block}"),
+            Self::Blocks(Extent { start, blocks: 1 }) => write!(f, "block {start}"),
+            Self::Blocks(extent) => write!(f, "blocks {}-{}", extent.start, extent.end().0 - 1),
+        }
+    }
+}
+
+/// One piece of damage.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    /// Its kind.
+    pub problem: Problem,
+    /// Where it is.
+    pub subject: Subject,
+    /// The subject's path, if it is a file that has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
+    /// What was seen.
+    pub detail: String,
+}
+
+/// All the damage that one walk found.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Findings {
+    /// How much there is of each kind.
+    pub counts: BTreeMap<Problem, u64>,
+    /// The first hundred of each kind.
+    pub described: Vec<Finding>,
+}
+
+impl Findings {
+    /// Whether nothing was found.
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
+    /// How much was found.
+    pub fn total(&self) -> u64 {
+        self.counts.values().sum()
+    }
+
+    /// Whether any damage is of this kind.
+    pub fn has(&self, problem: Problem) -> bool {
+        self.counts.contains_key(&problem)
+    }
+
+    pub(crate) fn note(&mut self, problem: Problem, subject: impl Into<Subject>, detail: impl fmt::Display) {
+        if self.count(problem) {
+            let (subject, detail) = (subject.into(), detail.to_string());
+            self.described.push(Finding { problem, subject, path: None, detail });
+        }
+    }
+
+    /// Counts one more, and says whether it is to be described.
+    fn count(&mut self, problem: Problem) -> bool {
+        let count = self.counts.entry(problem).or_default();
+        *count += 1;
+        *count <= DESCRIBED_MAX
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) {
+        for finding in other.described {
+            if self.count(finding.problem) {
+                self.described.push(finding);
+            }
+        }
+        for (problem, count) in other.counts {
+            *self.counts.entry(problem).or_default() += count.saturating_sub(DESCRIBED_MAX);
+        }
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Finding { subject, path, detail, .. } in &self.described {
+            match path {
+                Some(path) => writeln!(f, "{subject} ({}): {detail}", path.escape_debug())?,
+                None => writeln!(f, "{subject}: {detail}")?,
+            }
+        }
+        match self.total() - self.described.len() as u64 {
+            0 => Ok(()),
+            more => writeln!(f, "and {more} more of the same kinds"),
+        }
+    }
+}

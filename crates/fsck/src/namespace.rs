@@ -1,0 +1,162 @@
+//! The names, held against the inodes: links, parents, loops and what nothing leads to.
+//!
+//! Of all names of directories, a forest is kept. A name is refused if its directory has one already
+//! or if it would close a loop, and names that agree with the directory's own idea of its parent are
+//! tried first. Every tree of that forest but the root's is lost.
+
+use allmend_format::Damage;
+use allmend_format::inode::FileKind;
+
+use crate::Problem;
+use crate::census::{Census, FileNumber, Name};
+use crate::volume::Fault;
+
+/// What the names say that each file should be.
+pub(crate) struct Namespace {
+    links: Vec<u32>,
+    /// A directory that names the file. For a directory, the one.
+    holders: Vec<Option<FileNumber>>,
+    /// The files without a name that are not meant to be deleted.
+    pub lost: Vec<FileNumber>,
+}
+
+impl Namespace {
+    /// Judges all names and link counts of a finished census, and notes in it what is wrong.
+    pub fn judge(census: &mut Census) -> Self {
+        let mut namespace =
+            Self { links: vec![0; census.len()], holders: vec![None; census.len()], lost: Vec::new() };
+        if let Some(&fault) = census.missing.get(&FileNumber::ROOT) {
+            census.blame(FileNumber::ROOT, Problem::BadBlock, format_args!("the root directory: {fault}"));
+        }
+        let mut of_directories = Vec::new();
+        for name in std::mem::take(&mut census.names) {
+            match check_name(census, name) {
+                Some(FileKind::Directory) => of_directories.push(name),
+                Some(_) => {
+                    namespace.holders[name.file.index()] = Some(name.directory);
+                    namespace.add_links(name.file, 1);
+                }
+                None if name.file != FileNumber::ROOT => {
+                    namespace.holders[name.file.index()] = Some(name.directory);
+                }
+                None => {}
+            }
+            // A directory with entries is not waiting to be deleted, whatever it says.
+            namespace.links[name.directory.index()] = namespace.links[name.directory.index()].max(2);
+        }
+        namespace.grow_forest(census, of_directories);
+        for number in (0..census.len() as u32).map(FileNumber) {
+            namespace.check_file(census, number);
+        }
+        namespace
+    }
+
+    /// How many links `file` should have.
+    pub fn links(&self, file: FileNumber) -> u32 {
+        self.links[file.index()]
+    }
+
+    /// A directory that names `file`.
+    pub fn holder(&self, file: FileNumber) -> Option<FileNumber> {
+        self.holders[file.index()]
+    }
+
+    /// `file`, the directory that holds it, and so on upwards.
+    pub fn ancestry(&self, file: FileNumber) -> impl Iterator<Item = FileNumber> {
+        std::iter::successors(Some(file), |file| self.holder(*file))
+    }
+
+    fn add_links(&mut self, file: FileNumber, links: u32) {
+        self.links[file.index()] = self.links[file.index()].saturating_add(links);
+    }
+
+    fn grow_forest(&mut self, census: &mut Census, mut names: Vec<Name>) {
+        names.sort_by_key(|name| census.parents[&name.file] != census[name.directory].id);
+        let mut tops = Tops((0..census.len() as u32).collect());
+        for Name { directory, file, .. } in names {
+            let unnamed = file != FileNumber::ROOT && self.holder(file).is_none();
+            let child = census[file].id;
+            if unnamed && tops.hang(file, directory) {
+                self.holders[file.index()] = Some(directory);
+                self.add_links(directory, 1);
+            } else if self.ancestry(directory).any(|above| above == file) {
+                let detail = format_args!("it names directory {child}, within which it lies");
+                census.blame(directory, Problem::DirectoryLoop, detail);
+            } else {
+                let detail = format_args!("it gives directory {child} a second name");
+                census.blame(directory, Problem::DirectoryNamedTwice, detail);
+            }
+        }
+    }
+
+    fn check_file(&mut self, census: &mut Census, number: FileNumber) {
+        let file = &census[number];
+        let (Some(kind), links, trimming, listed) = (file.kind, file.links, file.trimming, file.listed) else {
+            return;
+        };
+        let holder = if number == FileNumber::ROOT { Some(number) } else { self.holder(number) };
+        let Some(holder) = holder else {
+            if links > 0 || self.links(number) > 0 {
+                census.findings.note(Problem::Unreachable, census[number].id, "no directory names it");
+                self.lost.push(number);
+            } else if !listed {
+                let detail = "it is unlinked, and no ledger lists it for deletion";
+                census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
+            }
+            return;
+        };
+        if kind == FileKind::Directory {
+            self.links[number.index()] = self.links(number).max(2);
+            let (parent, holder) = (census.parents[&number], census[holder].id);
+            if parent != holder {
+                census.blame(number, Problem::Parent, format_args!("it is in {holder:?}, not in {parent:?}"));
+            }
+        }
+        let proper = self.links(number);
+        if links != proper {
+            census.blame(number, Problem::LinkCount, format_args!("it counts {links} links and has {proper}"));
+        }
+        if trimming && !listed {
+            let detail = "it is being trimmed, and no ledger lists it";
+            census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
+        }
+    }
+}
+
+/// The kind of the file that `name` leads to, if it leads to one.
+fn check_name(census: &mut Census, name: Name) -> Option<FileKind> {
+    let (id, kind, stated) = (census[name.file].id, census[name.file].kind, name.kind);
+    match (kind, census.missing.get(&name.file).copied()) {
+        (Some(kind), _) if kind == stated => {}
+        (Some(kind), _) => {
+            let detail = format_args!("it names inode {id} as {stated:?}, which is {kind:?}");
+            census.blame(name.directory, Problem::NameKind, detail);
+        }
+        (None, None | Some(Fault::Damaged(Damage::Misplaced))) => {
+            let detail = format_args!("it names inode {id:?}, which does not exist");
+            census.blame(name.directory, Problem::DanglingName, detail);
+        }
+        (None, Some(fault)) => {
+            census.flawed.insert(name.directory);
+            let detail = format_args!("{fault}; directory {} names it", census[name.directory].id);
+            census.findings.note(Problem::BadBlock, id, detail.to_string());
+        }
+    }
+    kind
+}
+
+/// For each directory, one that lies above it or itself: a union-find over the forest.
+struct Tops(Vec<u32>);
+
+impl Tops {
+    /// Hangs the tree whose top is `top` below `directory`, unless that is part of it.
+    fn hang(&mut self, top: FileNumber, directory: FileNumber) -> bool {
+        let mut at = directory.index();
+        while self.0[at] as usize != at {
+            self.0[at] = self.0[self.0[at] as usize];
+            at = self.0[at] as usize;
+        }
+        self.0[top.index()] = at as u32;
+        at != top.index()
+    }
+}

@@ -1,0 +1,247 @@
+//! Rebuilding one file from the items of it that are sound.
+//!
+//! No byte that might be the user's is thrown away. Blocks past a file's size raise the size, a gap
+//! becomes a hole, blocks that two files share are copied, and a name that is taken gets a suffix.
+
+use std::collections::BTreeMap;
+
+use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
+use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
+use allmend_format::node::{Child, item_bytes};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Extent, FileId};
+use allmend_iscsi::Error as DiskError;
+use rustc_hash::FxHashSet;
+use zerocopy::IntoBytes;
+
+use super::allocator::Allocator;
+use super::lost_found::empty_directory;
+use super::writer::write_homes;
+use crate::census::FileNumber;
+use crate::claims::{gaps, union, within};
+use crate::contents::{Contents, Item, Layout, VERSION_MAX};
+use crate::survey::Survey;
+use crate::volume::{RUN_BLOCKS_MAX, Volume};
+use crate::{Problem, Result, tree};
+
+/// A name that has yet to get a key.
+pub(super) struct NewEntry {
+    pub file: FileId,
+    pub kind: FileKind,
+    pub name: Vec<u8>,
+}
+
+/// Returns the new inode of `number`, whose tree is on the disk by then, unless there is no room.
+pub(super) async fn rebuild(
+    volume: &Volume,
+    survey: &Survey,
+    allocator: &mut Allocator<'_>,
+    number: FileNumber,
+    additions: Vec<NewEntry>,
+) -> Result<Option<Block>> {
+    let file = &survey.census[number];
+    let mut block = match file.kind {
+        Some(_) => volume.fetch_known(file.id).await?,
+        None => empty_directory(&volume.superblock, file.id, 0o755),
+    };
+    let mut draft = Draft::new(volume, survey, number);
+    let mut contents = Contents::new(&volume.superblock, &block, |item| draft.keep(item));
+    tree::walk(volume, &block, &mut contents).await?;
+    let flaws = contents.finish();
+    let of_tree = [Problem::BadBlock, Problem::TreeOrder, Problem::TreeVersion, Problem::BadItem];
+    draft.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
+
+    for entry in std::mem::take(&mut draft.unfiled).into_iter().chain(additions) {
+        draft.file_entry(entry);
+    }
+    draft.give_up_contested(allocator).await?;
+
+    let version = if block.version() < VERSION_MAX { block.version() + 1 } else { 1 };
+    block.set_version(version);
+    block.inode_mut().content_version = version.into();
+    draft.set_counts(block.inode_mut());
+    if draft.changed {
+        let Some(nodes) = draft.build_tree(&mut block, allocator) else { return Ok(None) };
+        write_homes(volume, &nodes).await?;
+        draft.nodes = nodes.len() as u64;
+    }
+    let data_blocks: u64 = draft.mappings.iter().map(|mapping| mapping.extent.blocks).sum();
+    block.inode_mut().blocks = (draft.nodes + data_blocks).into();
+    Ok(Some(block))
+}
+
+/// A file's items, in memory.
+struct Draft<'a> {
+    volume: &'a Volume,
+    survey: &'a Survey,
+    number: FileNumber,
+    /// All but the mappings.
+    items: BTreeMap<u64, Vec<u8>>,
+    mappings: Vec<Mapping>,
+    unfiled: Vec<NewEntry>,
+    subdirectories: FxHashSet<FileNumber>,
+    nodes: u64,
+    /// Whether the tree on the disk has to be replaced.
+    changed: bool,
+}
+
+impl<'a> Draft<'a> {
+    fn new(volume: &'a Volume, survey: &'a Survey, number: FileNumber) -> Self {
+        let (items, mappings, unfiled, subdirectories) = Default::default();
+        Self { volume, survey, number, items, mappings, unfiled, subdirectories, nodes: 0, changed: false }
+    }
+
+    fn keep(&mut self, item: Item<'_>) {
+        match item {
+            Item::Node(_) => self.nodes += 1,
+            Item::Mapping(mapping) => self.mappings.push(mapping),
+            Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
+            Item::Entry(entry, key) => {
+                let kind = self.kind_if_rightly_named(entry.file);
+                self.changed |= kind != Some(entry.kind);
+                match (kind, key) {
+                    (Some(kind), Some(key)) => drop(self.items.insert(key, DirEntry { kind, ..entry }.encode())),
+                    (Some(kind), None) => {
+                        self.unfiled.push(NewEntry { file: entry.file, kind, name: entry.name.to_vec() });
+                    }
+                    (None, _) => {}
+                }
+            }
+        }
+    }
+
+    fn kind_if_rightly_named(&mut self, file: FileId) -> Option<FileKind> {
+        let child = self.survey.census.find(file)?;
+        self.survey.census[child].kind.filter(|kind| {
+            *kind != FileKind::Directory
+                || (self.survey.namespace.holder(child) == Some(self.number)
+                    && self.subdirectories.insert(child))
+        })
+    }
+
+    /// Files `entry` under its name or, if another file has that, under the name with a number.
+    fn file_entry(&mut self, entry: NewEntry) {
+        self.changed = true;
+        let mut name = entry.name.clone();
+        for attempt in 1u64.. {
+            let mut keys = DirEntry::keys(&name, &self.volume.superblock);
+            let namesake = (self.items.range(keys.clone()))
+                .filter_map(|(_, value)| DirEntry::decode(value).ok())
+                .find(|other| other.name == name);
+            match (namesake, keys.find(|key| !self.items.contains_key(key))) {
+                (Some(other), _) if other.file == entry.file => return,
+                (None, Some(key)) => {
+                    let value = DirEntry { file: entry.file, kind: entry.kind, name: &name }.encode();
+                    self.items.insert(key, value);
+                    return;
+                }
+                _ => {
+                    let suffix = format!("~{attempt}");
+                    let stem = &entry.name[..entry.name.len().min(NAME_BYTES_MAX - suffix.len())];
+                    name = [stem, suffix.as_bytes()].concat();
+                }
+            }
+        }
+    }
+
+    /// Unmaps the blocks that another has the better claim to, and maps copies where those make sense.
+    async fn give_up_contested(&mut self, allocator: &mut Allocator<'_>) -> Result<()> {
+        let all = &self.survey.contested;
+        let first = all.partition_point(|lost| lost.file < self.number);
+        let ours = all[first..].iter().take_while(|lost| lost.file == self.number);
+        let lost = union(ours.clone().map(|lost| lost.extent));
+        let to_copy = union(ours.filter(|lost| lost.worth_copying).map(|lost| lost.extent));
+        self.changed |= !lost.is_empty();
+        for mapping in std::mem::take(&mut self.mappings) {
+            let part = |extent: Extent| {
+                Mapping { index: mapping.index + (extent.start.0 - mapping.extent.start.0), extent, ..mapping }
+            };
+            self.mappings.extend(gaps(&lost, mapping.extent).map(part));
+            for shared in within(&to_copy, mapping.extent).filter(|_| mapping.written) {
+                self.copy(part(shared), allocator).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What cannot be read, or finds no room, becomes a hole.
+    async fn copy(&mut self, from: Mapping, allocator: &mut Allocator<'_>) -> Result<()> {
+        let (disk, mut done) = (&self.volume.disk, 0);
+        while done < from.extent.blocks
+            && let Some(extent) = allocator.take(RUN_BLOCKS_MAX.min(from.extent.blocks - done))
+        {
+            match disk.read((from.extent.start + done).offset(), extent.blocks as usize * BLOCK_BYTES).await {
+                Err(DiskError::Medium(_)) => {}
+                data => {
+                    disk.write(extent.start.offset(), data?).await?;
+                    self.mappings.push(Mapping { index: from.index + done, extent, written: true });
+                }
+            }
+            done += extent.blocks;
+        }
+        Ok(())
+    }
+
+    fn set_counts(&mut self, inode: &mut Inode) {
+        let (census, namespace) = (&self.survey.census, &self.survey.namespace);
+        let layout = Layout::of(inode);
+        let content = self.items.range(CONTENT).map(|(_, value)| value.len() as u64);
+        inode.set(Flag::Inline, layout == Layout::Chunks);
+        inode.size = match layout {
+            Layout::Entries => content.count() as u64,
+            Layout::Chunks | Layout::Nothing => content.sum(),
+            Layout::Mappings => self.fit_size(inode),
+        }
+        .into();
+        let holder = if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
+        if let Some(holder) = holder {
+            inode.links = namespace.links(self.number).into();
+            if layout == Layout::Entries {
+                inode.parent = census[holder].id;
+            }
+        }
+    }
+
+    /// The size that covers all written blocks. Flags the file if that leaves it a hole.
+    fn fit_size(&mut self, inode: &mut Inode) -> u64 {
+        self.mappings.sort_unstable_by_key(|mapping| mapping.index);
+        let written = self.mappings.iter().filter(|mapping| mapping.written);
+        let written_end = written.clone().next_back().map_or(0, |last| last.end());
+        let solid_end = written.fold(0, |end, mapping| if mapping.index == end { mapping.end() } else { end });
+        let mut size = inode.size.get();
+        if written_end > size.div_ceil(BLOCK_BYTES as u64) && !inode.has(Flag::Trimming) {
+            size = SIZE_MAX.min(written_end * BLOCK_BYTES as u64);
+        }
+        if solid_end < size.div_ceil(BLOCK_BYTES as u64) {
+            inode.set(Flag::Sparse, true);
+        }
+        size
+    }
+
+    /// Packs the items into new nodes, level by level, until what is left fits in `inode`.
+    fn build_tree(&mut self, inode: &mut Block, allocator: &mut Allocator<'_>) -> Option<Vec<Block>> {
+        self.items.extend(self.mappings.iter().map(|mapping| (mapping.key(), mapping.encode().to_vec())));
+        let mut items: Vec<_> = std::mem::take(&mut self.items).into_iter().collect();
+        let mut nodes: Vec<Block> = Vec::new();
+        for level in 0.. {
+            inode.node_mut().reset(level);
+            if items.iter().map(|(_, value)| item_bytes(value.len())).sum::<usize>() <= inode.node().free_bytes() {
+                break;
+            }
+            let first = nodes.len();
+            for (key, value) in &items {
+                if nodes[first..].last().is_none_or(|last| last.node().free_bytes() < item_bytes(value.len())) {
+                    let addr = allocator.take(1)?.start;
+                    let mut node = Block::new(BlockKind::Node, self.volume.superblock.volume, addr, inode.owner());
+                    node.set_version(inode.version());
+                    node.node_mut().reset(level);
+                    nodes.push(node);
+                }
+                nodes.last_mut()?.node_mut().push(*key, value);
+            }
+            let pointer = |node: &Block| (node.node().item(0).0, Child::of(node).as_bytes().to_vec());
+            items = nodes[first..].iter().map(pointer).collect();
+        }
+        items.iter().for_each(|(key, value)| inode.node_mut().push(*key, value));
+        Some(nodes)
+    }
+}

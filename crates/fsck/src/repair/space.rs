@@ -1,0 +1,86 @@
+//! Ledgers and groups hold nothing that the files do not imply, so they are simply made anew.
+//!
+//! All pools come out empty. Only the blocks that differ are written.
+
+use allmend_format::ledger::{Entry, PAGE_CELLS};
+use allmend_format::{Block, BlockKind, Extent, FileId, Slot, Superblock};
+
+use super::writer::Writer;
+use crate::Result;
+use crate::bitmaps::{Group, for_each_group};
+use crate::census::FileNumber;
+use crate::claims::within;
+use crate::survey::Survey;
+use crate::volume::{Fetched, Volume};
+
+/// Gives the first slot the totals, and deals the orphans out evenly.
+pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut Writer<'_>) -> Result<()> {
+    let superblock = &volume.superblock;
+    let orphans: Vec<_> = (survey.census.existing())
+        .filter(|(number, file, _)| {
+            let unlinked = file.links == 0 && survey.namespace.links(*number) == 0;
+            *number != FileNumber::ROOT && (unlinked || file.trimming)
+        })
+        .map(|(_, file, _)| file.id)
+        .collect();
+    let mut shares = orphans.chunks(orphans.len().div_ceil(superblock.slots.into()).max(1));
+    let heads = volume.fetch(superblock.all_slots().map(|slot| superblock.ledger_page(slot, 0))).await?;
+    for (slot, old_head) in superblock.all_slots().zip(heads) {
+        let mut pages = ledger(superblock, slot, shares.next().unwrap_or_default());
+        if slot == Slot(0) {
+            let (summary, totals) = (&mut pages[0].ledger_mut().summary, survey.usage.totals());
+            (summary.used_blocks, summary.files) = (totals.used_blocks.into(), totals.files.into());
+        }
+        for page in &pages[1..] {
+            writer.write(page).await?;
+        }
+        write_if_changed(writer, pages.swap_remove(0), &old_head).await?;
+    }
+    Ok(())
+}
+
+fn ledger(superblock: &Superblock, slot: Slot, orphans: &[FileId]) -> Vec<Block> {
+    let orphans = &orphans[..orphans.len().min(superblock.ledger_pages as usize * PAGE_CELLS)];
+    let further_pages = (orphans.len().saturating_sub(1) / PAGE_CELLS) as u32;
+    let blank = |page| {
+        Block::new(BlockKind::Ledger, superblock.volume, superblock.ledger_page(slot, page), slot.into())
+    };
+    let mut pages: Vec<_> = (0..=further_pages).map(blank).collect();
+    for (index, orphan) in orphans.iter().enumerate() {
+        pages[index / PAGE_CELLS].ledger_mut().cells[index % PAGE_CELLS].set(Some(Entry::Orphan(*orphan)));
+    }
+    let summary = &mut pages[0].ledger_mut().summary;
+    (summary.further_pages, summary.entries) = (further_pages.into(), (orphans.len() as u32).into());
+    pages
+}
+
+/// Makes the groups say that exactly the blocks of the union `taken` have left them.
+pub(super) async fn write_groups(volume: &Volume, taken: &[Extent], writer: &mut Writer<'_>) -> Result<()> {
+    let superblock = &volume.superblock;
+    let rewrite = async |group: Group| {
+        let blank = |kind, addr| Block::new(kind, superblock.volume, addr, group.id.into());
+        let mut header = blank(BlockKind::Group, superblock.group_header(group.id));
+        for (index, old) in &group.bitmaps {
+            let space = superblock.bitmap_space(group.id, *index);
+            let mut bitmap = blank(BlockKind::Bitmap, superblock.bitmap(group.id, *index));
+            for extent in within(taken, space) {
+                bitmap.set_bits(extent.start.0 - space.start.0..extent.end().0 - space.start.0, true);
+                header.group_mut().taken[*index] += extent.blocks as u16;
+            }
+            write_if_changed(writer, bitmap, old).await?;
+        }
+        write_if_changed(writer, header, &group.header).await
+    };
+    for_each_group(volume, taken, rewrite).await
+}
+
+async fn write_if_changed(writer: &mut Writer<'_>, mut new: Block, old: &Fetched) -> Result<()> {
+    if let Ok(old) = old {
+        new.set_version(old.version());
+        if new == *old {
+            return Ok(());
+        }
+        new.set_version(old.version().wrapping_add(1));
+    }
+    writer.write(&new).await
+}

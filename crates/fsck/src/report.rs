@@ -1,0 +1,72 @@
+//! What a check has to say, to people and to scripts.
+
+use std::fmt;
+
+use allmend_format::NodeId;
+use serde::Serialize;
+
+use crate::Findings;
+
+/// The outcome of a check.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// The dead nodes whose journals had to be replayed first. That is recovery, not damage.
+    pub replayed: Vec<NodeId>,
+    /// The damage that the volume had.
+    pub found: Findings,
+    /// The damage that it has now, if a repair was tried.
+    pub remaining: Option<Findings>,
+    /// What the volume holds now.
+    pub usage: Usage,
+}
+
+/// What a volume holds. The root directory is counted nowhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Usage {
+    /// Inodes of all kinds, orphans among them.
+    pub files: u64,
+    /// How many of them are directories.
+    pub directories: u64,
+    /// How many of them wait to be deleted or trimmed, which the next mount will do.
+    pub orphans: u64,
+    /// The blocks that files have, their inodes among them.
+    pub used_blocks: u64,
+    /// Free blocks that slots keep at hand.
+    pub pooled_blocks: u64,
+    /// The blocks that files could have in all.
+    pub space_blocks: u64,
+}
+
+impl Report {
+    /// Whether the volume had no damage.
+    pub fn is_clean(&self) -> bool {
+        self.found.is_empty()
+    }
+
+    /// Whether the volume has no damage now.
+    pub fn is_sound(&self) -> bool {
+        self.remaining.as_ref().unwrap_or(&self.found).is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for node in &self.replayed {
+            writeln!(f, "node {node} had died: fenced it and replayed its journal")?;
+        }
+        write!(f, "{}", self.found)?;
+        let Usage { files, directories, orphans, used_blocks, pooled_blocks, space_blocks } = self.usage;
+        writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
+        writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
+        match (self.found.total(), &self.remaining) {
+            (0, _) => write!(f, "the volume is clean"),
+            (found, None) => write!(f, "problems found: {found}; run again with --repair to mend them"),
+            (found, Some(left)) if left.is_empty() => write!(f, "problems found: {found}; all are mended"),
+            (found, Some(left)) => write!(
+                f,
+                "problems found: {found}; these remain:\n{left}\
+                 a repair needs some free space and a disk that keeps what is written; see to those and repeat it"
+            ),
+        }
+    }
+}

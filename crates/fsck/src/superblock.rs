@@ -1,0 +1,42 @@
+//! Finding the superblock, in the disk's first block or else in its last.
+
+use allmend_format::{BLOCK_BYTES, BlockAddr, Superblock, SuperblockError};
+use allmend_iscsi::{Disk, Error as DiskError};
+
+use crate::{Error, Result};
+
+/// The volume's superblock, and which of its two places does not hold it.
+pub(crate) struct Found {
+    pub superblock: Superblock,
+    pub spoilt: Option<BlockAddr>,
+    /// The first block is not even a damaged superblock, so the disk may since have been put to
+    /// another use. Nothing is written to such a disk unless a repair was asked for.
+    pub doubtful: bool,
+}
+
+pub(crate) async fn find(disk: &Disk) -> Result<Found> {
+    let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
+    match read(disk, BlockAddr(0)).await? {
+        Ok(superblock) if superblock.blocks > blocks => Err(Error::Shrunk { needed: superblock.blocks, blocks }),
+        Ok(superblock) => {
+            let copy = read(disk, superblock.copy_addr()).await?;
+            let spoilt = (copy.as_ref() != Ok(&superblock)).then_some(superblock.copy_addr());
+            Ok(Found { superblock, spoilt, doubtful: false })
+        }
+        Err(error) => match read(disk, BlockAddr(blocks.saturating_sub(1))).await? {
+            Ok(superblock) if superblock.blocks == blocks => {
+                let doubtful = error != SuperblockError::Damaged;
+                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
+            }
+            _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
+            _ => Err(error.into()),
+        },
+    }
+}
+
+async fn read(disk: &Disk, addr: BlockAddr) -> Result<Result<Superblock, SuperblockError>> {
+    match disk.read(addr.offset(), BLOCK_BYTES).await {
+        Err(DiskError::Medium(_)) => Ok(Err(SuperblockError::Damaged)),
+        bytes => Ok(Superblock::decode(&bytes?)),
+    }
+}
