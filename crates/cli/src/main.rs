@@ -1,7 +1,10 @@
 //! The `allmend` command. Each subcommand lives in a file of its name.
 
 mod bench;
+mod connect;
 mod disk;
+mod fsck;
+mod inspect;
 mod size;
 mod torture;
 
@@ -22,6 +25,8 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Disk(disk::Args),
+    Fsck(fsck::Args),
+    Inspect(inspect::Args),
     Torture(torture::Args),
 }
 
@@ -30,6 +35,8 @@ impl Command {
         match self {
             Command::Bench(args) => bench::run(args),
             Command::Disk(args) => disk::run(args),
+            Command::Fsck(args) => fsck::run(args),
+            Command::Inspect(args) => inspect::run(args),
             Command::Torture(args) => torture::run(args),
         }
     }
@@ -43,8 +50,17 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .with_writer(std::io::stderr)
         .init();
-    Cli::try_parse().unwrap_or_else(|error| error.exit()).command.run().unwrap_or_else(|error| {
+    Cli::try_parse().unwrap_or_else(|error| refuse(&error)).command.run().unwrap_or_else(|error| {
         eprintln!("allmend: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+/// Exits over a bad command line. To those who run `fsck`, the usual code would mean "reboot".
+fn refuse(error: &clap::Error) -> ! {
+    if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|command| command == "fsck") {
+        let _ = error.print();
+        std::process::exit(fsck::USAGE.into());
+    }
+    error.exit()
 }

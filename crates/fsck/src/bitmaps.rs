@@ -86,7 +86,8 @@ impl Comparison {
             self.findings.note(Problem::GroupCount, subject, "its header counts bitmaps that it lacks");
         }
         for (index, bitmap) in &group.bitmaps {
-            let (addr, space) = (superblock.bitmap(group.id, *index), superblock.bitmap_space(group.id, *index));
+            let (addr, space) =
+                (superblock.bitmap(group.id, *index), superblock.bitmap_space(group.id, *index));
             match bitmap {
                 Ok(bitmap) => {
                     let set = self.add_bitmap(bitmap, space, claimed);
@@ -117,7 +118,9 @@ impl Comparison {
     fn add_bitmap(&mut self, bitmap: &Block, space: Extent, claimed: &[Extent]) -> u64 {
         let runs = |extent: Extent, taken| {
             let bits = extent.start.0 - space.start.0..extent.end().0 - space.start.0;
-            bitmap.bit_runs(bits, taken).map(|run| Extent::between(space.start + run.start, space.start + run.end))
+            bitmap
+                .bit_runs(bits, taken)
+                .map(|run| Extent::between(space.start + run.start, space.start + run.end))
         };
         let mut set = 0;
         for extent in within(claimed, space) {
@@ -136,6 +139,10 @@ impl Comparison {
     }
 
     fn marked_free(&mut self, extent: Extent) {
-        self.findings.note(Problem::MarkedFree, Subject::Blocks(extent), "in a file or a pool, and marked free");
+        self.findings.note(
+            Problem::MarkedFree,
+            Subject::Blocks(extent),
+            "in a file or a pool, and marked free",
+        );
     }
 }

@@ -113,9 +113,9 @@ impl Census {
                     examine(volume, census, number, fetched).await?;
                 }
                 on_read(run.len() as u64);
-                Result::Ok(())
+                Result::<()>::Ok(())
             };
-            let reads = stream::iter(runs(&wave, |(addr, _)| *addr)).map(|run| read_run(run));
+            let reads = stream::iter(runs(&wave, |(addr, _)| *addr)).map(read_run);
             reads.buffer_unordered(READS_IN_FLIGHT).try_collect::<()>().await?;
         }
         Ok(())

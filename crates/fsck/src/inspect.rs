@@ -60,10 +60,15 @@ pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result
 }
 
 fn geometry(superblock: &Superblock, out: &mut dyn Write) -> io::Result<()> {
-    let Superblock { volume, blocks, slots, journal_blocks, ledger_pages, groups, group_blocks, .. } = superblock;
+    let Superblock { volume, blocks, slots, journal_blocks, ledger_pages, groups, group_blocks, .. } =
+        superblock;
     writeln!(out, "volume {volume}: {blocks} blocks of {BLOCK_BYTES} bytes")?;
     writeln!(out, "{slots} slots, with journals of {journal_blocks} blocks and ledgers of {ledger_pages}")?;
-    writeln!(out, "{groups} groups of {group_blocks} blocks, from block {}", superblock.bitmap(GroupId(0), 0))?;
+    writeln!(
+        out,
+        "{groups} groups of {group_blocks} blocks, from block {}",
+        superblock.bitmap(GroupId(0), 0)
+    )?;
     writeln!(out, "ledgers from block {}", superblock.ledger_page(Slot(0), 0))?;
     writeln!(out, "group headers from block {}", superblock.group_header(GroupId(0)))?;
     writeln!(out, "root inode {}", superblock.root())
@@ -96,7 +101,8 @@ struct Search<'a> {
 
 impl Visitor for Search<'_> {
     fn item(&mut self, key: u64, value: &[u8]) {
-        let entry = DirEntry::decode(value).ok().filter(|entry| CONTENT.contains(&key) && entry.name == self.name);
+        let entry =
+            DirEntry::decode(value).ok().filter(|entry| CONTENT.contains(&key) && entry.name == self.name);
         self.found = self.found.or(entry.map(|entry| entry.file));
     }
 }
@@ -111,15 +117,24 @@ async fn file(volume: &Volume, block: &Block, out: &mut dyn Write) -> Result<()>
 
 fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     let (inode, file) = (block.inode(), block.owner().as_file());
-    let flags: Vec<_> = [Flag::Inline, Flag::Sparse, Flag::Trimming].into_iter().filter(|flag| inode.has(*flag)).collect();
+    let flags: Vec<_> =
+        [Flag::Inline, Flag::Sparse, Flag::Trimming].into_iter().filter(|flag| inode.has(*flag)).collect();
     writeln!(out, "inode {file:?}: {:?}, version {}, flags {flags:?}", inode.kind(), block.version())?;
-    writeln!(out, "mode {:o}, uid {}, gid {}, links {}", inode.mode.get(), inode.uid, inode.gid, inode.links)?;
+    writeln!(
+        out,
+        "mode {:o}, uid {}, gid {}, links {}",
+        inode.mode.get(),
+        inode.uid,
+        inode.gid,
+        inode.links
+    )?;
     writeln!(out, "size {}, blocks {}, device {}", inode.size, inode.blocks, inode.device)?;
     if Layout::of(inode) == Layout::Entries {
         writeln!(out, "parent {:?}", inode.parent)?;
     }
     let time = |time: Time| format!("{}.{:09}", time.seconds(), time.nanos());
-    let [born, accessed, modified, changed] = [inode.born, inode.accessed, inode.modified, inode.changed].map(time);
+    let [born, accessed, modified, changed] =
+        [inode.born, inode.accessed, inode.modified, inode.changed].map(time);
     writeln!(out, "born {born}, accessed {accessed}, modified {modified}, changed {changed}")
 }
 
@@ -154,7 +169,11 @@ impl Listing<'_> {
                 format!("from its block {index}: {}, {state}", Subject::Blocks(extent))
             }
             Layout::Chunks => {
-                format!("chunk {key}: {} bytes, \"{}\"", value.len(), value[..value.len().min(64)].escape_ascii())
+                format!(
+                    "chunk {key}: {} bytes, \"{}\"",
+                    value.len(),
+                    value[..value.len().min(64)].escape_ascii()
+                )
             }
             Layout::Nothing => return None,
         })
@@ -194,7 +213,9 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
     writeln!(out, "block {addr}: {kind:?}, version {}", block.version())?;
     match kind {
         BlockKind::Inode => attributes(&block, out).and_then(|()| node(&block, out)),
-        BlockKind::Node => writeln!(out, "of inode {:?}", block.owner().as_file()).and_then(|()| node(&block, out)),
+        BlockKind::Node => {
+            writeln!(out, "of inode {:?}", block.owner().as_file()).and_then(|()| node(&block, out))
+        }
         BlockKind::Tombstone => writeln!(out, "of inode {:?}", block.owner().as_file()),
         BlockKind::Group => (block.group().taken.iter().enumerate().filter(|(_, taken)| **taken != 0))
             .try_for_each(|(index, taken)| writeln!(out, "  bitmap {index}: {taken} taken")),
@@ -209,7 +230,12 @@ fn node(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     writeln!(out, "level {}, {} items, {} bytes free", node.level(), node.len(), node.free_bytes())?;
     node.items(0).enumerate().try_for_each(|(index, (key, value))| match node.level() {
         0 => writeln!(out, "  {key:#018x}: {} bytes", value.len()),
-        _ => writeln!(out, "  {key:#018x}: node {}, version {}", node.child(index).addr(), node.child(index).version()),
+        _ => writeln!(
+            out,
+            "  {key:#018x}: node {}, version {}",
+            node.child(index).addr(),
+            node.child(index).version()
+        ),
     })
 }
 
@@ -225,9 +251,11 @@ fn ledger(block: &Block, out: &mut dyn Write) -> io::Result<()> {
 
 /// Leaves out the rows that are all zeros.
 fn hexadecimal(bytes: &[u8], out: &mut dyn Write) -> io::Result<()> {
-    for (row, bytes) in bytes.chunks(16).enumerate().filter(|(_, bytes)| bytes.iter().any(|byte| *byte != 0)) {
+    for (row, bytes) in bytes.chunks(16).enumerate().filter(|(_, bytes)| bytes.iter().any(|byte| *byte != 0))
+    {
         let digits: Vec<_> = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-        let text: String = bytes.iter().map(|byte| if byte.is_ascii_graphic() { *byte as char } else { '.' }).collect();
+        let text: String =
+            bytes.iter().map(|byte| if byte.is_ascii_graphic() { *byte as char } else { '.' }).collect();
         writeln!(out, "{:04x}  {}  {text}", row * 16, digits.join(" "))?;
     }
     Ok(())
@@ -252,7 +280,9 @@ async fn journal(volume: &Volume, slot: Slot, out: &mut dyn Write) -> Result<()>
     let summary = allmend_journal::scan(&volume.disk, &volume.superblock, slot, show).await?;
     outcome?;
     match summary.writer {
-        Some(node) => writeln!(out, "journal {slot} is open by node {node}, with {} bytes in use", summary.used_bytes)?,
+        Some(node) => {
+            writeln!(out, "journal {slot} is open by node {node}, with {} bytes in use", summary.used_bytes)?
+        }
         None => writeln!(out, "journal {slot} is closed and holds nothing")?,
     }
     Ok(())

@@ -35,7 +35,8 @@ pub(crate) async fn empty_all(
     let unrecovered = exclusive.unrecovered();
     dead.retain(|node| !unrecovered.contains(node));
     let Volume { disk, superblock } = &**volume;
-    let table = disk.read(superblock.journal_head_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
+    let table =
+        disk.read(superblock.journal_head_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
     for (slot, sector) in superblock.all_slots().zip(table.await?.chunks(SECTOR_BYTES)) {
         let is_closed = Head::decode(sector, superblock.volume, slot).is_some_and(|head| head.tail.is_none());
         if !is_closed && unrecovered.iter().all(|node| node.slot != slot) {
@@ -84,7 +85,9 @@ async fn close_stray(volume: &Volume, slot: Slot, repair: bool, findings: &mut F
 fn describe_damage(error: &JournalError) -> Option<String> {
     let what = match error {
         JournalError::DamagedHead(_) => "its journal's head is damaged".to_owned(),
-        JournalError::Damaged { offset, problem, .. } => format!("its journal is damaged at byte {offset}: {problem}"),
+        JournalError::Damaged { offset, problem, .. } => {
+            format!("its journal is damaged at byte {offset}: {problem}")
+        }
         JournalError::Disk(DiskError::Medium(_)) => "the disk cannot read its journal".to_owned(),
         _ => return None,
     };

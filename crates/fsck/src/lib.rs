@@ -26,7 +26,7 @@ mod volume;
 use std::rc::Rc;
 
 use allmend_cluster::Exclusive;
-use allmend_format::{BlockAddr, Slot, SuperblockError};
+use allmend_format::{BlockAddr, SuperblockError};
 use allmend_iscsi::Disk;
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
@@ -116,12 +116,13 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         return Ok(report);
     }
     let volume = Rc::new(Volume { disk: disk.clone(), superblock });
-    let Some(mut exclusive) = take(&volume, options.repair, &mut report.found).await? else { return Ok(report) };
+    let mut exclusive = Exclusive::take(disk, &volume.superblock).await?;
     let outcome = async {
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), volume.superblock.encode()).await?;
         }
-        report.replayed = journals::empty_all(&volume, &mut exclusive, options.repair, &mut report.found).await?;
+        report.replayed =
+            journals::empty_all(&volume, &mut exclusive, options.repair, &mut report.found).await?;
         walk(&volume, &options, &mut report).await
     }
     .await;
@@ -129,12 +130,6 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     outcome?;
     released?;
     Ok(report)
-}
-
-/// Takes the volume. `None` if the sectors which tell whether it is mounted are damaged and must stay so.
-async fn take(volume: &Volume, _repair: bool, findings: &mut Findings) -> Result<Option<Exclusive>> {
-    let _ = (findings, Slot(0));
-    Ok(Some(Exclusive::take(&volume.disk, &volume.superblock).await?))
 }
 
 async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {

@@ -91,7 +91,8 @@ impl Namespace {
 
     fn check_file(&mut self, census: &mut Census, number: FileNumber) {
         let file = &census[number];
-        let (Some(kind), links, trimming, listed) = (file.kind, file.links, file.trimming, file.listed) else {
+        let (Some(kind), links, trimming, listed) = (file.kind, file.links, file.trimming, file.listed)
+        else {
             return;
         };
         let holder = if number == FileNumber::ROOT { Some(number) } else { self.holder(number) };
@@ -114,7 +115,11 @@ impl Namespace {
         }
         let proper = self.links(number);
         if links != proper {
-            census.blame(number, Problem::LinkCount, format_args!("it counts {links} links and has {proper}"));
+            census.blame(
+                number,
+                Problem::LinkCount,
+                format_args!("it counts {links} links and has {proper}"),
+            );
         }
         if trimming && !listed {
             let detail = "it is being trimmed, and no ledger lists it";

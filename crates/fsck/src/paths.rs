@@ -22,7 +22,9 @@ const DEPTH_MAX: usize = 64;
 pub(crate) async fn findings_with_paths(volume: &Volume, survey: &Survey) -> Result<Findings> {
     let (census, mut findings) = (&survey.census, survey.census.findings.clone());
     let mut chains: FxHashMap<BlockAddr, Vec<FileNumber>> = (findings.described.iter())
-        .filter_map(|finding| if let Subject::Inode(addr) = finding.subject { Some((addr, vec![])) } else { None })
+        .filter_map(
+            |finding| if let Subject::Inode(addr) = finding.subject { Some((addr, vec![])) } else { None },
+        )
         .collect();
     let mut directories: BTreeMap<FileNumber, Names> = BTreeMap::new();
     for (number, file) in census.all() {
@@ -43,7 +45,8 @@ pub(crate) async fn findings_with_paths(volume: &Volume, survey: &Survey) -> Res
             && !chains[&addr].is_empty()
         {
             let name = |pair: &[FileNumber]| directories[&pair[1]].0[&census[pair[0]].id].as_str();
-            finding.path = Some(format!("/{}", chains[&addr].windows(2).rev().map(name).collect::<Vec<_>>().join("/")));
+            finding.path =
+                Some(format!("/{}", chains[&addr].windows(2).rev().map(name).collect::<Vec<_>>().join("/")));
         }
     }
     Ok(findings)

@@ -17,7 +17,9 @@ pub(crate) struct Found {
 pub(crate) async fn find(disk: &Disk) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
     match read(disk, BlockAddr(0)).await? {
-        Ok(superblock) if superblock.blocks > blocks => Err(Error::Shrunk { needed: superblock.blocks, blocks }),
+        Ok(superblock) if superblock.blocks > blocks => {
+            Err(Error::Shrunk { needed: superblock.blocks, blocks })
+        }
         Ok(superblock) => {
             let copy = read(disk, superblock.copy_addr()).await?;
             let spoilt = (copy.as_ref() != Ok(&superblock)).then_some(superblock.copy_addr());

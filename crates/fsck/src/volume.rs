@@ -18,6 +18,9 @@ pub(crate) const RUN_BLOCKS_MAX: u64 = 64;
 /// Reading over a gap this wide costs less than another command.
 const GAP_BLOCKS_MAX: u64 = 2;
 
+/// A repair must not delete a file over one bad read.
+const READ_ATTEMPTS: u32 = 3;
+
 /// Why a block is of no use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Fault {
@@ -44,10 +47,17 @@ pub(crate) struct Volume {
 impl Volume {
     /// The block at `addr`, which must lie within the volume.
     pub async fn fetch_one(&self, addr: BlockAddr) -> Result<Fetched> {
-        match self.disk.read(addr.offset(), BLOCK_BYTES).await {
-            Ok(bytes) => Ok(self.verify(&bytes, addr)),
-            Err(DiskError::Medium(_)) => Ok(Err(Fault::Unreadable)),
-            Err(error) => Err(error.into()),
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
+            match self.disk.read(addr.offset(), BLOCK_BYTES).await {
+                Ok(bytes) => match self.verify(&bytes, addr) {
+                    Err(_) if attempts < READ_ATTEMPTS => {}
+                    fetched => return Ok(fetched),
+                },
+                Err(DiskError::Medium(_)) => return Ok(Err(Fault::Unreadable)),
+                Err(error) => return Err(error.into()),
+            }
         }
     }
 
@@ -81,12 +91,26 @@ impl Volume {
         let place = |addr: BlockAddr| (addr.0 - first.0) as usize * BLOCK_BYTES;
         match self.disk.read(first.offset(), place(last) + BLOCK_BYTES).await {
             Ok(bytes) => {
-                let verify = |addr| self.verify(&bytes[place(addr)..][..BLOCK_BYTES], addr);
-                Ok(run.iter().map(addr).map(verify).collect())
+                let mut blocks = Vec::with_capacity(run.len());
+                for addr in run.iter().map(addr) {
+                    let bytes = &bytes[place(addr)..][..BLOCK_BYTES];
+                    blocks.push(match self.verify(bytes, addr) {
+                        Err(fault) if self.may_be_misread(bytes, fault) => self.fetch_one(addr).await?,
+                        fetched => fetched,
+                    });
+                }
+                Ok(blocks)
             }
             Err(DiskError::Medium(_)) => try_join_all(run.iter().map(|one| self.fetch_one(addr(one)))).await,
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Whether `bytes` are so like one of our blocks that a bit may have flipped on the way here.
+    fn may_be_misread(&self, bytes: &[u8], fault: Fault) -> bool {
+        let ours = |window: &[u8]| window == self.superblock.volume.0;
+        fault == Damage::Checksum.into()
+            || (fault == Damage::Magic.into() && bytes[..64].chunks(16).any(ours))
     }
 
     fn verify(&self, bytes: &[u8], addr: BlockAddr) -> Fetched {

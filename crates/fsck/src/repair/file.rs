@@ -99,7 +99,9 @@ impl<'a> Draft<'a> {
                 let kind = self.kind_if_rightly_named(entry.file);
                 self.changed |= kind != Some(entry.kind);
                 match (kind, key) {
-                    (Some(kind), Some(key)) => drop(self.items.insert(key, DirEntry { kind, ..entry }.encode())),
+                    (Some(kind), Some(key)) => {
+                        drop(self.items.insert(key, DirEntry { kind, ..entry }.encode()))
+                    }
                     (Some(kind), None) => {
                         self.unfiled.push(NewEntry { file: entry.file, kind, name: entry.name.to_vec() });
                     }
@@ -152,8 +154,10 @@ impl<'a> Draft<'a> {
         let to_copy = union(ours.filter(|lost| lost.worth_copying).map(|lost| lost.extent));
         self.changed |= !lost.is_empty();
         for mapping in std::mem::take(&mut self.mappings) {
-            let part = |extent: Extent| {
-                Mapping { index: mapping.index + (extent.start.0 - mapping.extent.start.0), extent, ..mapping }
+            let part = |extent: Extent| Mapping {
+                index: mapping.index + (extent.start.0 - mapping.extent.start.0),
+                extent,
+                ..mapping
             };
             self.mappings.extend(gaps(&lost, mapping.extent).map(part));
             for shared in within(&to_copy, mapping.extent).filter(|_| mapping.written) {
@@ -192,7 +196,8 @@ impl<'a> Draft<'a> {
             Layout::Mappings => self.fit_size(inode),
         }
         .into();
-        let holder = if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
+        let holder =
+            if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
         if let Some(holder) = holder {
             inode.links = namespace.links(self.number).into();
             if layout == Layout::Entries {
@@ -206,7 +211,8 @@ impl<'a> Draft<'a> {
         self.mappings.sort_unstable_by_key(|mapping| mapping.index);
         let written = self.mappings.iter().filter(|mapping| mapping.written);
         let written_end = written.clone().next_back().map_or(0, |last| last.end());
-        let solid_end = written.fold(0, |end, mapping| if mapping.index == end { mapping.end() } else { end });
+        let solid_end =
+            written.fold(0, |end, mapping| if mapping.index == end { mapping.end() } else { end });
         let mut size = inode.size.get();
         if written_end > size.div_ceil(BLOCK_BYTES as u64) && !inode.has(Flag::Trimming) {
             size = SIZE_MAX.min(written_end * BLOCK_BYTES as u64);
@@ -224,14 +230,18 @@ impl<'a> Draft<'a> {
         let mut nodes: Vec<Block> = Vec::new();
         for level in 0.. {
             inode.node_mut().reset(level);
-            if items.iter().map(|(_, value)| item_bytes(value.len())).sum::<usize>() <= inode.node().free_bytes() {
+            if items.iter().map(|(_, value)| item_bytes(value.len())).sum::<usize>()
+                <= inode.node().free_bytes()
+            {
                 break;
             }
             let first = nodes.len();
             for (key, value) in &items {
-                if nodes[first..].last().is_none_or(|last| last.node().free_bytes() < item_bytes(value.len())) {
+                if nodes[first..].last().is_none_or(|last| last.node().free_bytes() < item_bytes(value.len()))
+                {
                     let addr = allocator.take(1)?.start;
-                    let mut node = Block::new(BlockKind::Node, self.volume.superblock.volume, addr, inode.owner());
+                    let mut node =
+                        Block::new(BlockKind::Node, self.volume.superblock.volume, addr, inode.owner());
                     node.set_version(inode.version());
                     node.node_mut().reset(level);
                     nodes.push(node);

@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 
 use allocator::Allocator;
 use file::NewEntry;
-pub(crate) use writer::restore_torn;
 use writer::Writer;
+pub(crate) use writer::restore_torn;
 
 use crate::census::FileNumber;
 use crate::survey::Survey;

@@ -4,8 +4,8 @@
 //! any home that was torn. The scratch area is the first slot's journal, which is empty under `fsck`
 //! and whose records no sealed block can pass for.
 
-use allmend_format::{BLOCK_BYTES, Block, Damage};
 use allmend_format::Slot;
+use allmend_format::{BLOCK_BYTES, Block, Damage};
 use allmend_iscsi::Error as DiskError;
 use futures::future::try_join_all;
 
@@ -52,7 +52,8 @@ impl<'a> Writer<'a> {
 /// Writes blocks that either nothing refers to yet or the scratch area has.
 pub(super) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
-        try_join_all(batch.iter().map(|block| volume.disk.write(block.addr().offset(), block.sealed()))).await?;
+        try_join_all(batch.iter().map(|block| volume.disk.write(block.addr().offset(), block.sealed())))
+            .await?;
     }
     Ok(())
 }
@@ -72,7 +73,8 @@ pub(crate) async fn restore_torn(volume: &Volume) -> Result<()> {
         return Ok(());
     }
     let homes = volume.fetch(saved.iter().map(Block::addr)).await?;
-    let torn = saved.into_iter().zip(homes).filter(|(_, home)| *home == Err(Fault::Damaged(Damage::Checksum)));
+    let torn =
+        saved.into_iter().zip(homes).filter(|(_, home)| *home == Err(Fault::Damaged(Damage::Checksum)));
     write_homes(volume, &torn.map(|(block, _)| block).collect::<Vec<_>>()).await?;
     fill_scratch(volume, Vec::new()).await
 }

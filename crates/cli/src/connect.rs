@@ -1,0 +1,35 @@
+//! The arguments that say which disk to use and how to log in to it.
+
+use std::path::PathBuf;
+
+use allmend_iscsi::{Chap, Disk, Options, Url};
+use anyhow::Context;
+
+/// A disk, as the commands that use a volume are told of it.
+#[derive(clap::Args)]
+pub struct DiskArgs {
+    /// The disk: iscsi://HOST:PORT[/TARGET/LUN].
+    pub url: Url,
+    /// A file with the disk's CHAP secret, as USER:SECRET.
+    #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
+    chap_file: Option<PathBuf>,
+    /// The name that the disk's access list knows this machine by.
+    #[arg(long, value_name = "IQN", env = "ALLMEND_INITIATOR_NAME")]
+    #[arg(default_value_t = Options::default().initiator_name)]
+    initiator_name: String,
+}
+
+impl DiskArgs {
+    /// How to log in.
+    pub fn options(&self) -> anyhow::Result<Options> {
+        let read =
+            |file: &PathBuf| Chap::from_file(file).with_context(|| format!("cannot use {}", file.display()));
+        let chap = self.chap_file.as_ref().map(read).transpose()?;
+        Ok(Options { initiator_name: self.initiator_name.clone(), chap, source: None })
+    }
+
+    /// Opens a new session.
+    pub async fn connect(&self) -> anyhow::Result<Disk> {
+        Ok(Disk::connect(&self.url, self.options()?).await?)
+    }
+}

@@ -1,0 +1,99 @@
+//! `allmend fsck`: checks a volume, and mends it if asked to.
+
+use std::cell::Cell;
+use std::process::ExitCode;
+use std::rc::Rc;
+
+use allmend_fsck::{Options, Progress, Report, Stage};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connect::DiskArgs;
+
+/// The exit codes of fsck(8).
+const CLEAN: u8 = 0;
+const MENDED: u8 = 1;
+const DAMAGED: u8 = 4;
+const FAILED: u8 = 8;
+pub const USAGE: u8 = 16;
+const CANCELLED: u8 = 32;
+
+/// Check a volume that nobody has mounted, and mend it
+///
+/// Nodes that died with the volume mounted are fenced and their journals replayed first, as the next mount
+/// would do. Beyond that no file is changed without --repair. A repair may be interrupted and run again.
+///
+/// Exit codes are those of fsck(8): 0 clean, 1 mended, 4 damage remains, 8 could not check, 16 bad usage,
+/// 32 interrupted.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  allmend fsck iscsi://127.0.0.1:3260 --repair")]
+pub struct Args {
+    #[command(flatten)]
+    disk: DiskArgs,
+    /// Mend what is found. Files that have lost their names go to /lost+found.
+    #[arg(long)]
+    repair: bool,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let code = allmend_env::block_on(check(&args)).unwrap_or_else(|error| {
+        eprintln!("allmend: {error:#}");
+        FAILED
+    });
+    Ok(code.into())
+}
+
+async fn check(args: &Args) -> anyhow::Result<u8> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let bar = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template("{msg:24} {wide_bar} {human_pos}/{human_len} {elapsed}")?);
+    let checking = async {
+        let options = Options { repair: args.repair, progress: Some(show_on(bar.clone())) };
+        anyhow::Ok(allmend_fsck::check(&args.disk.connect().await?, options).await?)
+    };
+    let report = tokio::select! {
+        report = checking => Some(report),
+        _ = interrupt.recv() => None,
+        _ = terminate.recv() => None,
+    };
+    bar.finish_and_clear();
+    let Some(report) = report.transpose()? else {
+        eprintln!("allmend: interrupted; it is safe to run this again");
+        return Ok(CANCELLED);
+    };
+    if args.json {
+        let mut json = serde_json::to_value(&report)?;
+        json["clean"] = report.is_clean().into();
+        println!("{json:#}");
+    } else {
+        println!("{report}");
+    }
+    Ok(exit_code(&report))
+}
+
+fn exit_code(report: &Report) -> u8 {
+    match (report.is_clean(), report.is_sound()) {
+        (true, _) => CLEAN,
+        (false, true) => MENDED,
+        (false, false) => DAMAGED,
+    }
+}
+
+fn show_on(bar: ProgressBar) -> Rc<dyn Fn(Progress)> {
+    let shown = Cell::new(None);
+    Rc::new(move |Progress { stage, done, total }| {
+        if shown.replace(Some(stage)) != Some(stage) {
+            bar.set_message(match stage {
+                Stage::Files => "reading files",
+                Stage::Space => "reading bitmaps",
+                Stage::Search => "searching for lost files",
+                Stage::Repair => "mending files",
+            });
+        }
+        bar.set_length(total.max(done));
+        bar.set_position(done);
+    })
+}
