@@ -10,6 +10,7 @@ pub mod group;
 mod ids;
 pub mod inode;
 pub mod item;
+pub mod keepers;
 pub mod ledger;
 pub mod node;
 pub mod record;

@@ -1,9 +1,9 @@
 //! The superblock, and the volume's geometry, all of which follows from it.
 //!
 //! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
-//! sectors of all slots; the first page of each ledger; the group headers; the root inode; each
-//! slot's journal and further ledger pages; the groups; and, last, a copy of the superblock.
-//! What is scanned together lies together, so that one read covers it.
+//! sectors of all slots; the keepers of each lock partition; the first page of each ledger; the group
+//! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
+//! of the superblock. What is scanned together lies together, so that one read covers it.
 
 use std::fmt;
 use std::ops::Range;
@@ -26,7 +26,8 @@ const SECTOR_TABLE_BLOCKS: u64 = (SLOTS_MAX as usize * SECTOR_BYTES / BLOCK_BYTE
 const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
 const HEARTBEATS: u64 = CONTROLS + SECTOR_TABLE_BLOCKS;
 const JOURNAL_HEADS: u64 = HEARTBEATS + SECTOR_TABLE_BLOCKS;
-const LEDGER_HEADS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
+const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
+const LEDGER_HEADS: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
 
 /// One sector, so that it is never torn.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -234,6 +235,16 @@ impl Superblock {
     /// Where the sector is that says where the journal of `slot` begins.
     pub fn journal_head_offset(&self, slot: Slot) -> u64 {
         sector_in(JOURNAL_HEADS, slot)
+    }
+
+    /// Into how many partitions the lock table is cut: enough to spread it evenly over a full cluster.
+    pub fn partitions(&self) -> u16 {
+        self.slots.saturating_mul(4).min(SLOTS_MAX)
+    }
+
+    /// Where the sector is that says who last kept `partition` of the lock table.
+    pub fn keepers_offset(&self, partition: u16) -> u64 {
+        BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64
     }
 
     /// The bytes that hold the journal of `slot`.

@@ -1,1 +1,67 @@
-//! The `locks` layer of Allmend.
+//! Cached cluster locks on opaque keys. This crate knows nothing of files.
+//!
+//! Every node plays two parts. As a *holder* it caches the locks that it was granted until somebody
+//! asks for them back (`cache`). As a *keeper* it stores a share of the table of who holds what
+//! (`keeper`). Both are synchronous state machines that talk through `post`; `node` runs them, and
+//! `takeover` moves a partition of the table when the view changes.
+//!
+//! Everything rests on one invariant: **the current table of a partition lists at least what each
+//! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
+
+mod cache;
+#[doc(hidden)]
+pub mod fuzz;
+mod guard;
+mod keeper;
+mod key;
+mod locks;
+mod message;
+mod node;
+mod placement;
+mod post;
+mod state;
+mod stats;
+mod takeover;
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+
+pub use guard::{Guard, Pin};
+pub use key::{Key, Mode};
+pub use locks::Locks;
+pub use stats::{Hot, Stats, Wait};
+
+/// The largest value that travels with a lock. A larger one is left behind.
+pub const VALUE_BYTES_MAX: usize = 32 << 10;
+
+/// How a node caches locks.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// Above this many, the locks that have gone unused the longest are given up.
+    pub cached_max: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { cached_max: 100_000 }
+    }
+}
+
+/// Whoever caches things under the locks. It is called when one is asked back, evicted or forgotten,
+/// and never twice at once for one key.
+pub trait Holder {
+    /// The lock is about to be given up wholly. Callers that the held mode covers are still admitted
+    /// meanwhile, so this may wait for them. It is always followed by a `surrender` that keeps nothing.
+    fn warn(self: Rc<Self>, key: Key) -> LocalBoxFuture<'static, ()>;
+
+    /// The lock drops from `held` to `keep`, and no guard stronger than `keep` is out or admitted.
+    /// Makes all changes durable and returns a value for the next holders. Never returns if it fails.
+    fn surrender(
+        self: Rc<Self>,
+        key: Key,
+        held: Mode,
+        keep: Option<Mode>,
+    ) -> LocalBoxFuture<'static, Option<Bytes>>;
+}

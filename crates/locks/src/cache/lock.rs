@@ -1,0 +1,303 @@
+//! The holder's side of the protocol, for one key.
+//!
+//! The node's level rises only by a grant for its one open ticket, and falls only after the holder has
+//! surrendered. Whenever a keeper seems to be mistaken, the answer is the same: a release that states
+//! what the node has now.
+
+use allmend_env::reached;
+use allmend_format::NodeId;
+use bytes::Bytes;
+
+use super::entry::{Asking, Entry, Giving, Outcome, Step, Traffic, Want};
+use super::{Books, Job};
+use crate::VALUE_BYTES_MAX;
+use crate::key::{Key, Level, Mode};
+use crate::message::{Epoch, Grant, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge};
+use crate::placement::Partition;
+use crate::post::{Pace, Post};
+
+/// One key, while something happens to it.
+pub(super) struct Lock<'a> {
+    pub key: Key,
+    pub partition: Partition,
+    pub entry: &'a mut Entry,
+    pub books: &'a mut Books,
+    pub post: &'a mut Post,
+}
+
+impl Lock<'_> {
+    pub(super) fn traffic(&mut self) -> &mut Traffic {
+        self.entry.traffic.get_or_insert_with(|| {
+            self.books.busy.insert(self.key);
+            Box::default()
+        })
+    }
+
+    pub(super) fn tell(&mut self, pace: Pace, news: ToKeeper) {
+        self.post.send_to_keeper(self.partition, pace, Message::ToKeeper(self.key, news));
+    }
+
+    /// Tells the keeper what the node has. An open ticket is left out, since its grant may yet come.
+    pub(super) fn release(&mut self, pace: Pace, value: Option<(Epoch, Bytes)>) {
+        let open = self.entry.asking().map(|asking| asking.request.ticket);
+        let ticket = open.map_or(self.books.last_ticket, |open| Ticket(open.0 - 1));
+        self.books.released_in.insert(self.partition);
+        self.tell(pace, ToKeeper::Release { ticket, level: self.entry.level, value });
+    }
+
+    pub(super) fn set_level(&mut self, level: Level) {
+        match (self.entry.level.mode(), level.mode()) {
+            (None, Some(_)) => self.entry.place = self.books.line.join(self.key),
+            (Some(_), None) => self.books.line.cached -= 1,
+            _ => {}
+        }
+        self.entry.level = level;
+        if level == Level::Nothing {
+            self.entry.ticket = Ticket::BIRTH;
+        }
+    }
+
+    pub(super) fn receive(&mut self, epoch: Epoch, news: ToHolder) {
+        self.entry.known_to_keepers = true;
+        match news {
+            ToHolder::Grant(ticket, grant, recall) => self.granted(epoch, ticket, grant, recall),
+            ToHolder::Recall(ticket, recall) => self.recalled(epoch, ticket, recall),
+            ToHolder::Refuse(ticket, sticky_holder) => self.refused(ticket, sticky_holder),
+            ToHolder::Waiting(ticket, obstacle) => {
+                self.entry.asking_for(ticket).into_iter().for_each(|asking| asking.obstacle = obstacle);
+            }
+            ToHolder::Audit(ticket, level) => {
+                if let Some(asking) = self.entry.asking_for(ticket) {
+                    asking.listed = true;
+                } else if self.entry.level < level {
+                    reached("an audit found a lost release");
+                    self.release(Pace::Lazy, None);
+                }
+            }
+        }
+    }
+
+    fn granted(&mut self, epoch: Epoch, ticket: Ticket, grant: Grant, recall: Option<Recall>) {
+        match self.entry.asking_for(ticket) {
+            Some(asking) if asking.request.mode == grant.mode => {
+                asking.grant.get_or_insert((epoch, grant));
+            }
+            _ if recall.is_none() => self.release(Pace::Urgent, None),
+            _ => {}
+        }
+        if let Some(recall) = recall {
+            self.recalled(epoch, ticket, recall);
+        }
+    }
+
+    fn recalled(&mut self, epoch: Epoch, ticket: Ticket, recall: Recall) {
+        if let Some(asking) = self.entry.asking_for(ticket) {
+            asking.listed = true;
+            let earlier = asking.recall.unwrap_or((epoch, recall));
+            asking.recall = Some((epoch.max(earlier.0), merge(recall, earlier.1)));
+            return;
+        }
+        let recall = Recall { keep: recall.keep.max(Level::Pinned), ..recall };
+        if ticket != self.entry.ticket || self.entry.level <= recall.keep {
+            self.release(Pace::Urgent, None);
+        }
+        if ticket < self.entry.ticket || self.entry.level <= recall.keep {
+            return;
+        }
+        if recall.urge != Urge::IfIdle {
+            self.give(recall, Some(epoch));
+        } else if self.entry.is_drained_to(recall.keep)
+            && self.entry.waiters().next().is_none()
+            && !self.entry.sticky
+        {
+            self.give(Recall { urge: Urge::Always, ..recall }, Some(epoch));
+        } else {
+            self.tell(Pace::Urgent, ToKeeper::Busy);
+        }
+    }
+
+    fn refused(&mut self, ticket: Ticket, sticky_holder: Option<NodeId>) {
+        if self.entry.asking_for(ticket).is_none_or(|asking| asking.grant.is_some()) {
+            return;
+        }
+        self.entry.turn_away(Outcome::Refused, |want| want.urge == Urge::IfIdle);
+        if let Some(holder) = sticky_holder {
+            self.entry.turn_away(Outcome::Sticky(holder), |want| want.urge == Urge::UnlessSticky);
+        }
+        self.close_ticket();
+    }
+
+    /// Gives up on the open request. If its grant still comes, it is handed straight back.
+    fn close_ticket(&mut self) {
+        if self.traffic().asking.take().is_some_and(|asking| asking.listed) {
+            self.release(Pace::Urgent, None);
+        }
+    }
+
+    /// Starts the lock on its way out, or adds to what is already asked.
+    pub(super) fn give(&mut self, recall: Recall, asked_by: Option<Epoch>) {
+        if self.entry.giving().is_none() {
+            self.entry.favour_waiters();
+        }
+        let giving = self.traffic().giving.get_or_insert(Giving {
+            recall,
+            asked_by,
+            evicted: false,
+            step: Step::Deciding,
+        });
+        giving.recall = merge(giving.recall, recall);
+        giving.asked_by = giving.asked_by.max(asked_by);
+        if asked_by.is_none() && !std::mem::replace(&mut giving.evicted, true) {
+            self.books.line.evicting += 1;
+        }
+    }
+
+    pub(super) fn warned(&mut self) {
+        self.entry.favour_waiters();
+        self.step_to(Step::Draining(Level::Pinned));
+    }
+
+    pub(super) fn surrendered(&mut self, value: Option<Bytes>) {
+        let Some(giving @ Giving { step: Step::Surrendering(keep), .. }) = self.traffic().giving.take()
+        else {
+            unreachable!("only a surrender that began can end");
+        };
+        let value =
+            value.filter(|value| self.entry.level == Level::Exclusive && value.len() <= VALUE_BYTES_MAX);
+        self.set_level(if keep == Level::Pinned && self.entry.pins == 0 { Level::Nothing } else { keep });
+        (self.entry.sticky, self.entry.sticky_told) = (false, None);
+        self.traffic().waiters.iter_mut().for_each(|waiter| waiter.early = false);
+        if giving.asked_by.is_some() {
+            self.post.stats.handoffs += 1;
+            self.books.heat.count(self.key);
+            self.release(Pace::Urgent, giving.asked_by.zip(value));
+        } else if self.entry.known_to_keepers {
+            self.release(Pace::Lazy, None);
+        }
+        if giving.recall.keep < keep {
+            self.traffic().giving = Some(Giving { step: Step::Deciding, ..giving });
+        } else if giving.evicted {
+            self.post.stats.evictions += 1;
+            self.books.line.evicting -= 1;
+        }
+    }
+
+    /// Does all that the state of the lock now allows. Follows every event.
+    pub(super) fn advance(&mut self) {
+        if self.entry.traffic.is_none() {
+            return;
+        }
+        self.accept_grant();
+        self.entry.admit_waiters();
+        while self.step_giving() {
+            self.entry.admit_waiters();
+        }
+        self.ask();
+        let idle = |traffic: &mut Box<Traffic>| {
+            traffic.waiters.is_empty() && traffic.asking.is_none() && traffic.giving.is_none()
+        };
+        if self.entry.traffic.take_if(idle).is_some() {
+            self.books.busy.remove(&self.key);
+        }
+    }
+
+    fn accept_grant(&mut self) {
+        if self.entry.giving().is_some_and(|giving| matches!(giving.step, Step::Surrendering(_))) {
+            return;
+        }
+        let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
+        let Some(Asking { request, recall, grant: Some((epoch, grant)), .. }) = granted else { return };
+        self.post.stats.grants += 1;
+        self.post.stats.values += u64::from(grant.value.is_some());
+        self.set_level(grant.mode.into());
+        (self.entry.ticket, self.entry.epoch) = (request.ticket, epoch);
+        self.entry.pinned_elsewhere = grant.pinned_elsewhere;
+        // A value that nobody is waiting for would only take up room.
+        self.entry.value = grant.value.filter(|_| self.entry.waiters().next().is_some());
+        self.entry.favour_waiters();
+        if let Some((epoch, recall)) = recall {
+            self.recalled(epoch, request.ticket, recall);
+        }
+    }
+
+    /// Takes the next step towards giving the lock up, if one can be taken.
+    fn step_giving(&mut self) -> bool {
+        let Some(&Giving { recall, asked_by, step, .. }) = self.entry.giving() else { return false };
+        let may_stick = recall.urge == Urge::UnlessSticky && self.entry.level == Level::Exclusive;
+        match step {
+            Step::Deciding if may_stick && self.entry.sticky => {
+                self.traffic().giving = None;
+                self.entry.sticky_told = asked_by;
+                asked_by.into_iter().for_each(|epoch| self.tell(Pace::Urgent, ToKeeper::Sticky(epoch, true)));
+            }
+            Step::Deciding if may_stick && !self.entry.is_drained_to(Level::Shared) => return false,
+            Step::Deciding if recall.keep == Level::Shared => self.step_to(Step::Draining(Level::Shared)),
+            Step::Deciding => {
+                self.step_to(Step::Warning);
+                self.books.jobs.push(Job::Warn(self.key));
+            }
+            Step::Draining(keep) if self.entry.is_drained_to(keep) => {
+                let held = self.entry.level.mode().expect("only a held lock is given up");
+                self.step_to(Step::Surrendering(keep));
+                self.books.jobs.push(Job::Surrender { key: self.key, held, keep: keep.mode() });
+            }
+            Step::Warning | Step::Draining(_) | Step::Surrendering(_) => return false,
+        }
+        true
+    }
+
+    fn step_to(&mut self, step: Step) {
+        self.traffic().giving.as_mut().expect("the lock is on its way out").step = step;
+    }
+
+    /// Keeps a request open for the first caller that needs one.
+    fn ask(&mut self) {
+        let stalled = self.entry.asking().filter(|asking| asking.obstacle.stalled && asking.grant.is_none());
+        let want = match stalled.map(|asking| asking.request.mode) {
+            None if self.entry.asking().is_some() => None,
+            None => self.first_needy(|_| true),
+            Some(asked) => {
+                self.entry.turn_away(Outcome::Refused, |want| !want.patient && want.mode >= asked);
+                // Our own readers, too, pass a writer that waits on a silent node.
+                self.first_needy(|want| want.mode < asked)
+            }
+        };
+        let Some(Want { mode, urge, .. }) = want else { return };
+        self.close_ticket();
+        self.books.last_ticket.0 += 1;
+        let request = Request { ticket: self.books.last_ticket, mode, urge };
+        let obstacle = Obstacle { node: self.post.placement.first_keeper(self.partition), stalled: false };
+        self.traffic().asking =
+            Some(Asking { request, ticks: 0, obstacle, listed: false, recall: None, grant: None });
+        self.tell(Pace::Urgent, ToKeeper::Request(request));
+    }
+
+    fn first_needy(&self, among: impl Fn(&Want) -> bool) -> Option<Want> {
+        self.entry
+            .waiters()
+            .map(|waiter| waiter.want)
+            .filter(among)
+            .find(|want| !self.entry.level.covers(want.mode))
+    }
+
+    pub(super) fn ask_again(&mut self) {
+        if let Some(&Asking { request, grant: None, .. }) = self.entry.asking() {
+            self.tell(Pace::Urgent, ToKeeper::Request(request));
+        }
+    }
+
+    pub(super) fn drop_guard(&mut self, mode: Mode) {
+        match mode {
+            Mode::Shared => self.entry.readers -= 1,
+            Mode::Exclusive => self.entry.writer = false,
+        }
+        // A writer may have made the value stale, and otherwise nobody wanted it.
+        if !self.entry.has_guards() {
+            self.entry.value = None;
+        }
+    }
+}
+
+fn merge(one: Recall, other: Recall) -> Recall {
+    Recall { keep: one.keep.min(other.keep), urge: one.urge.max(other.urge) }
+}

@@ -1,0 +1,317 @@
+//! The locks that this node holds: a synchronous state machine, with messages and jobs coming out.
+//!
+//! It guarantees that guards exclude each other as their modes say, that none outlasts the node's hold
+//! on the lock, and that a request is repeated until it is answered. It relies on whoever takes a
+//! [`Job`] to report its end.
+
+mod entry;
+mod eviction;
+mod heat;
+mod lock;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, reached};
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::entry::{Entry, Waiter};
+pub(crate) use self::entry::{Outcome, Promise, Want};
+use self::eviction::Line;
+use self::heat::Heat;
+use self::lock::Lock;
+use crate::keeper::{Row, Table};
+use crate::key::{Key, Level, Mode};
+use crate::message::{Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper, Urge};
+use crate::placement::{Partition, Placement};
+use crate::post::{Pace, Post};
+use crate::{Hot, Stats, Wait};
+
+/// A wait this long is logged.
+const LONG_WAIT: Duration = Duration::from_secs(3);
+
+/// Forgotten locks are gathered for this many ticks.
+const FORGET_TICKS: u32 = 4;
+
+/// Something for the [`Holder`](crate::Holder) to do.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Job {
+    Warn(Key),
+    Surrender { key: Key, held: Mode, keep: Option<Mode> },
+}
+
+pub(crate) struct Cache {
+    /// One for each partition, so that neither a report nor a table's growth touches all entries.
+    shards: Vec<Shard>,
+    books: Books,
+    cached_max: usize,
+    forgotten: Vec<Key>,
+    ticks: u32,
+}
+
+#[derive(Default)]
+struct Shard {
+    entries: FxHashMap<Key, Entry>,
+    /// Grants from before this epoch are refused: they are not in what we reported to it.
+    floor: Epoch,
+}
+
+/// What is kept across all keys.
+#[derive(Default)]
+struct Books {
+    last_ticket: Ticket,
+    /// The keys with traffic.
+    busy: FxHashSet<Key>,
+    released_in: BTreeSet<Partition>,
+    jobs: Vec<Job>,
+    line: Line,
+    heat: Heat,
+}
+
+impl Cache {
+    pub(crate) fn new(partitions: u16, cached_max: usize) -> Self {
+        let shards = (0..partitions).map(|_| Shard::default()).collect();
+        Self { shards, books: Books::default(), cached_max, forgotten: Vec::new(), ticks: 0 }
+    }
+
+    fn entry(&mut self, key: Key) -> Option<&mut Entry> {
+        let partition = Partition::of(key, self.shards.len());
+        self.shards[partition.index()].entries.get_mut(&key)
+    }
+
+    fn guarded(&mut self, key: Key) -> &mut Entry {
+        self.entry(key).expect("a guard or a pin keeps its entry")
+    }
+
+    fn update<T>(&mut self, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock) -> T) -> T {
+        let partition = Partition::of(key, self.shards.len());
+        let entries = &mut self.shards[partition.index()].entries;
+        let mut lock =
+            Lock { key, partition, entry: entries.entry(key).or_default(), books: &mut self.books, post };
+        let output = event(&mut lock);
+        lock.advance();
+        if lock.entry.level == Level::Nothing && lock.entry.traffic.is_none() {
+            entries.remove(&key);
+        }
+        output
+    }
+
+    /// Counts a guard, if the caller need not wait for one.
+    pub(crate) fn admit(&mut self, post: &mut Post, key: Key, mode: Mode) -> bool {
+        let Some(entry) = self.entry(key).filter(|entry| entry.admits_newcomer(mode)) else { return false };
+        entry.count_guard(mode);
+        entry.used = true;
+        post.stats.hits += 1;
+        true
+    }
+
+    /// Takes a newborn key, and counts an exclusive guard.
+    pub(crate) fn create(&mut self, post: &mut Post, key: Key) {
+        assert!(key.born == Some(post.me) && self.entry(key).is_none(), "{key} is not ours to create");
+        self.update(post, key, |lock| {
+            lock.set_level(Level::Exclusive);
+            lock.entry.count_guard(Mode::Exclusive);
+        });
+        self.make_room(post);
+    }
+
+    pub(crate) fn enqueue(&mut self, post: &mut Post, key: Key, want: Want, now: Instant) -> Rc<Promise> {
+        let promise = Rc::new(Promise::default());
+        post.stats.waits += 1;
+        self.update(post, key, |lock| {
+            let free = lock.entry.traffic.is_none() && lock.entry.has_room_for(want.mode);
+            if want.urge == Urge::IfIdle && !free && !lock.entry.admits_newcomer(want.mode) {
+                return promise.outcome.set(Some(Outcome::Refused));
+            }
+            let waiter = Waiter { want, since: now, reported: false, early: false, promise: promise.clone() };
+            lock.traffic().waiters.push_back(waiter);
+        });
+        promise
+    }
+
+    /// The caller has stopped waiting. A request made for it runs on, and the lock is then cached.
+    pub(crate) fn cancel(&mut self, post: &mut Post, key: Key, promise: &Rc<Promise>) {
+        self.update(post, key, |lock| {
+            lock.traffic().waiters.retain(|waiter| !Rc::ptr_eq(&waiter.promise, promise))
+        });
+    }
+
+    pub(crate) fn drop_guard(&mut self, post: &mut Post, key: Key, mode: Mode) {
+        self.update(post, key, |lock| lock.drop_guard(mode));
+    }
+
+    pub(crate) fn holds(&mut self, key: Key) -> Option<Mode> {
+        self.entry(key)?.level.mode()
+    }
+
+    pub(crate) fn take_value(&mut self, key: Key) -> Option<Bytes> {
+        self.guarded(key).value.take()
+    }
+
+    pub(crate) fn set_sticky(&mut self, post: &mut Post, key: Key, sticky: bool) {
+        self.update(post, key, |lock| {
+            lock.entry.sticky = sticky && lock.entry.level == Level::Exclusive;
+            if let Some(epoch) = lock.entry.sticky_told.take_if(|_| !sticky) {
+                lock.tell(Pace::Urgent, ToKeeper::Sticky(epoch, false));
+            }
+        });
+    }
+
+    pub(crate) fn is_sticky(&mut self, key: Key) -> bool {
+        self.entry(key).is_some_and(|entry| {
+            entry.sticky && entry.giving().is_none_or(|giving| giving.step == entry::Step::Deciding)
+        })
+    }
+
+    pub(crate) fn pin(&mut self, key: Key) {
+        self.guarded(key).pins += 1;
+    }
+
+    pub(crate) fn unpin(&mut self, post: &mut Post, key: Key) {
+        self.update(post, key, |lock| {
+            lock.entry.pins -= 1;
+            if lock.entry.pins == 0 && lock.entry.level == Level::Pinned {
+                lock.set_level(Level::Nothing);
+                if lock.entry.known_to_keepers {
+                    lock.release(Pace::Urgent, None);
+                }
+            }
+        });
+    }
+
+    /// The epoch of the grant, unless that said that nobody else has the key pinned.
+    pub(crate) fn pinned_as_of(&mut self, key: Key) -> Option<Epoch> {
+        let entry = self.guarded(key);
+        entry.pinned_elsewhere.then_some(entry.epoch)
+    }
+
+    pub(crate) fn forget(&mut self, key: Key) {
+        self.forgotten.push(key);
+    }
+
+    pub(crate) fn receive(&mut self, post: &mut Post, key: Key, epoch: Epoch, news: ToHolder) {
+        let is_grant = matches!(news, ToHolder::Grant(..));
+        if is_grant && epoch < self.shards[post.placement.partition_of(key).index()].floor {
+            return reached("a grant from before a rebuild was refused");
+        }
+        self.update(post, key, |lock| lock.receive(epoch, news));
+        if is_grant {
+            self.make_room(post);
+        }
+    }
+
+    pub(crate) fn has_jobs(&self) -> bool {
+        !self.books.jobs.is_empty()
+    }
+
+    pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.books.jobs)
+    }
+
+    pub(crate) fn warned(&mut self, post: &mut Post, key: Key) {
+        self.update(post, key, |lock| lock.warned());
+    }
+
+    pub(crate) fn surrendered(&mut self, post: &mut Post, key: Key, value: Option<Bytes>) {
+        self.update(post, key, |lock| lock.surrendered(value));
+    }
+
+    /// All that this node holds in a partition, and ever will from keepers before `epoch`.
+    pub(crate) fn report(&mut self, post: &Post, partition: Partition, epoch: Epoch) -> Option<Bytes> {
+        let shard = self.shards.get_mut(partition.index())?;
+        shard.floor = shard.floor.max(epoch);
+        let row = |(key, entry): (&Key, &Entry)| -> Row {
+            match entry.asking().filter(|asking| asking.grant.is_some()) {
+                Some(asking) => (*key, post.me, asking.request.ticket, asking.request.mode.into()),
+                None => (*key, post.me, entry.ticket, entry.level),
+            }
+        };
+        Some(Table::encode(shard.entries.iter().filter(|(_, entry)| entry.known_to_keepers).map(row)))
+    }
+
+    /// Whoever we told may not have been first keeper any more.
+    pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
+        for key in self.busy_keys() {
+            self.update(post, key, |lock| lock.ask_again());
+        }
+        for &partition in &self.books.released_in {
+            if before.first_keeper(partition) != post.placement.first_keeper(partition) {
+                post.send_to_keeper(partition, Pace::Lazy, Message::Recheck(partition));
+            }
+        }
+    }
+
+    pub(crate) fn needs_ticks(&self) -> bool {
+        !self.books.busy.is_empty() || !self.forgotten.is_empty()
+    }
+
+    pub(crate) fn tick(&mut self, post: &mut Post, now: Instant) {
+        self.ticks = self.ticks.wrapping_add(1);
+        if self.ticks.is_multiple_of(FORGET_TICKS) {
+            std::mem::take(&mut self.forgotten).into_iter().for_each(|key| self.evict(post, key));
+        }
+        for key in self.busy_keys() {
+            self.update(post, key, |lock| {
+                repeat_request(lock);
+                report_long_waits(lock, now);
+            });
+        }
+    }
+
+    fn busy_keys(&self) -> Vec<Key> {
+        self.books.busy.iter().copied().collect()
+    }
+
+    pub(crate) fn waits(&mut self, post: &Post, now: Instant) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        for key in self.busy_keys() {
+            let entry = &*self.guarded(key);
+            waits.extend(entry.waiters().map(|waiter| describe(post, key, entry, waiter, now)));
+        }
+        waits.sort_by_key(|wait| std::cmp::Reverse(wait.waited));
+        waits
+    }
+
+    pub(crate) fn hottest(&self) -> Vec<Hot> {
+        self.books.heat.hottest()
+    }
+
+    pub(crate) fn gauge(&self, stats: &mut Stats) {
+        stats.cached = self.books.line.cached;
+        stats.entries = self.shards.iter().map(|shard| shard.entries.len()).sum();
+    }
+}
+
+/// Repeats a request after 3, 8 and then every 16 ticks, and checks that its keepers are there.
+fn repeat_request(lock: &mut Lock) {
+    let Some(asking) = &mut lock.traffic().asking else { return };
+    asking.ticks = asking.ticks.wrapping_add(1);
+    if matches!(asking.ticks, 3 | 8) || asking.ticks.is_multiple_of(16) {
+        lock.ask_again();
+        let placement = lock.post.placement.clone();
+        placement.keepers(lock.partition).iter().for_each(|keeper| lock.post.probe(*keeper));
+    }
+}
+
+fn report_long_waits(lock: &mut Lock, now: Instant) {
+    let is_long = |waiter: &Waiter| !waiter.reported && now - waiter.since >= LONG_WAIT;
+    let Some(waiter) = lock.entry.waiters().find(|waiter| is_long(waiter)) else { return };
+    let Wait { key, mode, waited, on, stalled } = describe(lock.post, lock.key, lock.entry, waiter, now);
+    let whom = match on {
+        None => "its keepers".to_owned(),
+        Some(node) if node == lock.post.me => "this node itself".to_owned(),
+        Some(node) if stalled => format!("node {node}, which is suspected or dead"),
+        Some(node) => format!("node {node}"),
+    };
+    tracing::warn!("lock {key} ({mode:?}) has waited {waited:.1?} for {whom}");
+    lock.traffic().waiters.iter_mut().for_each(|waiter| waiter.reported |= is_long(waiter));
+}
+
+fn describe(post: &Post, key: Key, entry: &Entry, waiter: &Waiter, now: Instant) -> Wait {
+    let asking = entry.asking().filter(|_| !entry.level.covers(waiter.want.mode));
+    let Obstacle { node: on, stalled } =
+        asking.map_or(Obstacle { node: Some(post.me), stalled: false }, |asking| asking.obstacle);
+    Wait { key, mode: waiter.want.mode, waited: now - waiter.since, on, stalled }
+}

@@ -1,0 +1,102 @@
+//! Proof of holding a lock, and of having pinned it.
+
+use std::fmt;
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use crate::key::{Key, Mode};
+use crate::node::Node;
+
+/// While this exists the lock stays on this node, and no conflicting guard exists here or elsewhere.
+#[must_use = "the lock is free again when the guard is dropped"]
+pub struct Guard {
+    node: Rc<Node>,
+    key: Key,
+    mode: Mode,
+}
+
+impl Guard {
+    /// Takes charge of a guard that the cache has counted.
+    pub(crate) fn counted(node: &Rc<Node>, key: Key, mode: Mode) -> Self {
+        Self { node: node.clone(), key, mode }
+    }
+
+    /// The lock.
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
+    /// What was asked for. The node may hold more.
+    pub fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    /// What the last exclusive holder sent along, if nobody can have changed anything since. It can be
+    /// taken once for each grant, and only through the first guards.
+    pub fn take_value(&self) -> Option<Bytes> {
+        self.node.with(|state| state.cache.take_value(self.key))
+    }
+
+    /// Marks the key as in use here, for as long as the pin lasts. Sends nothing.
+    pub fn pin(&self) -> Pin {
+        Pin::new(&self.node, self.key)
+    }
+
+    /// While the lock is sticky, [`lock_or_holder`](crate::Locks::lock_or_holder) on other nodes names
+    /// this node and leaves the lock here. Only a lock that the node holds exclusively can be sticky.
+    /// The mark outlasts the guard, and ends when the lock is given up.
+    pub fn set_sticky(&self, sticky: bool) {
+        self.node.with(|state| state.cache.set_sticky(&mut state.post, self.key, sticky));
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.node.with(|state| state.cache.drop_guard(&mut state.post, self.key, self.mode));
+    }
+}
+
+impl fmt::Debug for Guard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Guard({}, {:?})", self.key, self.mode)
+    }
+}
+
+/// Outlives the lock and conflicts with nothing, but shows in
+/// [`pinned_elsewhere`](crate::Locks::pinned_elsewhere) on other nodes.
+#[must_use = "the key is unpinned when the pin is dropped"]
+pub struct Pin {
+    node: Rc<Node>,
+    key: Key,
+}
+
+impl Pin {
+    fn new(node: &Rc<Node>, key: Key) -> Self {
+        node.with(|state| state.cache.pin(key));
+        Self { node: node.clone(), key }
+    }
+
+    /// The lock.
+    pub fn key(&self) -> Key {
+        self.key
+    }
+}
+
+impl Clone for Pin {
+    fn clone(&self) -> Self {
+        Self::new(&self.node, self.key)
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.node.with(|state| state.cache.unpin(&mut state.post, self.key));
+    }
+}
+
+impl fmt::Debug for Pin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Pin({})", self.key)
+    }
+}

@@ -1,0 +1,232 @@
+//! The ways to take a lock.
+//!
+//! Every wait is cancel-safe, ends when the node stops, and yields a guard only under a valid lease.
+
+use std::pin::Pin;
+use std::rc::{Rc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use allmend_cluster::{Cluster, Stopped};
+use allmend_env::{failpoint, now, reached, sleep, timeout};
+use allmend_format::NodeId;
+
+use crate::cache::{Outcome, Promise, Want};
+use crate::key::{Key, Mode};
+use crate::message::{Call, Reply, Urge};
+use crate::node::Node;
+use crate::{Config, Guard, Holder, Hot, Stats, Wait};
+
+/// How long a leaving node waits to be relieved as a keeper. Going without that is safe, only slower.
+const RELIEF_WAIT: Duration = Duration::from_secs(5);
+
+/// How soon a keeper that was not ready is asked again.
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// A node's cluster locks.
+#[derive(Clone)]
+pub struct Locks {
+    node: Rc<Node>,
+}
+
+impl Locks {
+    /// Starts holding and keeping locks. Other members count on every member to do so soon after joining.
+    pub fn start(cluster: Cluster, config: Config, holder: Weak<dyn Holder>) -> Self {
+        Self { node: Node::start(cluster, config, holder) }
+    }
+
+    /// Takes a key that nobody has heard of, exclusively and without a message.
+    /// Panics unless `key.born` is this node.
+    pub fn create(&self, key: Key) -> Guard {
+        self.node.with(|state| state.cache.create(&mut state.post, key));
+        Guard::counted(&self.node, key, Mode::Exclusive)
+    }
+
+    /// Takes the lock if that needs no waiting at all.
+    pub fn lock_cached(&self, key: Key, mode: Mode) -> Option<Guard> {
+        let admitted = now() < self.node.cluster.lease_end()
+            && self.node.with(|state| state.cache.admit(&mut state.post, key, mode));
+        admitted.then(|| Guard::counted(&self.node, key, mode))
+    }
+
+    /// Takes the lock, in turn. If it is cached and free, this neither sends, allocates nor yields.
+    /// A caller that already has a guard for the key must not ask for another.
+    pub async fn lock(&self, key: Key, mode: Mode) -> Result<Guard, Stopped> {
+        let taken = self.take(key, Want { mode, urge: Urge::Always, patient: true }).await?;
+        Ok(taken.unwrap_or_else(|_| unreachable!("a patient caller is never turned away")))
+    }
+
+    /// Takes the lock if it is free or its holders are idle. It does not wait for one that is busy,
+    /// suspected or dead.
+    pub async fn try_lock(&self, key: Key, mode: Mode) -> Result<Option<Guard>, Stopped> {
+        Ok(self.take(key, Want { mode, urge: Urge::IfIdle, patient: false }).await?.ok())
+    }
+
+    /// Takes the lock, unless another node has marked it [sticky](Guard::set_sticky): then names that
+    /// node. The name is a hint, for the lock may move on at any moment.
+    pub async fn lock_or_holder(&self, key: Key, mode: Mode) -> Result<Result<Guard, NodeId>, Stopped> {
+        let taken = self.take(key, Want { mode, urge: Urge::UnlessSticky, patient: true }).await?;
+        Ok(taken.map_err(|holder| holder.expect("only a sticky holder turns a patient caller away")))
+    }
+
+    /// Takes distinct locks in key order, and returns their guards in the order given. It holds none of
+    /// them while it waits on a suspected or dead node, so that a stall does not spread.
+    pub async fn lock_all(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>, Stopped> {
+        let mut in_order = locks.to_vec();
+        in_order.sort_unstable();
+        assert!(in_order.windows(2).all(|pair| pair[0].0 != pair[1].0), "a key is named twice in {locks:?}");
+        let mut guards = Vec::with_capacity(locks.len());
+        while let Some(&(key, mode)) = in_order.get(guards.len()) {
+            match self.take(key, Want { mode, urge: Urge::Always, patient: guards.is_empty() }).await? {
+                Ok(guard) => guards.push(guard),
+                Err(_) => {
+                    reached("a caller dropped its locks rather than wait on a silent node");
+                    self.node.with(|state| state.post.stats.restarts += 1);
+                    guards.clear();
+                    drop(self.lock(key, mode).await?);
+                }
+            }
+        }
+        guards.sort_by_key(|guard| locks.iter().position(|(key, _)| *key == guard.key()));
+        Ok(guards)
+    }
+
+    /// A guard, or else the sticky holder if that is why there is none.
+    async fn take(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
+        match self.lock_cached(key, want.mode) {
+            Some(guard) => Ok(Ok(guard)),
+            // Boxed, so that callers' futures stay small for the common case.
+            None => Box::pin(self.wait(key, want)).await,
+        }
+    }
+
+    async fn wait(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
+        let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
+        let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
+        let taken = self.node.unless_stopped(queued).await?;
+        if taken.is_ok() {
+            failpoint("locks.handoff.after_grant").await;
+            self.node.cluster.lease().await?;
+        }
+        Ok(taken)
+    }
+
+    /// How this node holds the lock now. It counts as held until its surrender has ended.
+    pub fn holds(&self, key: Key) -> Option<Mode> {
+        self.node.with(|state| state.cache.holds(key))
+    }
+
+    /// Whether this node holds the lock, marked sticky, and is not giving it up.
+    pub fn is_sticky(&self, key: Key) -> bool {
+        self.node.with(|state| state.cache.is_sticky(key))
+    }
+
+    /// Whether another node may have the key pinned. "No" is certain and lasts as long as the guard,
+    /// which must be exclusive. "Yes" may lag behind the end of the last pin.
+    pub async fn pinned_elsewhere(&self, guard: &Guard) -> Result<bool, Stopped> {
+        assert_eq!(guard.mode(), Mode::Exclusive, "a reader elsewhere can pin at any time");
+        let key = guard.key();
+        let Some(granted_in) = self.node.with(|state| state.cache.pinned_as_of(key)) else {
+            return Ok(false);
+        };
+        let ask = async {
+            loop {
+                let placement = self.node.placement();
+                let keeper = placement.first_keeper(placement.partition_of(key));
+                let reply = tokio::select! {
+                    biased;
+                    reply = async { self.node.call(keeper?, Call::Pins(key)).await } => reply,
+                    () = self.node.view_after(placement.view_number) => continue,
+                };
+                match reply {
+                    // An earlier epoch's table may lack pins that were made since.
+                    Some(Reply::Pins(epoch, pinned)) if epoch >= granted_in => return pinned,
+                    _ => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        self.node.unless_stopped(Box::pin(ask)).await
+    }
+
+    /// The thing is deleted: gives its lock up soon, together with others.
+    pub fn forget(&self, key: Key) {
+        self.node.with(|state| state.cache.forget(key));
+    }
+
+    /// Surrenders every lock, and hands this node's share of the table to others. Callers must have
+    /// stopped taking locks. Returns early if the node stops.
+    pub async fn leave(&self) {
+        let node = &self.node;
+        let leave = async {
+            node.until(|state| state.cache.evict_all(&mut state.post)).await;
+            failpoint("locks.leave.after_surrender").await;
+            node.cluster.begin_leaving().await;
+            let relieved = node.until(|state| {
+                let placement = &state.post.placement;
+                !state.keeper.keeps_anything()
+                    || !placement.members().any(|member| placement.is_active(member))
+            });
+            if timeout(RELIEF_WAIT, relieved).await.is_err() {
+                tracing::warn!("leaving before all of this node's share of the lock table was taken over");
+            }
+        };
+        let _ = node.unless_stopped(leave).await;
+    }
+
+    /// The callers that are waiting now, longest first.
+    pub fn waits(&self) -> Vec<Wait> {
+        self.node.with(|state| state.cache.waits(&state.post, now()))
+    }
+
+    /// The locks that this node has lately handed on most often.
+    pub fn hottest(&self) -> Vec<Hot> {
+        self.node.with(|state| state.cache.hottest())
+    }
+
+    /// Counters and gauges.
+    pub fn stats(&self) -> Stats {
+        self.node.with(|state| {
+            let mut stats = state.post.stats.clone();
+            state.cache.gauge(&mut stats);
+            state.keeper.gauge(&mut stats);
+            stats
+        })
+    }
+}
+
+/// A place in a lock's queue. Dropping it gives back the place, or the guard that it had come to.
+struct Queued<'a> {
+    node: &'a Rc<Node>,
+    key: Key,
+    mode: Mode,
+    promise: Option<Rc<Promise>>,
+}
+
+impl Future for Queued<'_> {
+    type Output = Result<Guard, Option<NodeId>>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let promise = self.promise.as_ref().expect("polled after its end");
+        let Some(outcome) = promise.outcome.get() else {
+            promise.waker.set(Some(context.waker().clone()));
+            return Poll::Pending;
+        };
+        self.promise = None;
+        Poll::Ready(match outcome {
+            Outcome::Admitted => Ok(Guard::counted(self.node, self.key, self.mode)),
+            Outcome::Refused => Err(None),
+            Outcome::Sticky(holder) => Err(Some(holder)),
+        })
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        let Some(promise) = &self.promise else { return };
+        match promise.outcome.get() {
+            None => self.node.with(|state| state.cache.cancel(&mut state.post, self.key, promise)),
+            Some(Outcome::Admitted) => drop(Guard::counted(self.node, self.key, self.mode)),
+            Some(Outcome::Refused | Outcome::Sticky(_)) => {}
+        }
+    }
+}

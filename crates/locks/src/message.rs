@@ -1,0 +1,201 @@
+//! All that nodes say to each other about locks.
+//!
+//! Any message may be repeated, be lost with a keeper, or arrive several views late. Tickets and
+//! epochs make each of them a statement that stays true however late it is heard.
+
+use allmend_format::NodeId;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::key::{Key, Level, Mode};
+use crate::placement::{Keepers, Partition};
+
+/// Numbers a node's requests, in rising order. A node accepts a grant only for a ticket still open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket(pub u64);
+
+impl Ticket {
+    /// What a key's creator holds it under.
+    pub(crate) const BIRTH: Self = Self(0);
+}
+
+/// Names one term of one set of keepers of a partition: the number of the view in which it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Epoch(pub u64);
+
+/// How badly a lock is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Urge {
+    IfIdle,
+    UnlessSticky,
+    Always,
+}
+
+/// What travels in batches, in order, without a reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// From a holder to the first keeper of the key.
+    ToKeeper(Key, ToKeeper),
+    /// From the keepers of that epoch.
+    ToHolder(Key, Epoch, ToHolder),
+    /// From each keeper to the next.
+    Change(Key, Epoch, Change),
+    /// To the first keeper: the sender's copy from that epoch is sealed or missing.
+    Outdated(Partition, Epoch),
+    /// The disk records that epoch, so earlier copies can go.
+    Retire(Partition, Epoch),
+    /// To the first keeper: the sender's releases may have gone astray.
+    Recheck(Partition),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToKeeper {
+    Request(Request),
+    /// Of all that was or will be granted for tickets up to this one, the sender keeps at most `level`.
+    /// The value counts only in the epoch whose recall it answers.
+    Release {
+        ticket: Ticket,
+        level: Level,
+        value: Option<(Epoch, Bytes)>,
+    },
+    /// The answer to a recall [`Urge::IfIdle`].
+    Busy,
+    /// The answer to a recall [`Urge::UnlessSticky`] from that epoch, and later its withdrawal.
+    Sticky(Epoch, bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub ticket: Ticket,
+    pub mode: Mode,
+    pub urge: Urge,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToHolder {
+    /// From the last keeper, so all of them know it. If others wait already, it carries its own recall.
+    Grant(Ticket, Grant, Option<Recall>),
+    /// Asks for what the table lists under this ticket.
+    Recall(Ticket, Recall),
+    /// The request is over. Names the holder if that is sticky.
+    Refuse(Ticket, Option<NodeId>),
+    /// The request still stands.
+    Waiting(Ticket, Obstacle),
+    /// The table lists this; speak up if it is too much.
+    Audit(Ticket, Level),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub mode: Mode,
+    pub pinned_elsewhere: bool,
+    pub value: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recall {
+    pub keep: Level,
+    pub urge: Urge,
+}
+
+/// What a request waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Obstacle {
+    pub node: Option<NodeId>,
+    /// That node is suspected or dead, so the wait may last as long as a recovery.
+    pub stalled: bool,
+}
+
+/// A change to the table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Set(NodeId, Ticket, Level),
+    Grant(Grant, Vec<Grantee>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Grantee {
+    pub node: NodeId,
+    pub ticket: Ticket,
+    pub recall: Option<Recall>,
+}
+
+/// What is asked with a reply. Tables travel encoded, so that they can be passed on as they are.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Accept no more changes in that epoch, and send the table.
+    Seal(Partition, Epoch),
+    /// Keep this table.
+    Install(Partition, Epoch, Keepers, Bytes),
+    /// Accept no more grants from before that epoch, and send a table of what you hold.
+    Report(Partition, Epoch),
+    /// Does anyone but the caller have this key pinned?
+    Pins(Key),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Unable,
+    Installed,
+    Table(Bytes),
+    Pins(Epoch, bool),
+}
+
+impl Message {
+    /// The name under which it is counted.
+    pub(crate) fn kind(&self) -> &'static str {
+        match self {
+            Self::ToKeeper(_, ToKeeper::Request(_)) => "request",
+            Self::ToKeeper(_, ToKeeper::Release { .. }) => "release",
+            Self::ToKeeper(_, ToKeeper::Busy) => "busy",
+            Self::ToKeeper(_, ToKeeper::Sticky(..)) => "sticky",
+            Self::ToHolder(.., ToHolder::Grant(..)) => "grant",
+            Self::ToHolder(.., ToHolder::Recall(..)) => "recall",
+            Self::ToHolder(.., ToHolder::Refuse(..)) => "refuse",
+            Self::ToHolder(.., ToHolder::Waiting(..)) => "waiting",
+            Self::ToHolder(.., ToHolder::Audit(..)) => "audit",
+            Self::Change(.., Change::Set(..)) => "copy_release",
+            Self::Change(.., Change::Grant(..)) => "copy_grant",
+            Self::Outdated(..) => "outdated",
+            Self::Retire(..) => "retire",
+            Self::Recheck(_) => "recheck",
+        }
+    }
+}
+
+impl Call {
+    /// The name under which it is counted.
+    pub(crate) fn kind(&self) -> &'static str {
+        match self {
+            Self::Seal(..) => "seal",
+            Self::Install(..) => "install",
+            Self::Report(..) => "report",
+            Self::Pins(_) => "pins",
+        }
+    }
+}
+
+/// Appends `item` to a batch.
+pub(crate) fn append(batch: &mut Vec<u8>, item: &impl Serialize) {
+    postcard::to_io(item, batch).expect("a vector takes any number of bytes");
+}
+
+pub(crate) fn encode(item: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::new();
+    append(&mut bytes, item);
+    bytes.into()
+}
+
+/// The items of a batch, ending with an error at the first that is malformed.
+pub(crate) fn decode_all<'a, T: Deserialize<'a>>(
+    mut batch: &'a [u8],
+) -> impl Iterator<Item = postcard::Result<T>> {
+    std::iter::from_fn(move || {
+        let rest = std::mem::take(&mut batch);
+        (!rest.is_empty()).then(|| {
+            let (item, rest) = postcard::take_from_bytes(rest)?;
+            batch = rest;
+            Ok(item)
+        })
+    })
+}

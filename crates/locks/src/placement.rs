@@ -1,0 +1,134 @@
+//! Which nodes should keep which keys in a given view.
+//!
+//! Keys hash to partitions, and each partition ranks the slots by rendezvous hashing; its keepers are
+//! the three best that are active. So all nodes agree given the same view, and a change of view moves
+//! only the partitions of the nodes that came or went. The hashes are part of the protocol.
+
+use std::cmp::Reverse;
+
+use allmend_cluster::{Standing, View};
+use allmend_format::NodeId;
+use allmend_format::keepers::KEEPERS_MAX;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Key;
+
+/// A share of the keys. One from the network may be out of range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Partition(pub u16);
+
+impl Partition {
+    pub(crate) fn of(key: Key, partitions: usize) -> Self {
+        let hash = mix(key.id ^ u64::from(key.space) << 56 ^ u64::from(key.serial) << 24);
+        Self((((hash >> 32) * partitions as u64) >> 32) as u16)
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+
+    fn rank(self, node: NodeId) -> (Reverse<u64>, NodeId) {
+        (Reverse(mix(u64::from(self.0) << 16 | u64::from(node.slot.0))), node)
+    }
+}
+
+/// The finaliser of SplitMix64.
+fn mix(number: u64) -> u64 {
+    let number = number.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ number >> 31
+}
+
+/// The keepers of a partition, in the order in which changes pass through them. The first decides.
+pub(crate) type Keepers = SmallVec<[NodeId; KEEPERS_MAX]>;
+
+/// A view, worked out for looking things up.
+pub(crate) struct Placement {
+    pub view_number: u64,
+    standings: FxHashMap<NodeId, Standing>,
+    keepers: Vec<Keepers>,
+}
+
+impl Placement {
+    /// Before the first view.
+    pub(crate) fn empty(partitions: u16) -> Self {
+        Self {
+            view_number: 0,
+            standings: FxHashMap::default(),
+            keepers: vec![Keepers::new(); partitions.into()],
+        }
+    }
+
+    /// The placement for a later view. Partitions that lost no keeper need only consider the newcomers.
+    pub(crate) fn next(&self, view: &View) -> Self {
+        let standings: FxHashMap<_, _> =
+            view.members.iter().map(|member| (member.node, member.standing)).collect();
+        let is_active = |node: &NodeId| standings.get(node) == Some(&Standing::Active);
+        let active: Vec<_> = view.members.iter().map(|member| member.node).filter(is_active).collect();
+        let newcomers: Vec<_> = active.iter().copied().filter(|node| !self.is_active(*node)).collect();
+        let keepers = self.partitions().map(|partition| match self.keepers(partition) {
+            keepers if keepers.iter().all(is_active) => best(partition, keepers.iter().chain(&newcomers)),
+            _ => best(partition, &active),
+        });
+        Self { view_number: view.number, keepers: keepers.collect(), standings }
+    }
+
+    pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
+        (0..self.keepers.len() as u16).map(Partition)
+    }
+
+    pub(crate) fn partition_of(&self, key: Key) -> Partition {
+        Partition::of(key, self.keepers.len())
+    }
+
+    /// Empty while no member is active.
+    pub(crate) fn keepers(&self, partition: Partition) -> &[NodeId] {
+        self.keepers.get(partition.index()).map_or(&[], |keepers| keepers)
+    }
+
+    pub(crate) fn first_keeper(&self, partition: Partition) -> Option<NodeId> {
+        self.keepers(partition).first().copied()
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.standings.keys().copied()
+    }
+
+    /// `None` means gone for good: a node that we have heard of is in our view unless it has left it,
+    /// because a message never arrives ahead of its sender's view.
+    pub(crate) fn standing(&self, node: NodeId) -> Option<Standing> {
+        self.standings.get(&node).copied()
+    }
+
+    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+        self.standings.contains_key(&node)
+    }
+
+    pub(crate) fn is_active(&self, node: NodeId) -> bool {
+        self.standing(node) == Some(Standing::Active)
+    }
+
+    /// Whether it can be expected to answer soon.
+    pub(crate) fn is_responsive(&self, node: NodeId) -> bool {
+        matches!(self.standing(node), Some(Standing::Active | Standing::Leaving))
+    }
+
+    /// Whether it may still be using what it holds.
+    pub(crate) fn may_be_alive(&self, node: NodeId) -> bool {
+        self.standing(node).is_some_and(|standing| standing != Standing::Expired)
+    }
+}
+
+fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeId>) -> Keepers {
+    let mut best = SmallVec::<[_; KEEPERS_MAX + 1]>::new();
+    for rank in candidates.into_iter().map(|node| partition.rank(*node)) {
+        if best.get(KEEPERS_MAX - 1).is_none_or(|worst| rank < *worst) {
+            best.insert(best.partition_point(|other| *other < rank), rank);
+            best.truncate(KEEPERS_MAX);
+        }
+    }
+    best.into_iter().map(|(_, node)| node).collect()
+}

@@ -1,0 +1,74 @@
+//! The two state machines together, and which of them each message is for. No I/O, no clock.
+
+use std::rc::Rc;
+
+use allmend_cluster::View;
+use allmend_format::NodeId;
+
+use crate::Config;
+use crate::cache::Cache;
+use crate::keeper::{Keeper, Plan};
+use crate::message::{self, Call, Message, Reply};
+use crate::placement::Placement;
+use crate::post::Post;
+
+pub(crate) struct State {
+    pub cache: Cache,
+    pub keeper: Keeper,
+    pub post: Post,
+}
+
+impl State {
+    pub(crate) fn new(me: NodeId, partitions: u16, config: Config) -> Self {
+        Self {
+            cache: Cache::new(partitions, config.cached_max),
+            keeper: Keeper::new(partitions),
+            post: Post::new(me, Rc::new(Placement::empty(partitions))),
+        }
+    }
+
+    /// Must be called with a view at least as new as its sender's before anything is received.
+    pub(crate) fn adopt(&mut self, view: &View) {
+        let next = Rc::new(self.post.placement.next(view));
+        let before = std::mem::replace(&mut self.post.placement, next);
+        self.keeper.view_changed(&mut self.post, &before);
+        self.cache.view_changed(&mut self.post, &before);
+    }
+
+    pub(crate) fn receive(&mut self, from: NodeId, batch: &[u8]) {
+        let Self { cache, keeper, post } = self;
+        for message in message::decode_all(batch) {
+            let Ok(message) = message else {
+                return tracing::warn!("node {from} sent a malformed message about locks");
+            };
+            match message {
+                Message::ToKeeper(key, _) => {
+                    keeper.receive(post, from, post.placement.partition_of(key), message)
+                }
+                Message::Outdated(partition, _) | Message::Recheck(partition) => {
+                    keeper.receive(post, from, partition, message);
+                }
+                Message::ToHolder(key, epoch, news) => cache.receive(post, key, epoch, news),
+                Message::Change(key, epoch, change) => keeper.copy(post, key, epoch, change),
+                Message::Retire(partition, epoch) => keeper.retire(post, partition, epoch),
+            }
+        }
+    }
+
+    pub(crate) fn answer(&mut self, from: NodeId, call: Call) -> Reply {
+        let Self { cache, keeper, post } = self;
+        let reply = match call {
+            Call::Seal(partition, epoch) => keeper.seal(post, partition, epoch).map(Reply::Table),
+            Call::Install(partition, epoch, keepers, table) => {
+                keeper.install(post, Plan { partition, epoch, keepers }, &table).map(|()| Reply::Installed)
+            }
+            Call::Report(partition, epoch) => {
+                // If it was the disk's record that was lost, the old keepers are still at work.
+                keeper.seal_before(post, partition, epoch);
+                cache.report(post, partition, epoch).map(Reply::Table)
+            }
+            Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, pinned)| Reply::Pins(epoch, pinned)),
+        };
+        reply.unwrap_or(Reply::Unable)
+    }
+}

@@ -1,0 +1,221 @@
+//! Becoming the first keeper of a partition.
+//!
+//! The view says who *should* keep a partition; one sector on the disk says who last *did*. Views can
+//! be skipped and takeovers can overlap, but the sector changes by compare-and-write, and nobody
+//! decides anything before their write has succeeded. So the epochs that ever grant form one line, and
+//! each starts from a sealed copy of the one before. Any step may be cut short or repeated.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::Standing;
+use allmend_env::{failpoint, random, reached, sleep};
+use allmend_format::keepers::KeeperRecord;
+use allmend_format::{InSector, SECTOR_BYTES, Sector};
+use allmend_iscsi::Swap;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+
+use crate::keeper::{Awaited, Plan};
+use crate::message::{Call, Epoch, Reply};
+use crate::node::Node;
+use crate::placement::Partition;
+
+/// How long one old keeper has to send its table before the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(15);
+
+/// The pause after an attempt that failed for a reason which may last.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+enum Failure {
+    /// Another takeover came between. Ours starts again from its record.
+    Overtaken,
+    /// A new keeper is gone, or a member's answer made no sense.
+    Refused,
+    Disk(allmend_iscsi::Error),
+}
+
+impl From<allmend_iscsi::Error> for Failure {
+    fn from(error: allmend_iscsi::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+/// Tries until this node is first keeper, or is no longer meant to be.
+pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
+    while let Some(plan) = node.with_newest_view(|state| state.keeper.plan(&state.post, partition)) {
+        let takeover = Takeover { node: &node, plan };
+        let attempt = async {
+            match takeover.attempt().await {
+                Ok(()) => {}
+                Err(Failure::Overtaken) => reached("a takeover was overtaken"),
+                Err(Failure::Refused) => sleep(RETRY_DELAY).await,
+                Err(Failure::Disk(error)) => {
+                    tracing::warn!("cannot take over lock partition {}: {error}", partition.0);
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = takeover.outdated() => reached("the view changed in the middle of a takeover"),
+            () = attempt => {}
+        }
+    }
+}
+
+struct Takeover<'a> {
+    node: &'a Node,
+    plan: Plan,
+}
+
+impl Takeover<'_> {
+    async fn attempt(&self) -> Result<(), Failure> {
+        let Plan { partition, epoch, .. } = self.plan;
+        let sector = self.read_sector().await?;
+        let previous = KeeperRecord::decode(&sector, self.node.cluster.superblock().volume, partition.0);
+        if let Some(later) = previous.as_ref().filter(|previous| previous.epoch >= epoch.0) {
+            self.node.cluster.refresh_view(later.epoch).await;
+            self.node.view_after(epoch.0).await;
+            return Err(Failure::Overtaken);
+        }
+
+        failpoint("locks.takeover.before_seal").await;
+        let table = match self.seal(previous).await {
+            Some(table) => table,
+            // The old keepers also drop their copies when somebody else has succeeded them.
+            None if self.read_sector().await? != sector => return Err(Failure::Overtaken),
+            None => self.rebuild().await?,
+        };
+
+        failpoint("locks.takeover.after_seal").await;
+        self.install(table).await?;
+
+        failpoint("locks.takeover.after_install").await;
+        self.record(sector).await?;
+
+        failpoint("locks.takeover.after_record").await;
+        self.node.with_newest_view(|state| state.keeper.recorded(&mut state.post, partition, epoch));
+        Ok(())
+    }
+
+    /// Returns once the view names other keepers than the plan does.
+    async fn outdated(&self) {
+        while let placement = self.node.placement()
+            && *placement.keepers(self.plan.partition) == *self.plan.keepers
+        {
+            self.node.view_after(placement.view_number).await;
+        }
+    }
+
+    /// Seals any one of the previous keepers, which stops them all. Waits until one has answered or all
+    /// are known to have nothing.
+    async fn seal(&self, previous: Option<KeeperRecord>) -> Option<Bytes> {
+        let KeeperRecord { epoch, mut keepers, .. } = previous?;
+        let placement = self.node.placement();
+        if keepers.iter().any(|keeper| placement.standing(*keeper) == Some(Standing::Suspect)) {
+            reached("a suspected keeper was replaced");
+        }
+        keepers.retain(|keeper| placement.may_be_alive(*keeper));
+        keepers.sort_by_key(|keeper| (*keeper != self.node.cluster.me(), !placement.is_responsive(*keeper)));
+        let mut answers: FuturesUnordered<_> = (keepers.iter().copied().zip(0..))
+            .map(|(keeper, turn)| async move {
+                sleep(HEAD_START * turn).await;
+                (keeper, self.node.call(keeper, Call::Seal(self.plan.partition, Epoch(epoch))).await)
+            })
+            .collect();
+        loop {
+            self.awaiting(Awaited::Any(keepers.clone()));
+            match answers.next().await {
+                Some((_, Some(Reply::Table(table)))) => return Some(table),
+                Some((unable, _)) => keepers.retain(|keeper| *keeper != unable),
+                None => {
+                    reached("all keepers of a partition were dead");
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// Asks every member what it holds. A dead one cannot say, so this waits until it has left the view.
+    async fn rebuild(&self) -> Result<Bytes, Failure> {
+        let mut table = Vec::new();
+        let (mut asked, mut missing) = (BTreeSet::new(), BTreeSet::new());
+        let mut reports = FuturesUnordered::new();
+        let mut view_number = None;
+        loop {
+            let placement = self.node.placement();
+            if view_number.replace(placement.view_number) != view_number {
+                for member in placement.members().filter(|member| asked.insert(*member)) {
+                    missing.insert(member);
+                    let call = Call::Report(self.plan.partition, self.plan.epoch);
+                    reports.push(async move { (member, self.node.call(member, call).await) });
+                }
+                missing.retain(|member| placement.is_member(*member));
+            }
+            if missing.is_empty() {
+                self.node.with(|state| state.post.stats.rebuilds += 1);
+                return Ok(table.into());
+            }
+            self.awaiting(Awaited::All(missing.iter().copied().collect()));
+            let (member, reply) = tokio::select! {
+                biased;
+                Some(report) = reports.next() => report,
+                () = self.node.view_after(placement.view_number) => continue,
+            };
+            match reply {
+                Some(Reply::Table(rows)) => {
+                    table.extend_from_slice(&rows);
+                    missing.remove(&member);
+                }
+                Some(_) => return Err(Failure::Refused),
+                None => reached("a rebuild waited for a replay"),
+            }
+        }
+    }
+
+    async fn install(&self, table: Bytes) -> Result<(), Failure> {
+        let Plan { partition, epoch, ref keepers } = self.plan;
+        self.awaiting(Awaited::All(keepers.to_vec()));
+        // The others first, so that they are at work while we are.
+        let calls = keepers.iter().rev().map(|keeper| {
+            self.node.call(*keeper, Call::Install(partition, epoch, keepers.clone(), table.clone()))
+        });
+        let installed = join_all(calls).await.iter().all(|reply| matches!(reply, Some(Reply::Installed)));
+        installed.then_some(()).ok_or(Failure::Refused)
+    }
+
+    /// Replaces the record that the table stems from. What we read needs no flush, because we act only
+    /// on a durable write of our own that compared against it.
+    async fn record(&self, mut expected: Sector) -> Result<(), Failure> {
+        let Plan { partition, epoch, ref keepers } = self.plan;
+        let record = KeeperRecord { epoch: epoch.0, attempt: random(), keepers: keepers.to_vec() };
+        let ours = record.encode(self.node.cluster.superblock().volume, partition.0);
+        while self.node.cluster.disk().compare_and_write(self.offset(), &expected, &ours).await?
+            == Swap::Miscompare
+        {
+            // A command that was sent twice miscompares against itself.
+            expected = self.read_sector().await?;
+            if expected != ours {
+                return Err(Failure::Overtaken);
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_sector(&self) -> Result<Sector, Failure> {
+        let bytes = self.node.cluster.disk().read(self.offset(), SECTOR_BYTES as _).await?;
+        bytes[..].try_into().map_err(|_| Failure::Refused)
+    }
+
+    fn offset(&self) -> u64 {
+        self.node.cluster.superblock().keepers_offset(self.plan.partition.0)
+    }
+
+    fn awaiting(&self, nodes: Awaited) {
+        self.node.with(|state| state.keeper.awaiting(self.plan.partition, nodes));
+    }
+}
