@@ -67,6 +67,8 @@ impl Shared {
 
     async fn close(self: &Rc<Self>) -> Result<()> {
         let tail = self.send_all_home().await?;
+        // Once this node has left, others may reuse whatever it has freed.
+        self.until(&self.went_home, |state| !state.dirty.is_writing_forgotten(state.last_lsn)).await?;
         self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
         self.state.borrow_mut().phase = Phase::Closed;
         self.move_tail(tail);

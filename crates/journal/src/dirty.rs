@@ -53,6 +53,8 @@ pub(crate) struct Dirty {
     blocks: FxHashMap<BlockAddr, DirtyBlock>,
     writes: FxHashMap<BlockAddr, HomeWrite>,
     pub holdings: FxHashMap<Owner, Holding>,
+    /// Takes in the freeing of every block that was not dirty, and so may have been any owner's.
+    pub clean_forgotten_before: u64,
 }
 
 impl Dirty {
@@ -113,6 +115,8 @@ impl Dirty {
     pub fn forget(&mut self, addr: BlockAddr, lsn: Lsn, open: u64) {
         if let Some(block) = self.blocks.remove(&addr) {
             self.touch(block.newest.owner(), open).blocks.remove(&addr);
+        } else {
+            self.clean_forgotten_before = open + 1;
         }
         if let Some(write) = self.writes.get_mut(&addr) {
             allmend_env::reached("a block was freed on its way home");

@@ -175,7 +175,7 @@ impl Journal {
         self.shared().release(owner).await
     }
 
-    /// Whether [`Journal::release`] would have anything to do.
+    /// Whether a replay could write a block of `owner`.
     pub fn holds(&self, owner: Owner) -> bool {
         self.state().dirty.holdings.contains_key(&owner)
     }

@@ -15,10 +15,12 @@ use crate::state::Shared;
 impl Shared {
     /// Returns the bound before which the owner's chains are home, or `None` if the ring has none of them.
     pub(crate) async fn write_home(self: &Rc<Self>, owner: Owner) -> Result<Option<u64>> {
-        self.check()?;
-        let changed = self.state.borrow().dirty.holdings.get(&owner).map(|holding| holding.changed_before);
-        let Some(before) = changed else { return Ok(None) };
-        self.commit(before).await?;
+        let (changed_before, forgotten_before) = {
+            let dirty = &self.state.borrow().dirty;
+            (dirty.holdings.get(&owner).map(|holding| holding.changed_before), dirty.clean_forgotten_before)
+        };
+        self.commit(forgotten_before.max(changed_before.unwrap_or(0))).await?;
+        let Some(before) = changed_before else { return Ok(None) };
         failpoint("journal.release.before_home").await;
         let addrs = self.state.borrow().dirty.addrs_of(owner);
         self.send_home(&addrs, before).await?;

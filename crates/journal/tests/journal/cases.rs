@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allmend_disk::Faults;
+use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{sleep, spawn, timeout};
 use allmend_format::{Block, NodeId, SECTOR_BYTES, Slot};
@@ -249,5 +249,29 @@ fn a_bit_flipped_in_transit_does_not_pass_for_the_end() {
             let summary = scan(&case.disk, &case.rig.superblock, ME.slot, |_, _| {}).await.unwrap();
             assert_eq!(summary.used_bytes, case.journal.stats().used_bytes);
         }
+    });
+}
+
+#[test]
+fn a_release_commits_the_freeing_of_a_clean_block() {
+    case(Config::default(), async |case| {
+        let lsn =
+            case.journal.append(case.journal.room().await.unwrap(), vec![Change::Forget(case.rig.addr(0))]);
+        case.journal.release(owner(0)).await.unwrap();
+        assert!(case.journal.is_durable(lsn));
+    });
+}
+
+#[test]
+fn closing_waits_for_a_write_to_a_freed_block() {
+    case(Config::default(), async |case| {
+        let (journal, block) = (&case.journal, case.block(0));
+        case.commit(&block).await;
+        let slow = SlowRange { offset: block.addr().offset(), bytes: 1, delay_ms: 2000 };
+        case.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
+        assert!(timeout(SECOND, journal.write_home(block.owner())).await.is_err());
+        journal.append(journal.room().await.unwrap(), vec![Change::Forget(block.addr())]);
+        journal.close().await.unwrap();
+        assert!(sim::elapsed() > 2 * SECOND);
     });
 }
