@@ -39,8 +39,8 @@ pub enum Object {
     Head(u32),
     /// The last word of that file. A crash may tear an overwrite, so the ends are judged apart.
     Tail(u32),
-    /// The modification time of a file.
-    Times(u32),
+    /// One attribute of a file.
+    Attribute(u32),
     /// A file of equal pieces that is appended to, extended and truncated.
     Grown(u32),
     /// A few names that are created, removed and renamed over each other.

@@ -45,6 +45,9 @@ pub struct Options {
     /// The allmend program to test [default: this one]
     #[arg(long)]
     pub binary: Option<PathBuf>,
+    /// How the disk behaves between faults, as for `allmend disk serve --preset`
+    #[arg(long, default_value = "nasty")]
+    pub disk_preset: String,
     /// One more argument for `allmend disk serve`
     #[arg(long = "disk-arg", value_name = "ARG", allow_hyphen_values = true)]
     pub disk_args: Vec<String>,

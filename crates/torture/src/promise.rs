@@ -31,7 +31,7 @@ promises! {
     NoUnwritten: "a size covers only written bytes, and holes read as zeros",
     FreshOpen: "a fresh open sees every completed write",
     FreshDescriptor: "so does a descriptor that was already open",
-    FreshStat: "so does stat",
+    FreshStat: "so do stat and getxattr",
     FreshName: "so does a lookup, of a present or an absent name",
     FreshListing: "so does a listing, with each untouched name exactly once",
     FreshWhenCutOff: "a stopped, cut-off or killed node gives no stale answer",

@@ -6,6 +6,8 @@ mod object;
 mod order;
 mod recovery;
 #[cfg(test)]
+mod soundness;
+#[cfg(test)]
 mod tests;
 
 use std::path::Path;

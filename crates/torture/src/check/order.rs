@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::State;
 use super::{RECOVERY_LIMIT, may_be_lost};
-use crate::history::{Answer, Op};
+use crate::history::{Answer, BLANK, Call, Object, Op};
 use crate::timeline::{LifeId, Micros, Timeline};
 
 /// The search gives up, and the run fails, beyond this many worlds. The load keeps far below it by limiting
@@ -53,6 +53,30 @@ enum Event {
 
 /// Checks the calls on one object. Reads that failed must have been left out.
 pub fn search(ops: &[&Op], timeline: &Timeline) -> Outcome {
+    match walk(&Vec::from_iter(&blur_unread_appends(ops)), timeline) {
+        // The true stamps make a clearer explanation, if they can be afforded.
+        blurred @ Outcome::Contradiction(..) => match walk(ops, timeline) {
+            Outcome::Undecided(_) => blurred,
+            clear => clear,
+        },
+        outcome => outcome,
+    }
+}
+
+/// Gives one stamp to all the appends that no read returned. Their order cannot matter, so this changes no
+/// verdict and saves many worlds.
+fn blur_unread_appends(ops: &[&Op]) -> Vec<Op> {
+    let pieces =
+        ops.iter().filter_map(|op| if let Answer::Pieces(pieces) = &op.answer { Some(pieces) } else { None });
+    let read: FxHashSet<_> = pieces.flatten().collect();
+    let blur = |op: &&Op| match op.call {
+        Call::Append(stamp) if !read.contains(&stamp) => Op { call: Call::Append(BLANK), ..(*op).clone() },
+        _ => (*op).clone(),
+    };
+    ops.iter().map(blur).collect()
+}
+
+fn walk(ops: &[&Op], timeline: &Timeline) -> Outcome {
     let Some(first) = ops.first() else { return Outcome::Explained };
     let search = Search { ops, timeline };
     let mut worlds = vec![World { state: State::initial(first.object), shadows: vec![], owed: vec![] }];
@@ -158,7 +182,10 @@ impl Search<'_> {
     fn successors(&self, world: &World, index: usize) -> impl Iterator<Item = World> {
         let op = self.ops[index];
         let fits = self.fits(world, op);
-        let lasting = (fits && world.state.answer(op.call) == Answer::Done).then(|| {
+        // A file cannot keep a change of its size and lose an earlier one. Names are independent of each other.
+        let follows_a_loss =
+            matches!(op.object, Object::Grown(_)) && world.shadows.iter().any(|(owner, _)| *owner == op.life);
+        let lasting = (fits && !follows_a_loss && world.state.answer(op.call) == Answer::Done).then(|| {
             let mut next = world.clone();
             next.state.apply(op.call);
             next.shadows.iter_mut().for_each(|(_, shadow)| shadow.apply(op.call));

@@ -1,8 +1,9 @@
 //! Faults in which a process is stopped, and later goes on as if nothing had happened.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use rustix::process::Signal;
 
@@ -32,7 +33,7 @@ pub(super) fn await_fence(rig: &mut Rig, life: LifeId, ambush: &Ambush) -> Resul
         rig.remark(Promise::Recovered, false, |timeline| {
             format!("{} is silent, and stays", timeline.name(life))
         });
-        anyhow::bail!("a silent node was not fenced; logs/status.log has the slots");
+        bail!("a silent node was not fenced; logs/status.log has the slots");
     }
     rig.wait(Duration::from_secs(5), |_| ambush.is_spent())?;
     rig.idle(Duration::from_millis(100))
@@ -41,7 +42,7 @@ pub(super) fn await_fence(rig: &mut Rig, life: LifeId, ambush: &Ambush) -> Resul
 /// What the disk had accepted from a node when that node was seen recovered.
 pub(super) struct Fenced {
     life: LifeId,
-    writes: Vec<(String, u64)>,
+    writes: BTreeMap<u64, u64>,
 }
 
 impl Fenced {
@@ -54,13 +55,15 @@ impl Fenced {
     pub(super) fn see_out(self, rig: &mut Rig) -> Result<()> {
         rig.wait(PATIENCE, |rig| !rig.is_running(self.life))?;
         let now = rig.accepted_writes(rig.timeline.life(self.life).node)?;
-        for (session, before) in self.writes {
-            let after = now.iter().find(|(other, _)| *other == session).map_or(before, |(_, writes)| *writes);
-            rig.remark(Promise::FencedCannotWrite, after == before, |timeline| {
-                let name = timeline.name(self.life);
-                format!("the disk had accepted {before} writes from {session} when {name} was recovered, and then {after}")
-            });
-        }
+        ensure!(!self.writes.is_empty(), "the disk's counters show no session from a node's address");
+        let grew = self.writes.iter().find(|(isid, before)| now.get(isid) != Some(before));
+        rig.remark(Promise::FencedCannotWrite, grew.is_none(), |timeline| {
+            let name = timeline.name(self.life);
+            format!(
+                "when {name} was recovered, its node's sessions had written {:?}; later, {now:?}",
+                self.writes
+            )
+        });
         rig.await_exits(&[self.life], Promise::FencedStops)
     }
 }

@@ -4,6 +4,7 @@
 //! joins such a thread without a time limit.
 
 mod ambush;
+mod attribute;
 mod client;
 mod frames;
 mod grown;

@@ -1,13 +1,13 @@
-//! Shared files that keep their size: overwritten in place, or only given new times.
+//! Shared files that keep their size, and are overwritten in place.
 //!
 //! Every other file gets its old mtime back after each write, as `rsync -t` does. Nothing that the kernel
 //! compares has then changed, and only a real invalidation can make the new bytes show.
 
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{AtFlags, OFlags};
+use rustix::fs::OFlags;
 
-use super::client::{Client, Step, failed, open_at, read_once, stat_at, times};
+use super::client::{Client, Step, failed, open_at, read_once, times};
 use crate::history::{Answer, Call, Chore, Object, Via};
 use crate::pattern::{Pattern, WORD_BYTES, stamp_of};
 
@@ -25,10 +25,6 @@ fn pattern(index: u32) -> Pattern {
 
 fn path(index: u32) -> String {
     format!("files/overwritten.{index}")
-}
-
-fn times_path(index: u32) -> String {
-    format!("files/times.{index}")
 }
 
 impl Client {
@@ -74,33 +70,5 @@ impl Client {
         let call = Call::Get(if held.is_some() { Via::Descriptor } else { Via::Open });
         self.note(Object::Head(index), call, span, head)?;
         self.note(Object::Tail(index), call, span, tail).map(drop)
-    }
-
-    pub fn make_times(&mut self, index: u32) -> Step {
-        let file = self.open(&times_path(index), OFlags::WRONLY | OFlags::CREATE)?;
-        self.close(file)?;
-        self.set_times(index)
-    }
-
-    pub fn set_times(&mut self, index: u32) -> Step {
-        let (stamp, path, root) = (self.load.stamp(), times_path(index), self.root.clone());
-        self.call(Object::Times(index), Call::Set(stamp), || {
-            rustix::fs::utimensat(&root, &path, &times(stamp), AtFlags::empty())?;
-            Ok(Answer::Done)
-        })?;
-        if stamp.is_multiple_of(4) {
-            let file = self.held(&path)?;
-            self.chore(Chore::Sync, || file.sync_all())?;
-            self.confirm();
-        }
-        Ok(())
-    }
-
-    pub fn read_times(&mut self, index: u32, way: u32) -> Step {
-        let (path, root) = (times_path(index), self.root.clone());
-        let held = if way.is_multiple_of(4) { Some(self.held(&path)?) } else { None };
-        let stat = || held.map_or_else(|| stat_at(&root, &path), |file| Ok(rustix::fs::fstat(file)?));
-        self.call(Object::Times(index), Call::Get(Via::Stat), || Ok(Answer::Value(stat()?.st_mtime as u32)))
-            .map(drop)
     }
 }

@@ -18,7 +18,7 @@ pub struct Target(pub u32);
 
 enum Kind {
     Overwritten(u32),
-    Times(u32),
+    Attribute(u32),
     Grown(u32),
     Names(u32),
 }
@@ -33,7 +33,7 @@ impl Target {
         let row = self.0 / KINDS;
         match self.0 % KINDS {
             0 => Kind::Overwritten(row),
-            1 => Kind::Times(row),
+            1 => Kind::Attribute(row),
             column @ (2 | 3) => Kind::Grown(2 * row + column - 2),
             column => Kind::Names(2 * row + column - 4),
         }
@@ -70,7 +70,7 @@ impl Client {
     pub fn make(&mut self, target: Target) -> Step {
         match target.kind() {
             Kind::Overwritten(index) => self.make_overwritten(index),
-            Kind::Times(index) => self.make_times(index),
+            Kind::Attribute(index) => self.make_attribute(index),
             Kind::Grown(index) => self.make_grown(index),
             Kind::Names(index) => self.make_names(index),
         }
@@ -80,7 +80,7 @@ impl Client {
     pub fn look(&mut self, target: Target, way: u32) -> Step {
         match target.kind() {
             Kind::Overwritten(index) => self.read_overwritten(index, way),
-            Kind::Times(index) => self.read_times(index, way),
+            Kind::Attribute(index) => self.read_attribute(index, way),
             Kind::Grown(index) => self.read_grown(index, way),
             Kind::Names(index) => self.look_up(index, way),
         }
@@ -96,7 +96,7 @@ impl Client {
         }
         let result = match target.kind() {
             Kind::Overwritten(index) => self.overwrite(index),
-            Kind::Times(index) => self.set_times(index),
+            Kind::Attribute(index) => self.set_attribute(index),
             Kind::Grown(index) => self.resize(index, alone),
             Kind::Names(index) => self.change_name(index),
         };

@@ -1,12 +1,33 @@
 //! The shared disk: starting it, crashing it, and asking what it accepted.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpStream};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use serde::Deserialize;
 
 use super::process::Process;
 use super::{PATIENCE, Rig, network};
+
+#[derive(Deserialize)]
+struct Stats {
+    initiators: Vec<Session>,
+}
+
+#[derive(Deserialize)]
+struct Session {
+    isid: u64,
+    address: SocketAddr,
+    counters: Counters,
+}
+
+#[derive(Deserialize)]
+struct Counters {
+    writes: u64,
+    compare_and_writes: u64,
+    unmapped_bytes: u64,
+}
 
 fn address() -> SocketAddr {
     (network::DISK, 3260).into()
@@ -22,6 +43,8 @@ impl Rig {
         let mut command = self.allmend();
         command.args(["disk", "serve", "--dir"]).arg(self.dir.join("disk"));
         command.args(["--size", &self.options.size_bytes().to_string(), "--listen", &address().to_string()]);
+        let seed = self.options.seed.wrapping_add(self.timeline.faults.len() as u64);
+        command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
         self.disk = Some(Process::start(command.args(&self.options.disk_args), &self.log("disk"))?);
         ensure!(self.wait(PATIENCE, |_| TcpStream::connect(address()).is_ok())?, "the disk does not listen");
         Ok(())
@@ -35,8 +58,19 @@ impl Rig {
         self.disk.iter_mut().for_each(|disk| disk.signal(signal));
     }
 
-    /// How many commands that change the medium the disk has accepted in each of `node`'s sessions.
-    pub fn accepted_writes(&mut self, _node: usize) -> Result<Vec<(String, u64)>> {
-        Ok(vec![])
+    /// What the disk has accepted from each of `node`'s sessions that ever wrote, by ISID. The figure means
+    /// nothing by itself, but grows with every command that changes the medium.
+    pub fn accepted_writes(&mut self, node: usize) -> Result<BTreeMap<u64, u64>> {
+        let mut command = self.allmend();
+        command.args(["disk", "stats", "--json", "--dir"]).arg(self.dir.join("disk"));
+        let (_, output) = Process::run(&mut command, &self.log("disk-stats"), PATIENCE)?;
+        let stats: Stats =
+            serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
+        let sessions =
+            stats.initiators.into_iter().filter(|session| session.address.ip() == network::address(node));
+        let accepted = |Session { isid, counters, .. }| {
+            (isid, counters.writes + counters.compare_and_writes + counters.unmapped_bytes)
+        };
+        Ok(sessions.map(accepted).filter(|(_, writes)| *writes > 0).collect())
     }
 }
