@@ -32,10 +32,14 @@ pub enum Error {
     NameTooLong,
     #[error("{0}; `allmend status` lists the nodes")]
     NoSuchNode(String),
-    #[error("the control sector of slot {0} is damaged; restore the volume from a snapshot")]
+    #[error("the control sector of slot {0} is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedControl(Slot),
-    #[error("the list of members on the disk is damaged; restore the volume from a snapshot")]
+    #[error("the list of members on the disk is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedView,
+    #[error(
+        "both the view and the control sector of slot {0} are damaged; restore the volume from a snapshot"
+    )]
+    BeyondMending(Slot),
     #[error("cannot replay the journal of node {node}: {cause}")]
     Replay { node: NodeId, cause: String },
     #[error(transparent)]

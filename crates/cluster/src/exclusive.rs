@@ -13,29 +13,57 @@ use allmend_iscsi::Disk;
 use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_key};
+use crate::mend::mend;
 use crate::recovery::recover;
-use crate::registrant::{Registrant, Running, our_keys};
+use crate::registrant::{Registrant, Running, our_keys, register_key};
 use crate::silence::{Silence, find_dead};
-use crate::{Error, Replay, Result, Timing, mkfs};
+use crate::{Error, Replay, Result, Timing, mkfs, slots};
+
+const NAME: &str = "fsck";
 
 /// The volume, with everyone else fenced or kept out. Dropping it is like dying with it.
 pub struct Exclusive {
     me: Running,
     dead: Vec<(NodeId, Silence)>,
+    mended: Vec<String>,
 }
 
 impl Exclusive {
     /// Registers `disk` and takes the volume, unless a node is alive on it. Nodes that died with it
     /// mounted are fenced. If the disk has lost its reservation, it gets a new one.
     pub async fn take(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        let me = Registrant::register(disk, superblock, "fsck", Timing::default()).await?;
-        match me.unless_stopped(take(&me)).await? {
-            Ok(dead) => Ok(Self { me, dead }),
+        Self::hold(Registrant::register(disk, superblock, NAME, Timing::default()).await?, Vec::new()).await
+    }
+
+    /// Like [`Self::take`], but a damaged view or control sector is rebuilt rather than an error.
+    pub async fn take_and_mend(disk: &Disk, superblock: &Superblock) -> Result<Self> {
+        let key = register_key(disk).await?;
+        match mend(disk, superblock, key).await {
+            Ok(mended) => {
+                Self::hold(Registrant::start(disk, superblock, NAME, Timing::default(), key).await?, mended)
+                    .await
+            }
+            // Only then is it sure that the sentinel is still another key.
+            Err(error @ Error::Mounted(_)) => disk.unregister().await.map_err(Error::from).and(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn hold(me: Running, mended: Vec<String>) -> Result<Self> {
+        let mut exclusive = Self { me, dead: Vec::new(), mended };
+        match exclusive.me.unless_stopped(take(&exclusive.me)).await? {
+            Ok(dead) => exclusive.dead = dead,
             Err(error) => {
-                let _ = Self { me, dead: Vec::new() }.release().await;
-                Err(error)
+                let _ = exclusive.release().await;
+                return Err(error);
             }
         }
+        Ok(exclusive)
+    }
+
+    /// What [`Self::take_and_mend`] rebuilt, in words.
+    pub fn mended(&self) -> &[String] {
+        &self.mended
     }
 
     /// The nodes that died with the volume mounted, and whose journals have yet to be replayed.
@@ -70,8 +98,8 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;
         let number = me.views.number();
-        try_join_all(me.controls().await?.iter().map(|(slot, control)| refuse_if_alive(me, *slot, control)))
-            .await?;
+        let controls = slots::read_all(&me.disk, &me.superblock).await?;
+        try_join_all(controls.into_iter().map(|(slot, control)| refuse_if_alive(me, slot, control))).await?;
         // Nobody has joined since they were all found dead.
         let mark = |roster: &mut Roster| {
             if roster.head.number == number && roster.head.exclusive.is_none() {
@@ -100,7 +128,8 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     Ok(tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect())
 }
 
-async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
+async fn refuse_if_alive(me: &Registrant, slot: Slot, control: Option<Control>) -> Result<()> {
+    let control = control.ok_or(Error::DamagedControl(slot))?;
     let Some(tenant) = &control.tenant else { return Ok(()) };
     let node = NodeId { slot, generation: control.generation };
     match find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await? {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use allmend_env::{failpoint, now, random, sleep_until};
 use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
-use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot, checksum};
+use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
@@ -18,14 +18,9 @@ use crate::{Error, Result, Stopped};
 /// Sectors this close together are cheaper to read in one command than in two.
 const GAP_SECTORS_MAX: u16 = 32;
 
-/// What a heartbeat sector was seen to hold.
-#[derive(Clone)]
-pub(crate) enum Pulse {
-    /// A heartbeat, though perhaps not of the node that was looked for.
-    Beat(Heartbeat),
-    /// Something else, with this checksum: a mix of two heartbeats, or a sector never written.
-    Noise(u32),
-}
+/// What a heartbeat sector was seen to hold: perhaps not the heartbeat that was looked for, and
+/// `None` if the sector was never written or the read overlapped a write.
+pub(crate) type Pulse = Option<Heartbeat>;
 
 impl Registrant {
     /// Beats, and looks for a new view, until the disk says that this node is fenced.
@@ -108,6 +103,5 @@ impl Registrant {
 
     fn decode_pulse(&self, sector: &Sector, index: u16) -> Pulse {
         Heartbeat::decode(sector, self.superblock.volume, index)
-            .map_or_else(|| Pulse::Noise(checksum(sector)), Pulse::Beat)
     }
 }

@@ -66,8 +66,10 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
         return Ok(());
     }
     let writer = Writer { key: fenced.key(), node: Some(fenced.node()) };
-    if silence.observe(me, &me.pulse(writer).await?) {
-        reached("a heartbeat landed just before the fence");
+    match me.pulse(writer).await? {
+        None => silence = Silence::new(me),
+        pulse if silence.observe(me, &pulse) => reached("a heartbeat landed just before the fence"),
+        Some(_) => {}
     }
     tokio::select! {
         biased;

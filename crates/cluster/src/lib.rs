@@ -16,6 +16,7 @@ mod fence;
 mod heartbeat;
 mod join;
 mod lease;
+mod mend;
 mod mkfs;
 mod partition;
 mod peers;

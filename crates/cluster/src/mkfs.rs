@@ -8,8 +8,8 @@ use allmend_format::view::Roster;
 use allmend_format::{InSector, Slot, Superblock};
 use allmend_iscsi::Disk;
 
-use crate::registrant::{new_key, our_keys};
-use crate::{Error, Result};
+use crate::registrant::{our_keys, register_key};
+use crate::{Error, Result, view_store};
 
 /// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
 pub async fn check_can_fence(disk: &Disk) -> Result<()> {
@@ -32,11 +32,7 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let sentinel = match disk.registered_key() {
         Some(key) => ReservationKey(key),
-        None => {
-            let key = new_key();
-            disk.register(key.0).await?;
-            key
-        }
+        None => register_key(disk).await?,
     };
     if let Err(error) = reserve(disk).await {
         return disk.unregister().await.map_err(Error::from).and(Err(error));
@@ -50,9 +46,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let control = Control { generation: 1, ..Control::default() };
     let controls = superblock.all_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
-    let roster = Roster::empty(superblock, sentinel);
-    let view = [roster.head.encode(superblock.volume, 0)].into_iter().chain(roster.pages(superblock));
-    Ok(disk.write(superblock.view_area().start, view.flatten().collect()).await?)
+    view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
 }
 
 pub(crate) async fn reserve(disk: &Disk) -> Result<()> {

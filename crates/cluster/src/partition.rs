@@ -16,7 +16,6 @@ use allmend_format::view::{Roster, State};
 
 use crate::Result;
 use crate::cluster::Node;
-use crate::heartbeat::Pulse;
 use crate::silence::Silence;
 
 /// Calling everyone takes longer in a large cluster.
@@ -151,8 +150,8 @@ impl<'a> Judge<'a> {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
             silence.observe(me, &pulses[&node.slot]);
             silence.lasted_until(began);
-            let Pulse::Beat(heartbeat) = &pulses[&node.slot] else { return None };
-            let reach = heartbeat.reach.clone().filter(|reach| reach.survey == self.survey)?;
+            let reach =
+                pulses[&node.slot].as_ref()?.reach.clone().filter(|reach| reach.survey == self.survey)?;
             (silence.length() < me.timing.suspect_after).then_some((*node, reach))
         };
         Ok(candidates.iter().filter_map(report).collect())

@@ -21,8 +21,11 @@ use crate::{Error, Result, Stats, Stopped, Timing};
 /// The top byte of all our keys. Keys without it belong to other software, and are left alone.
 const KEY_TAG: u64 = 0xa1;
 
-pub(crate) fn new_key() -> ReservationKey {
-    ReservationKey(KEY_TAG << 56 | random() >> 8)
+/// Draws a key that has never been used, and registers it.
+pub(crate) async fn register_key(disk: &Disk) -> Result<ReservationKey> {
+    let key = ReservationKey(KEY_TAG << 56 | random() >> 8);
+    disk.register(key.0).await?;
+    Ok(key)
 }
 
 /// The registered keys that Allmend drew.
@@ -61,9 +64,20 @@ impl Registrant {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let (disk, key) = (disk.urgent(), new_key());
-        disk.register(key.0).await?;
+        let key = register_key(disk).await?;
         failpoint("cluster.join.after_register").await;
+        Self::start(disk, superblock, name, timing, key).await
+    }
+
+    /// Starts to beat under `key`, which has just been registered.
+    pub async fn start(
+        disk: &Disk,
+        superblock: &Superblock,
+        name: &str,
+        timing: Timing,
+        key: ReservationKey,
+    ) -> Result<Running> {
+        let disk = disk.urgent();
         let views = match ViewStore::open(disk.clone(), superblock.clone()).await {
             Ok(views) => views,
             Err(error) => return disk.unregister().await.map_err(Error::from).and(Err(error)),

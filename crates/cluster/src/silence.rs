@@ -21,37 +21,27 @@ const BEATS_OF_THE_LIVING: u32 = 3;
 /// One observer's record of one heartbeat sector.
 #[derive(Clone)]
 pub(crate) struct Silence {
-    value: Mark,
+    value: Option<(ReservationKey, u64)>,
     first_seen: Instant,
     /// The same moment on the watch clock, and the last time that the value was seen.
     since: Duration,
     until: Duration,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Mark {
-    Unseen,
-    Beat(ReservationKey, u64),
-    Noise(u32),
-}
-
 impl Silence {
     /// A record with nothing seen yet.
     pub fn new(me: &Registrant) -> Self {
-        Self { value: Mark::Unseen, first_seen: now(), since: me.clock.now(), until: Duration::ZERO }
+        Self { value: None, first_seen: now(), since: me.clock.now(), until: Duration::ZERO }
     }
 
     /// Notes what a read that has just ended found, and says whether that has changed.
     pub fn observe(&mut self, me: &Registrant, pulse: &Pulse) -> bool {
-        let value = match pulse {
-            Pulse::Beat(heartbeat) => Mark::Beat(heartbeat.key, heartbeat.count),
-            Pulse::Noise(sum) => Mark::Noise(*sum),
-        };
-        let before = self.value;
+        let Some(heartbeat) = pulse else { return false };
+        let (before, value) = (self.value, Some((heartbeat.key, heartbeat.count)));
         if value != before {
             *self = Self { value, ..Self::new(me) };
         }
-        value != before && before != Mark::Unseen
+        value != before && before.is_some()
     }
 
     /// Notes that the last value observed was still there at `watch_time`, when its read began.
@@ -105,7 +95,7 @@ pub(crate) async fn find_dead(
     while beats < BEATS_OF_THE_LIVING {
         let began = me.clock.now();
         match me.pulse(writer).await? {
-            Pulse::Beat(other) if writer.node.is_none() && other.key != writer.key => {}
+            Some(other) if writer.node.is_none() && other.key != writer.key => {}
             pulse => beats += u32::from(silence.observe(me, &pulse)),
         }
         silence.lasted_until(began);

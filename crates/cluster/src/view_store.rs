@@ -224,3 +224,9 @@ pub(crate) async fn read(
     let found = read_decoded(disk, superblock.view_area().start, Roster::sectors(superblock), how, decode);
     found.await?.ok_or(Error::DamagedView)
 }
+
+/// Puts `roster` in the place of whatever the disk holds. Everyone else is fenced.
+pub(crate) async fn overwrite(disk: &Disk, superblock: &Superblock, roster: &Roster) -> Result<()> {
+    let sectors = [roster.head.encode(superblock.volume, 0)].into_iter().chain(roster.pages(superblock));
+    Ok(disk.write(superblock.view_area().start, sectors.flatten().collect()).await?)
+}

@@ -1,0 +1,100 @@
+//! Rebuilding a damaged view from the control sectors, or a damaged control sector from the view.
+//!
+//! Each says enough of the other: a slot's generation, and whether it has a journal to replay.
+//! Without them nobody can be kept out in the usual way, so this first fences every key there is.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::UNIX_EPOCH;
+
+use allmend_env::{sleep, wall_clock};
+use allmend_format::slot::{Control, ReservationKey, Tenant};
+use allmend_format::view::{Entry, Roster, State};
+use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
+use allmend_iscsi::{Disk, Preempt};
+use bytes::Bytes;
+
+use crate::registrant::our_keys;
+use crate::slots::{self, Reading};
+use crate::{Error, Result, Timing, mkfs, view_store};
+
+/// Mends what is damaged, and says what that was. If anything was, `key` becomes the sentinel.
+pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationKey) -> Result<Vec<String>> {
+    let (roster, controls) = examine(disk, superblock).await?;
+    if roster.is_some() && controls.iter().all(|(_, control)| control.is_some()) {
+        return Ok(Vec::new());
+    }
+    fence_everyone(disk, superblock, key).await?;
+
+    let (old, controls) = examine(disk, superblock).await?;
+    let mut mended = Vec::new();
+    let mut roster = Roster::empty(superblock, key);
+    for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
+        let mut control = match (control, &old) {
+            (Some(control), _) => control,
+            (None, None) => return Err(Error::BeyondMending(slot)),
+            (None, Some(old)) => {
+                mended.push(format!("rebuilt the control sector of slot {slot} from the view"));
+                control_for(old.entries[usize::from(slot.0)])
+            }
+        };
+        if let Some(tenant) = &mut control.tenant {
+            (tenant.fenced, tenant.recoverer) = (true, None);
+            entry.state = State::Evicted;
+        }
+        entry.generation = control.generation;
+        let sector = control.encode(superblock.volume, slot.0);
+        disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await?;
+    }
+    if old.is_none() {
+        mended.push("rebuilt the view from the control sectors".to_owned());
+    }
+    // Numbers must go on rising, and views have never been written at one a microsecond.
+    let microseconds = wall_clock().duration_since(UNIX_EPOCH).map_or(0, |age| age.as_micros() as u64);
+    roster.head.number = old.map_or(microseconds, |old| old.head.number + 1);
+    roster.head.folded = roster.head.number;
+    view_store::overwrite(disk, superblock, &roster).await?;
+    Ok(mended)
+}
+
+async fn examine(
+    disk: &Disk,
+    superblock: &Superblock,
+) -> Result<(Option<Roster>, Vec<(Slot, Option<Control>)>)> {
+    let roster = match view_store::read(disk, superblock, Reading::Hint).await {
+        Err(Error::DamagedView) => None,
+        found => Some(found?.0),
+    };
+    Ok((roster, slots::read_all(disk, superblock).await?))
+}
+
+async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
+    let timing = Timing::default();
+    let heartbeats = async || -> Result<_> {
+        let (area, table_bytes) = (superblock.view_area(), usize::from(superblock.slots) * SECTOR_BYTES);
+        let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
+        Ok((lobby, disk.read(superblock.heartbeat_offset(Slot(0)), table_bytes).await?))
+    };
+    // The last write of a node that has just died may still land.
+    sleep(Timing::LEASE).await;
+    let before = heartbeats().await?;
+    sleep(timing.fence_after).await;
+    if heartbeats().await? != before {
+        return Err(Error::Mounted("a node that still writes its heartbeat".to_owned()));
+    }
+    mkfs::reserve(disk).await?;
+    let mut is_drained = true;
+    for key in our_keys(disk).await?.into_iter().filter(|key| *key != own_key) {
+        is_drained &= disk.preempt_and_abort(key.0).await? == Preempt::Done;
+    }
+    if !is_drained {
+        sleep(timing.drain).await;
+    }
+    Ok(())
+}
+
+fn control_for(entry: Entry) -> Control {
+    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+    let tenant = Tenant { key: ReservationKey(0), address, fenced: true, recoverer: None };
+    let tenant = (entry.state != State::Absent).then_some(tenant);
+    Control { generation: entry.generation.max(1), tenant, ..Control::default() }
+}

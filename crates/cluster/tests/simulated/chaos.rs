@@ -1,0 +1,102 @@
+//! Every fault at once, at random. The nodes check safety as they go; this checks that it all ends.
+
+use std::rc::Rc;
+
+use allmend_disk::Faults;
+use allmend_env::sim::{self, Fault, Network, Sim};
+use allmend_env::{random, sleep};
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+fn strike(farm: &Rc<Farm>, nodes: usize) {
+    let [index, other] = [(); 2].map(|()| random() as usize % nodes);
+    let host = farm.host(index);
+    match random() % 24 {
+        0..=2 => host.kill(),
+        3 => host.power_off(),
+        4 | 5 => host.pause(),
+        6..=9 => host.resume(),
+        10 | 11 => farm.latest(index).begin_unmount(),
+        12 if index != other => sim::cut(host, farm.host(other)),
+        13 => sim::cut(host, farm.disk.host()),
+        14..=16 => sim::mend_all(),
+        17 | 18 => sim::break_connections(host, pick(&[farm.host(other), farm.disk.host()])),
+        19 => farm.disk.restart(),
+        20 => farm.disk.stall(ms(random() % 3000)),
+        _ => farm.replay_time.set(ms(pick(&[0, 20, 2000]))),
+    }
+    restart_the_ended(farm, nodes, 3);
+}
+
+/// Mounts again, on one in so many of the machines whose mount has ended.
+fn restart_the_ended(farm: &Rc<Farm>, nodes: usize, one_in: u64) {
+    for index in (0..nodes).filter(|index| farm.latest(*index).has_ended() && random().is_multiple_of(one_in))
+    {
+        farm.host(index).kill();
+        farm.mount(index);
+    }
+}
+
+async fn storm() {
+    let nodes = 2 + random() as usize % 7;
+    let farm = Farm::start((nodes as u64 + random() % 3) as u16, nodes).await;
+    farm.chatter.set(Some(ms(50)));
+    if random().is_multiple_of(2) {
+        farm.disk.set_faults(Faults { lost_answer_rate: pick(&[0.0, 0.002]), ..Faults::nasty() });
+        sim::set_network(Network { spike_one_in: 100, ..Network::default() });
+    }
+    sim::on_failpoint(|_, step| {
+        let one_in = if step.starts_with("cluster.heartbeat") { 2000 } else { 20 };
+        let faults =
+            [Fault::Kill, Fault::PowerOff, Fault::PauseFor(ms(random() % 6000)), Fault::Delay(ms(500))];
+        (step.starts_with("cluster.") && random().is_multiple_of(one_in)).then(|| pick(&faults))
+    });
+    for _ in 0..60 {
+        sleep(ms(random() % pick(&[10, 300, 2000]))).await;
+        strike(&farm, nodes);
+    }
+
+    sim::on_failpoint(|_, _| None);
+    sim::mend_all();
+    farm.disk.set_faults(Faults::default());
+    (0..nodes).for_each(|index| farm.host(index).resume());
+    // Those who were fenced, or told to leave, have yet to end. After that, everyone gets in.
+    sleep(ms(10_000)).await;
+    until("all have mounted again", || {
+        restart_the_ended(&farm, nodes, 1);
+        farm.members().len() == nodes
+    })
+    .await;
+    farm.check_nothing_leaks().await;
+    assert_eq!(farm.members().len(), nodes);
+}
+
+#[test]
+fn every_storm_of_faults_ends_in_a_whole_cluster() {
+    let reached = simulate(150, storm);
+    println!("{reached:#?}");
+    for path in [
+        "remount won the race",
+        "remount lost the race",
+        "a recoverer was replaced",
+        "a recovery was left to a live recoverer",
+        "another fencer was first",
+        "a fence was never recorded",
+        "a stray key was removed",
+        "a suspect cleared itself",
+        "a survey ended in evictions",
+        "a message waited for its view",
+    ] {
+        assert!(reached.contains_key(path), "no seed reached: {path}");
+    }
+}
+
+#[test]
+fn one_seed_gives_one_trace() {
+    let trace = || {
+        let sim = Sim::new(3);
+        sim.block_on(storm());
+        sim.trace_hash()
+    };
+    assert_eq!(trace(), trace());
+}

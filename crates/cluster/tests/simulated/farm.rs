@@ -1,0 +1,217 @@
+//! A simulated farm: a disk, a volume, and machines to mount it on.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use allmend_cluster::{Cluster, Error, Member, SlotState, Standing, format_disk, status};
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{self, Fault, Host, Sim};
+use allmend_env::{random, sleep};
+use allmend_format::slot::Control;
+use allmend_format::{InSector, NodeId, Plan, SECTOR_BYTES, Slot, Superblock};
+use allmend_iscsi::{Disk, Options};
+
+use crate::tenant::{self, Mount};
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Runs `test` with `seeds` seeds on all cores, and gives the rare paths that were reached.
+pub fn simulate(seeds: u64, test: impl AsyncFn() + Sync) -> BTreeMap<&'static str, u64> {
+    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect(name));
+    let seeds = setting("ALLMEND_SEED").map_or(0..setting("ALLMEND_SEEDS").unwrap_or(seeds), |it| it..it + 1);
+    let (next, reached) = (AtomicU64::new(seeds.start), std::sync::Mutex::new(BTreeMap::new()));
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds.end
+        {
+            let sim = Sim::new(seed);
+            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| sim.block_on(test())));
+            assert!(outcome.is_ok(), "repeat with ALLMEND_SEED={seed}");
+            for (path, count) in sim.reached_counts() {
+                *reached.lock().unwrap().entry(path).or_default() += count;
+            }
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    reached.into_inner().unwrap()
+}
+
+/// Waits for `condition`, and gives the virtual time that it took. No recovery may take 30 s.
+pub async fn until(what: &str, condition: impl Fn() -> bool) -> Duration {
+    let began = sim::elapsed();
+    while !condition() {
+        assert!(sim::elapsed() - began < Duration::from_secs(30), "waited in vain until {what}");
+        sleep(ms(2)).await;
+    }
+    sim::elapsed() - began
+}
+
+pub fn pick<T: Copy>(choices: &[T]) -> T {
+    choices[random() as usize % choices.len()]
+}
+
+pub struct Farm {
+    pub disk: SimDisk,
+    pub superblock: Superblock,
+    hosts: RefCell<Vec<Host>>,
+    /// The latest mount on each machine, and every one that ever joined.
+    latest: RefCell<BTreeMap<usize, Rc<Mount>>>,
+    pub joined: RefCell<BTreeMap<NodeId, Rc<Mount>>>,
+    /// Every view that anyone has seen.
+    pub views: RefCell<BTreeMap<u64, Vec<Member>>>,
+    /// Each replay that began: whose journal, and on which machine.
+    pub replays: RefCell<Vec<(NodeId, Host)>>,
+    pub replay_time: Cell<Duration>,
+    /// How long a node rests between messages. `None` for an idle farm.
+    pub chatter: Cell<Option<Duration>>,
+}
+
+impl Farm {
+    /// A new volume with nothing mounted.
+    pub async fn format(slots: u16) -> Rc<Self> {
+        let disk = SimDisk::start(Host::new("disk", IpAddr::from([10, 9, 0, 1])), 1 << 40);
+        let plan = Plan { slots: Some(slots), journal_bytes: None };
+        let farm = Rc::new(Self {
+            disk,
+            superblock: Superblock::plan(1 << 40, plan, random).unwrap(),
+            hosts: RefCell::default(),
+            latest: RefCell::default(),
+            joined: RefCell::default(),
+            views: RefCell::default(),
+            replays: RefCell::default(),
+            replay_time: Cell::new(ms(20)),
+            chatter: Cell::new(Some(ms(20))),
+        });
+        format_disk(&farm.connect().await, &farm.superblock).await.unwrap();
+        farm
+    }
+
+    /// A volume with `nodes` members, who have joined all at once.
+    pub async fn start(slots: u16, nodes: usize) -> Rc<Self> {
+        let farm = Self::format(slots).await;
+        farm.mount_all(0..nodes).await;
+        farm
+    }
+
+    pub async fn connect(&self) -> Disk {
+        loop {
+            match Disk::connect(&self.disk.url(), Options::default()).await {
+                Ok(disk) => return disk,
+                Err(_) => sleep(ms(100)).await,
+            }
+        }
+    }
+
+    /// Machine number `index`. Its clock is off by up to 1%.
+    pub fn host(&self, index: usize) -> Host {
+        let mut hosts = self.hosts.borrow_mut();
+        for new in hosts.len()..=index {
+            let host =
+                Host::new(format!("n{new}"), IpAddr::from([10, 0, (new / 250) as u8, (new % 250) as u8 + 1]));
+            host.add_uptime(ms(1000 + random() % 1_000_000));
+            host.set_clock_drift(pick(&[-10_000, 0, 10_000]));
+            hosts.push(host);
+        }
+        hosts[index]
+    }
+
+    /// Starts a mount under the machine's own name, on a fixed port or any.
+    pub fn mount(self: &Rc<Self>, index: usize) -> Rc<Mount> {
+        self.mount_as(index, &format!("n{index}"))
+    }
+
+    pub fn mount_as(self: &Rc<Self>, index: usize, name: &str) -> Rc<Mount> {
+        let host = self.host(index);
+        let mount = tenant::start(self, host, name, pick(&[None, Some(SocketAddr::new(host.ip(), 7000))]));
+        self.latest.borrow_mut().insert(index, mount.clone());
+        mount
+    }
+
+    pub async fn mount_all(self: &Rc<Self>, indexes: impl IntoIterator<Item = usize>) {
+        let mounts: Vec<_> = indexes.into_iter().map(|index| self.mount(index)).collect();
+        for mount in mounts {
+            mount.joined().await.unwrap();
+        }
+        self.settle().await;
+    }
+
+    pub fn latest(&self, index: usize) -> Rc<Mount> {
+        self.latest.borrow()[&index].clone()
+    }
+
+    pub fn node(&self, index: usize) -> Cluster {
+        self.latest(index).cluster().expect("it has joined")
+    }
+
+    /// The machines whose latest mount is a member that has not stopped.
+    pub fn members(&self) -> Vec<usize> {
+        self.latest.borrow().iter().filter(|(_, mount)| mount.is_member()).map(|(index, _)| *index).collect()
+    }
+
+    /// Whether every member that runs sees `node` standing so.
+    pub fn all_see(&self, node: NodeId, standing: Option<Standing>) -> bool {
+        let awake = self.members().into_iter().filter(|index| !self.host(*index).is_paused());
+        awake.map(|index| self.node(index)).all(|it| it.view().standing(node) == standing)
+    }
+
+    /// Waits until every member sees exactly the members, all active.
+    pub async fn settle(&self) -> Duration {
+        let agree = || {
+            let nodes: Vec<_> = self.members().into_iter().map(|index| self.node(index)).collect();
+            let mut all: Vec<_> =
+                nodes.iter().map(|it| Member { node: it.me(), standing: Standing::Active }).collect();
+            all.sort_by_key(|member| member.node);
+            nodes.iter().all(|node| node.view().members == all)
+        };
+        until("all agree on the members", agree).await
+    }
+
+    /// Waits until the members have all the slots and keys that are taken, the sentinel aside.
+    pub async fn check_nothing_leaks(&self) {
+        let (disk, began) = (self.connect().await, sim::elapsed());
+        loop {
+            self.settle().await;
+            let status = status(&disk, &self.superblock).await.unwrap();
+            let taken = status.slots.iter().filter(|slot| slot.state != SlotState::Free).count();
+            if status.reserved && (taken, status.keys) == (self.members().len(), self.members().len() + 1) {
+                return;
+            }
+            assert!(sim::elapsed() - began < Duration::from_secs(60), "something leaks: {status:#?}");
+            sleep(ms(500)).await;
+        }
+    }
+
+    pub fn control(&self, slot: Slot) -> Control {
+        let sector = self.disk.peek(self.superblock.control_offset(slot), SECTOR_BYTES);
+        Control::decode(&sector.try_into().unwrap(), self.superblock.volume, slot.0).unwrap()
+    }
+
+    pub fn replays_of(&self, node: NodeId) -> Vec<Host> {
+        self.replays.borrow().iter().filter(|(dead, _)| *dead == node).map(|(_, host)| *host).collect()
+    }
+
+    /// Waits until machine `index` has failed to mount, and gives the reason.
+    pub async fn refusal(self: &Rc<Self>, index: usize) -> Error {
+        self.mount(index).joined().await.err().expect("the mount is refused")
+    }
+}
+
+/// Has `fault` befall the first host that passes `step`, and gives where to find out which.
+pub fn trap(step: &'static str, fault: Fault) -> Rc<Cell<Option<Host>>> {
+    let caught = Rc::new(Cell::new(None));
+    let catch = caught.clone();
+    sim::on_failpoint(move |host, name| {
+        (name == step && catch.get().is_none()).then(|| {
+            catch.set(Some(host));
+            fault
+        })
+    });
+    caught
+}

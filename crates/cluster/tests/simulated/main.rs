@@ -1,0 +1,14 @@
+//! Real members and the real disk, in the deterministic simulator.
+//!
+//! `ALLMEND_SEEDS=1000` runs each test with more seeds, and `ALLMEND_SEED=7` repeats one.
+//! `ALLMEND_SIM_LOG=info` prints the nodes' logs.
+
+mod chaos;
+mod exclusive;
+mod farm;
+mod membership;
+mod messages;
+mod outages;
+mod partitions;
+mod recovery;
+mod tenant;

@@ -1,0 +1,90 @@
+//! Messages between members. Every simulated node also checks their order all the time.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use allmend_cluster::{Channel, Gone};
+use allmend_env::{net, random, sim, sleep};
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+const CHANNEL: Channel = Channel(40);
+
+#[test]
+fn messages_of_any_size_survive_broken_connections_and_a_late_listener() {
+    let reached = simulate(12, async || {
+        let farm = Farm::start(4, 2).await;
+        let (from, receiver) = (farm.node(0), pick(&[0, 1, 1, 1]));
+        let (to, arrived) = (farm.node(receiver), Rc::new(RefCell::new(Vec::new())));
+        let sent: Vec<Bytes> =
+            (0..200).map(|count| vec![count; pick(&[0, 30, 5000, 300_000])].into()).collect();
+        for (count, payload) in sent.iter().enumerate() {
+            farm.host(0).enter(|| from.send(to.me(), CHANNEL, payload.clone()));
+            if count == 50 {
+                let arrived = arrived.clone();
+                to.on_message(CHANNEL, move |_, payload| arrived.borrow_mut().push(payload));
+            }
+            sleep(ms(random() % 3)).await;
+            if random().is_multiple_of(10) {
+                sim::break_connections(farm.host(0), farm.host(1));
+            }
+        }
+        until("all have arrived", || arrived.borrow().len() >= sent.len()).await;
+        assert!(*arrived.borrow() == sent);
+    });
+    assert!(reached.contains_key("a message arrived twice"));
+}
+
+#[test]
+fn a_burst_of_messages_shares_one_write() {
+    simulate(2, async || {
+        let farm = Farm::start(4, 2).await;
+        farm.chatter.set(None);
+        sleep(ms(500)).await;
+        let (from, to) = (farm.node(0), farm.node(1));
+        let (writes, received) = (from.stats().socket_writes, to.stats().messages_received);
+        farm.host(0)
+            .enter(|| (0..100).for_each(|_| from.send(to.me(), CHANNEL, Bytes::from_static(b"hello"))));
+        until("all have arrived", || to.stats().messages_received == received + 100).await;
+        assert!(from.stats().socket_writes - writes <= 2, "one, and perhaps a sign of life");
+    });
+}
+
+#[test]
+fn a_call_to_a_dead_node_fails_only_once_it_has_expired() {
+    simulate(4, async || {
+        let farm = Farm::start(4, 3).await;
+        let (caller, dead) = (farm.node(0), farm.node(1).me());
+        farm.host(1).pause();
+        let call = async move {
+            assert_eq!(caller.call(dead, CHANNEL, Bytes::new()).await, Err(Gone));
+            assert_eq!(caller.call(dead, CHANNEL, Bytes::new()).await, Err(Gone));
+        };
+        farm.host(0).spawn(call).await;
+        assert!(farm.control(dead.slot).tenant_if(dead).is_none_or(|tenant| tenant.fenced));
+    });
+}
+
+#[test]
+fn a_stranger_is_dropped_and_changes_nothing() {
+    simulate(4, async || {
+        let farm = Farm::start(4, 2).await;
+        let (node, impersonated) = (farm.node(0), farm.node(1).me());
+        let view = node.view().number;
+        let greeting = |version: u16| {
+            let (slot, generation) =
+                (impersonated.slot.0.to_le_bytes(), impersonated.generation.to_le_bytes());
+            [&b"AllmendP"[..], &version.to_le_bytes(), &slot, &generation, &[7; 200]].concat()
+        };
+        for attempt in [b"GET / HTTP/1.1\r\n".repeat(9), greeting(1), greeting(2)] {
+            let address = farm.control(node.me().slot).tenant.unwrap().address;
+            let mut stream = net::connect(address, None).await.unwrap();
+            let _ = stream.write_all(&attempt).await;
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+        sleep(ms(1000)).await;
+        assert_eq!((node.stats().strangers, node.view().number), (3, view));
+    });
+}

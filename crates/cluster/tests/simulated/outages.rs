@@ -1,0 +1,100 @@
+//! Trouble with the disk, which must cost time and nothing else.
+
+use allmend_env::sim;
+use allmend_env::{random, sleep};
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+async fn assert_nobody_was_blamed(farm: &Farm, view_before: u64) {
+    sleep(ms(10_000)).await;
+    assert_eq!(farm.members().len(), 6);
+    for index in 0..6 {
+        assert_eq!(farm.node(index).view().number, view_before);
+        assert!(farm.node(index).lease_end() > farm.host(index).now());
+    }
+}
+
+#[test]
+fn a_stalled_disk_gets_nobody_fenced_or_even_suspected() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 6).await;
+        let (view, stall) = (farm.node(0).view().number, ms(pick(&[400, 1500, 60_000])));
+        sleep(ms(random() % 100)).await;
+        farm.disk.stall(stall);
+        sleep(stall).await;
+        assert_nobody_was_blamed(&farm, view).await;
+    });
+}
+
+#[test]
+fn a_restarted_disk_gets_nobody_fenced_or_even_suspected() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 6).await;
+        let view = farm.node(0).view().number;
+        sleep(ms(random() % 100)).await;
+        farm.disk.crash();
+        sleep(ms(pick(&[0, 700, 20_000]))).await;
+        farm.disk.restart();
+        assert_nobody_was_blamed(&farm, view).await;
+    });
+}
+
+#[test]
+fn a_disk_that_loses_power_gets_nobody_fenced() {
+    simulate(16, async || {
+        let farm = Farm::start(8, 6).await;
+        farm.disk.power_off();
+        sleep(ms(random() % 30_000)).await;
+        farm.disk.restart();
+        sleep(ms(25_000)).await;
+        farm.settle().await;
+        assert_eq!(farm.members().len(), 6);
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_the_disk_is_fenced_and_blames_nobody() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 4).await;
+        let victim = farm.node(0);
+        sim::cut(farm.host(0), farm.disk.host());
+        until("it is gone", || farm.node(1).view().standing(victim.me()).is_none()).await;
+        sim::mend_all();
+        until("it has stopped", || victim.why_stopped().is_some()).await;
+        assert_eq!((farm.members(), victim.stats().suspicions_raised), (vec![1, 2, 3], 0));
+    });
+}
+
+#[test]
+fn after_a_total_crash_the_first_mount_recovers_every_slot() {
+    simulate(6, async || {
+        let farm = Farm::format(60).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..60).await;
+        let power_is_lost = random().is_multiple_of(2);
+        for host in (0..60).map(|index| farm.host(index)) {
+            if power_is_lost { host.power_off() } else { host.kill() }
+        }
+        farm.disk.restart();
+        let began = sim::elapsed();
+        farm.mount_all([pick(&[7, 60])]).await;
+        println!("all recovered after {:?}", sim::elapsed() - began);
+        assert!(sim::elapsed() - began < ms(10_000));
+        assert_eq!(farm.replays.borrow().len(), 60);
+        farm.check_nothing_leaks().await;
+    });
+}
+
+#[test]
+fn after_a_total_crash_all_may_mount_at_once() {
+    simulate(4, async || {
+        let farm = Farm::start(40, 40).await;
+        let slots = || (0..40).map(|index| farm.node(index).me().slot).collect::<Vec<_>>();
+        let before = slots();
+        (0..40).for_each(|index| farm.host(index).power_off());
+        farm.disk.restart();
+        farm.mount_all(0..40).await;
+        assert_eq!(slots(), before);
+        farm.check_nothing_leaks().await;
+    });
+}

@@ -1,0 +1,98 @@
+//! Cuts between nodes that all still reach the disk.
+
+use std::rc::Rc;
+
+use allmend_env::sim;
+use allmend_env::sleep;
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+/// A farm, busy or idle, with the wire from `a` to `b` cut wherever `is_cut(a, b)`.
+async fn cut(nodes: usize, is_cut: impl Fn(usize, usize) -> bool) -> Rc<Farm> {
+    let farm = Farm::start(8, nodes).await;
+    farm.chatter.set(pick(&[None, Some(ms(20))]));
+    sleep(ms(500)).await;
+    for (a, b) in
+        (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b))).filter(|(a, b)| a != b && is_cut(*a, *b))
+    {
+        sim::cut(farm.host(a), farm.host(b));
+    }
+    farm
+}
+
+/// Those who are left once the cluster has shrunk to `count`, and has stayed so for a while.
+async fn survivors(farm: &Farm, count: usize) -> Vec<usize> {
+    let took = until("the cluster has shrunk", || farm.members().len() <= count).await + farm.settle().await;
+    println!("the partition ended after {took:?}");
+    farm.chatter.set(Some(ms(20)));
+    sleep(ms(8000)).await;
+    farm.check_nothing_leaks().await;
+    farm.members()
+}
+
+#[test]
+fn the_largest_side_goes_on() {
+    simulate(8, async || {
+        let farm = cut(7, |a, b| (a < 3) != (b < 3)).await;
+        assert_eq!(survivors(&farm, 4).await, [3, 4, 5, 6]);
+    });
+}
+
+#[test]
+fn the_largest_of_three_sides_goes_on_without_a_majority() {
+    simulate(8, async || {
+        let farm = cut(7, |a, b| a.min(4) / 2 != b.min(4) / 2).await;
+        assert_eq!(survivors(&farm, 3).await, [4, 5, 6]);
+    });
+}
+
+#[test]
+fn of_two_equal_sides_one_goes_on() {
+    for nodes in [2, 6] {
+        simulate(6, async || {
+            let farm = cut(nodes, |a, b| a % 2 != b % 2).await;
+            let left = survivors(&farm, nodes / 2).await;
+            assert!(left.len() == nodes / 2 && left.iter().all(|index| index % 2 == left[0] % 2));
+        });
+    }
+}
+
+#[test]
+fn one_node_that_is_deaf_mute_or_both_never_fences_the_farm() {
+    simulate(18, async || {
+        let (is_deaf, is_mute) = pick(&[(true, false), (false, true), (true, true)]);
+        let farm = cut(5, |a, b| (is_mute && a == 0) || (is_deaf && b == 0)).await;
+        assert_eq!(survivors(&farm, 4).await, [1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn a_cut_between_two_nodes_costs_one_of_them() {
+    simulate(8, async || {
+        let farm = cut(6, |a, b| (a, b) == (1, 4)).await;
+        farm.chatter.set(Some(ms(20)));
+        let left = survivors(&farm, 5).await;
+        assert!(left == [0, 1, 2, 3, 5] || left == [0, 2, 3, 4, 5]);
+    });
+}
+
+#[test]
+fn a_partition_that_heals_soon_fences_nobody() {
+    simulate(8, async || {
+        let farm = cut(5, |a, b| (a < 2) != (b < 2)).await;
+        sleep(ms(1800)).await;
+        sim::mend_all();
+        assert_eq!(survivors(&farm, 5).await.len(), 5);
+    });
+}
+
+#[test]
+fn a_partition_ends_even_if_a_node_dies_during_the_survey() {
+    simulate(14, async || {
+        let farm = cut(7, |a, b| (a < 2) != (b < 2)).await;
+        sleep(ms(1500)).await;
+        let victim = pick(&[2, 3, 4, 5, 6]);
+        farm.host(victim).power_off();
+        assert_eq!(survivors(&farm, 4).await, (2..7).filter(|index| *index != victim).collect::<Vec<_>>());
+    });
+}
