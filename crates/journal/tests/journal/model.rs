@@ -83,11 +83,13 @@ impl Model {
         for (addr, before) in lost.into_iter().flatten().rev() {
             let after = match before.clone() {
                 Some(block) => self.blocks.insert(addr, block),
-                None => {
-                    self.free.insert(addr);
-                    self.blocks.remove(&addr)
-                }
+                None => self.blocks.remove(&addr),
             };
+            // A marker is under no lock, and did not come from the free blocks.
+            if before.is_none() && after.as_ref().is_some_and(|block| self.locks.contains_key(&block.owner()))
+            {
+                self.free.insert(addr);
+            }
             for lock in before.iter().chain(&after).filter_map(|block| self.locks.get(&block.owner())) {
                 assert_eq!(lock.holder, Some(node), "a change was lost after its lock was given away");
             }
