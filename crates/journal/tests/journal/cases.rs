@@ -56,6 +56,16 @@ impl Case {
         self.rig.replay(&self.rig.disk, ME).await
     }
 
+    /// The write ends two seconds after it began.
+    async fn free_a_block_during_a_slow_write(&self) -> Lsn {
+        let (journal, block) = (&self.journal, self.block(0));
+        self.commit(&block).await;
+        let slow = SlowRange { offset: block.addr().offset(), bytes: 1, delay_ms: 2000 };
+        self.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
+        assert!(timeout(SECOND, journal.write_home(block.owner())).await.is_err());
+        journal.append(journal.room().await.unwrap(), vec![Change::Forget(block.addr())])
+    }
+
     async fn spoil_sector(&self, position: u64) {
         let offset = self.rig.superblock.journal_area(ME.slot).start + position;
         self.rig.disk.write(offset, vec![0xaa; SECTOR_BYTES].into()).await.unwrap();
@@ -265,13 +275,35 @@ fn a_release_commits_the_freeing_of_a_clean_block() {
 #[test]
 fn closing_waits_for_a_write_to_a_freed_block() {
     case(Config::default(), async |case| {
-        let (journal, block) = (&case.journal, case.block(0));
-        case.commit(&block).await;
-        let slow = SlowRange { offset: block.addr().offset(), bytes: 1, delay_ms: 2000 };
-        case.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
-        assert!(timeout(SECOND, journal.write_home(block.owner())).await.is_err());
-        journal.append(journal.room().await.unwrap(), vec![Change::Forget(block.addr())]);
-        journal.close().await.unwrap();
+        case.free_a_block_during_a_slow_write().await;
+        case.journal.close().await.unwrap();
         assert!(sim::elapsed() > 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_freed_block_is_not_settled_while_a_write_to_it_is_in_flight() {
+    case(Config::default(), async |case| {
+        let lsn = case.free_a_block_during_a_slow_write().await;
+        case.journal.settled(lsn).await.unwrap();
+        assert!(sim::elapsed() > 2 * SECOND);
+    });
+}
+
+#[test]
+fn an_image_does_not_go_home_while_its_commit_is_in_flight() {
+    case(Config::default(), async |case| {
+        let (journal, mut block) = (case.journal.clone(), case.block(0));
+        case.commit(&block).await;
+        sim::on_failpoint(|_, name| match name {
+            "journal.release.before_home" => Some(Fault::Delay(SECOND)),
+            "journal.commit.before_write" => Some(Fault::Delay(60 * SECOND)),
+            _ => None,
+        });
+        spawn(async move { journal.write_home(owner(0)).await });
+        sleep(SECOND / 10).await;
+        scribble(&mut block, 100);
+        assert!(timeout(10 * SECOND, case.commit(&block)).await.is_err());
+        assert_ne!(case.rig.read_home(&case.disk, block.addr()).await, Ok(block));
     });
 }
