@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use allmend_format::{SECTOR_BYTES, Superblock};
 use allmend_iscsi::{Chap, Disk, Options, Url};
 use anyhow::Context;
 
@@ -31,5 +32,12 @@ impl DiskArgs {
     /// Opens a new session.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
         Ok(Disk::connect(&self.url, self.options()?).await?)
+    }
+
+    /// Opens a new session, and reads the superblock of the volume on the disk.
+    pub async fn open_volume(&self) -> anyhow::Result<(Disk, Superblock)> {
+        let disk = self.connect().await?;
+        let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await?)?;
+        Ok((disk, superblock))
     }
 }

@@ -3,9 +3,11 @@
 mod bench;
 mod connect;
 mod disk;
+mod fence;
 mod fsck;
 mod inspect;
 mod size;
+mod status;
 mod torture;
 
 use std::process::ExitCode;
@@ -25,8 +27,10 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Disk(disk::Args),
+    Fence(fence::Args),
     Fsck(fsck::Args),
     Inspect(inspect::Args),
+    Status(status::Args),
     Torture(torture::Args),
 }
 
@@ -35,8 +39,10 @@ impl Command {
         match self {
             Command::Bench(args) => bench::run(args),
             Command::Disk(args) => disk::run(args),
+            Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Inspect(args) => inspect::run(args),
+            Command::Status(args) => status::run(args),
             Command::Torture(args) => torture::run(args),
         }
     }
