@@ -1,1 +1,104 @@
-//! The `fs` layer of Allmend.
+//! The file system: one node's view of a volume, as plain `async` calls.
+//!
+//! Every call takes the cluster locks of the inodes that it touches ([`keys`](Lock)), changes them
+//! in one transaction (`txn`) and leaves the locks cached. When another node wants one, `handoff`
+//! makes the changes durable first. Nothing here deals with a death, apart from adopting the dead
+//! node's ledger: its locks stay withheld until its journal has been replayed.
+//!
+//! A call's future must be polled to its end, and does not yield between fixing its answer and
+//! returning it.
+
+mod acl;
+mod attr;
+mod data;
+mod error;
+mod handoff;
+mod inode;
+mod keys;
+mod mkfs;
+mod mount;
+mod names;
+mod peers;
+mod space;
+mod stats;
+mod store;
+mod tree;
+mod txn;
+mod types;
+mod xattr;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use allmend_cluster::Cluster;
+use allmend_format::{Block, BlockAddr, Superblock};
+use allmend_iscsi::Disk;
+use allmend_journal::Journal;
+use allmend_locks::{Key, Locks};
+use hashlink::LruCache;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+
+pub use allmend_format::inode::{FileKind, Time};
+pub use allmend_format::{FileId, Plan};
+pub use data::Handle;
+pub use error::{Error, Result, VolumeError};
+pub use keys::Lock;
+pub use mkfs::{mkfs, read_superblock};
+pub use mount::Config;
+pub use stats::{FsStats, Stats};
+pub use types::*;
+
+/// A mounted volume.
+pub struct Fs {
+    this: Weak<Fs>,
+    superblock: Superblock,
+    disk: Disk,
+    cluster: Cluster,
+    journal: Journal,
+    locks: Locks,
+    kernel: RefCell<Option<Rc<dyn KernelCache>>>,
+    life: mount::Life,
+
+    inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
+    nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
+    /// The locks that are being given up. What rests on them may be answered, but not cached.
+    recalling: RefCell<FxHashSet<Key>>,
+    open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
+    buffered: data::Buffered,
+    hints: names::Hints,
+    /// For the next file's id.
+    serial: Cell<u32>,
+
+    ledger: RefCell<space::Ledger>,
+    pool: Rc<space::Pool>,
+    orphans: space::Orphans,
+    census: space::Census,
+
+    counters: stats::Counters,
+}
+
+impl Fs {
+    /// The root directory.
+    pub fn root(&self) -> FileId {
+        self.superblock.root()
+    }
+
+    /// This node's membership.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// This node's locks. [`Lock::from_key`] says what a key stands for.
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    /// Has `kernel` forget what a lock covers, before the lock is given up.
+    pub fn set_kernel_cache(&self, kernel: Rc<dyn KernelCache>) {
+        self.kernel.replace(Some(kernel));
+    }
+
+    fn strong(&self) -> Rc<Self> {
+        self.this.upgrade().expect("a call is running on it")
+    }
+}

@@ -1,0 +1,98 @@
+//! POSIX ACLs. The kernel enforces them; what is left is to keep them in step with the mode, and to
+//! hand a directory's default down to what is made in it.
+//!
+//! They are stored as Linux passes them: a version, then entries of tag, permissions and id.
+
+use allmend_format::inode::FileKind;
+
+use crate::txn::Edit;
+use crate::{Error, Result};
+
+pub const ACCESS: &[u8] = b"system.posix_acl_access";
+pub const DEFAULT: &[u8] = b"system.posix_acl_default";
+
+const VERSION: [u8; 4] = 2u32.to_le_bytes();
+const ENTRY_BYTES: usize = 8;
+
+/// Keeps a new directory, which gets two copies, within one transaction.
+const BYTES_MAX: usize = 8192;
+
+const OWNER: u8 = 0x01;
+const GROUP: u8 = 0x04;
+const MASK: u8 = 0x10;
+const OTHERS: u8 = 0x20;
+
+/// An ACL that has the entries that the mode mirrors.
+pub struct Acl {
+    bytes: Vec<u8>,
+    /// Where the permissions of the owner, the group class and the others are, in the mode's order.
+    classes: [usize; 3],
+}
+
+impl Acl {
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let entries = bytes.strip_prefix(&VERSION).filter(|entries| entries.len() % ENTRY_BYTES == 0);
+        let entries = entries.filter(|_| bytes.len() <= BYTES_MAX).ok_or(Error::Invalid)?;
+        let find = |tag| {
+            let index = entries.chunks(ENTRY_BYTES).position(|entry| entry[..2] == [tag, 0]);
+            index.map(|index| VERSION.len() + index * ENTRY_BYTES + 2).ok_or(Error::Invalid)
+        };
+        Ok(Self {
+            bytes: bytes.to_vec(),
+            classes: [find(OWNER)?, find(MASK).or(find(GROUP))?, find(OTHERS)?],
+        })
+    }
+
+    fn permissions(&self) -> u32 {
+        self.classes.iter().fold(0, |permissions, at| permissions << 3 | u32::from(self.bytes[*at] & 7))
+    }
+
+    fn set_permissions(&mut self, permissions: u32) {
+        for (at, shift) in self.classes.into_iter().zip([6, 3, 0]) {
+            self.bytes[at] = (permissions >> shift & 7) as u8;
+        }
+    }
+
+    /// Whether it says more than a mode can.
+    fn is_extended(&self) -> bool {
+        self.bytes.len() > VERSION.len() + self.classes.len() * ENTRY_BYTES
+    }
+}
+
+impl Edit<'_> {
+    /// Gives a file that has none the access ACL `bytes`, and the permissions that go with it.
+    pub async fn set_access_acl(&mut self, bytes: &[u8]) -> Result<()> {
+        if bytes.len() <= VERSION.len() {
+            return Ok(());
+        }
+        let acl = Acl::parse(bytes)?;
+        let special = self.fields().mode.get() & !0o777;
+        self.set_permissions(special | acl.permissions());
+        if acl.is_extended() { self.insert_xattr(ACCESS, bytes).await } else { Ok(()) }
+    }
+
+    /// Gives a directory that has none the default ACL `bytes`.
+    pub async fn set_default_acl(&mut self, bytes: &[u8]) -> Result<()> {
+        if bytes.len() <= VERSION.len() {
+            return Ok(());
+        }
+        self.insert_xattr(DEFAULT, &Acl::parse(bytes)?.bytes).await
+    }
+
+    /// After a change of the permissions.
+    pub async fn fit_acl_to_mode(&mut self) -> Result<()> {
+        let Some(bytes) = self.tree.xattr(ACCESS).await? else { return Ok(()) };
+        let mut acl = Acl::parse(&bytes)?;
+        acl.set_permissions(self.fields().mode.get());
+        self.remove_xattr(ACCESS).await?;
+        self.insert_xattr(ACCESS, &acl.bytes).await
+    }
+
+    /// Applies a directory's default ACL to this new file.
+    pub async fn inherit_acl(&mut self, default: &[u8]) -> Result<()> {
+        let mut acl = Acl::parse(default)?;
+        acl.set_permissions(acl.permissions() & self.fields().mode.get());
+        self.set_access_acl(&acl.bytes).await?;
+        if self.fields().kind() == FileKind::Directory { self.set_default_acl(default).await } else { Ok(()) }
+    }
+}

@@ -1,0 +1,70 @@
+//! Reading and setting a file's attributes. Who may do so is for the kernel to say.
+
+use allmend_format::FileId;
+use allmend_format::inode::PERMISSION_BITS;
+
+use crate::inode::now;
+use crate::txn::Edit;
+use crate::{Attr, Fs, Result, SetAttr};
+
+impl Fs {
+    /// The attributes of `file`.
+    pub async fn getattr(&self, file: FileId) -> Result<Attr> {
+        Ok(self.attr(&*self.shared(file).await?))
+    }
+
+    /// Changes the attributes of `file`, and returns them.
+    pub async fn setattr(&self, file: FileId, change: SetAttr) -> Result<Attr> {
+        if change.size.is_some() {
+            self.room_to_unlink().await?;
+        }
+        self.with_space(async |space| {
+            let locked = match change.size {
+                Some(_) => self.growable(file).await?,
+                None => self.exclusive(file).await?,
+            };
+            // A later write-back would stamp its own time over the one set here.
+            self.write_back(&locked).await?;
+            if let Some(size) = change.size {
+                Box::pin(self.resize(&locked, size, space, async |edit| edit.set_attributes(change).await))
+                    .await?;
+            } else {
+                let mut edit = Edit::new(self, &locked, space);
+                edit.set_attributes(change).await?;
+                self.commit([edit]).await?;
+            }
+            Ok(self.attr(&locked))
+        })
+        .await
+    }
+}
+
+impl Edit<'_> {
+    async fn set_attributes(&mut self, change: SetAttr) -> Result<()> {
+        if let Some(permissions) = change.permissions {
+            self.set_permissions(permissions);
+            self.fit_acl_to_mode().await?;
+        }
+        let fields = self.fields();
+        if change.drop_privileges {
+            fields.mode = without_privileges(fields.mode.get()).into();
+        }
+        fields.uid = change.uid.map_or(fields.uid, Into::into);
+        fields.gid = change.gid.map_or(fields.gid, Into::into);
+        fields.accessed = change.accessed.unwrap_or(fields.accessed);
+        fields.modified = change.modified.unwrap_or(fields.modified);
+        fields.changed = now();
+        Ok(())
+    }
+
+    pub fn set_permissions(&mut self, permissions: u32) {
+        let mode = &mut self.fields().mode;
+        *mode = (mode.get() & !PERMISSION_BITS | permissions & PERMISSION_BITS).into();
+    }
+}
+
+/// `mode` as it is after an unprivileged write.
+pub(crate) fn without_privileges(mode: u32) -> u32 {
+    let set_gid = if mode & libc::S_IXGRP != 0 { libc::S_ISGID } else { 0 };
+    mode & !(libc::S_ISUID | set_gid)
+}

@@ -1,0 +1,118 @@
+//! Writes that have returned but are not on the disk yet.
+//!
+//! A file has a buffer only while this node holds its lock exclusively. The buffer holds whole
+//! blocks, zero past the file's size, and the space that writing them back can take at worst.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use allmend_env::{self as env, Instant};
+use allmend_format::FileId;
+use allmend_format::inode::Time;
+use tokio::sync::Notify;
+
+use super::{BLOCK, overlay};
+use crate::Fs;
+use crate::inode::{Exclusive, now};
+use crate::space::Reservation;
+
+pub(crate) struct Buffer {
+    /// Runs of consecutive blocks, by the number of the first.
+    pub(super) runs: BTreeMap<u64, Vec<u8>>,
+    pub(super) space: Reservation,
+    /// The size that the file will have.
+    pub size: u64,
+    pub modified: Time,
+    /// How many blocks it holds.
+    pub(super) blocks: u64,
+    /// How many of them have no place on the disk yet.
+    pub new_blocks: u64,
+}
+
+/// All of this node's buffers.
+#[derive(Default)]
+pub(crate) struct Buffered {
+    pub blocks: Cell<u64>,
+    pub new_blocks: Cell<u64>,
+    /// When each was started, oldest first. Most have been written back before their turn comes.
+    pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
+    pub(super) stirred: Notify,
+}
+
+impl Buffer {
+    pub(super) fn has(&self, block: u64) -> bool {
+        self.run_before(block).is_some_and(|run| run.contains(&block))
+    }
+
+    pub(super) fn is_all_new(&self) -> bool {
+        self.new_blocks == self.blocks
+    }
+
+    /// Whether `block` would join a run and not start one.
+    pub(super) fn adjoins(&self, block: u64) -> bool {
+        self.run_before(block).is_some_and(|run| block <= run.end)
+    }
+
+    /// Lays what the buffer has over `bytes`, which were read at `offset`.
+    pub(super) fn overlay(&self, bytes: &mut [u8], offset: u64) {
+        let first = self.run_before(offset / BLOCK).map_or(0, |run| run.start);
+        for (start, run) in self.runs.range(first..(offset + bytes.len() as u64).div_ceil(BLOCK).max(first)) {
+            overlay(bytes, offset, run, start * BLOCK);
+        }
+    }
+
+    /// Stores `data`. The rest of any block that it did not have yet becomes zeros.
+    pub(super) fn put(&mut self, mut offset: u64, mut data: &[u8]) {
+        while !data.is_empty() {
+            let block = offset / BLOCK;
+            let start = self.run_before(block).filter(|run| block <= run.end).map_or(block, |run| run.start);
+            let next = self.runs.range(block + 1..).next().map_or(u64::MAX, |(next, _)| next * BLOCK);
+            let (piece, rest) =
+                data.split_at(data.len().min((next - offset).try_into().unwrap_or(usize::MAX)));
+            let run = self.runs.entry(start).or_default();
+            let (at, before) = ((offset - start * BLOCK) as usize, run.len());
+            run.reserve((at + piece.len()).next_multiple_of(BLOCK as usize).saturating_sub(before));
+            run.resize(before.max(at), 0);
+            let (over, past) = piece.split_at(piece.len().min(run.len() - at));
+            run[at..][..over.len()].copy_from_slice(over);
+            run.extend_from_slice(past);
+            run.resize(run.len().next_multiple_of(BLOCK as usize), 0);
+            self.blocks += (run.len() - before) as u64 / BLOCK;
+            (offset, data) = (offset + piece.len() as u64, rest);
+        }
+    }
+
+    /// The blocks of the last run that starts at or below `block`.
+    fn run_before(&self, block: u64) -> Option<Range<u64>> {
+        self.runs.range(..=block).next_back().map(|(start, run)| *start..start + run.len() as u64 / BLOCK)
+    }
+}
+
+impl Fs {
+    /// Lets `change` work on the file's buffer, which is started if need be.
+    pub(super) fn change_buffer(&self, locked: &Exclusive, change: impl FnOnce(&mut Buffer)) {
+        let (all, mut buffer) = (&self.buffered, locked.buffer.borrow_mut());
+        let buffer = buffer.get_or_insert_with(|| {
+            let mut started = all.started.borrow_mut();
+            if started.is_empty() {
+                all.stirred.notify_one();
+            }
+            started.push_back((env::now(), locked.id));
+            let (space, size) = (Reservation::empty(&self.pool), locked.fields().size.get());
+            Box::new(Buffer { runs: BTreeMap::new(), space, size, modified: now(), blocks: 0, new_blocks: 0 })
+        });
+        let (blocks, new_blocks) = (buffer.blocks, buffer.new_blocks);
+        change(buffer);
+        all.blocks.update(|sum| sum + buffer.blocks - blocks);
+        all.new_blocks.update(|sum| sum + buffer.new_blocks - new_blocks);
+    }
+
+    /// Takes the buffer off the file, to be written back or dropped.
+    pub(crate) fn take_buffer(&self, locked: &Exclusive) -> Option<Box<Buffer>> {
+        let buffer = locked.buffer.take()?;
+        self.buffered.blocks.update(|sum| sum - buffer.blocks);
+        self.buffered.new_blocks.update(|sum| sum - buffer.new_blocks);
+        Some(buffer)
+    }
+}

@@ -1,0 +1,101 @@
+//! Open files.
+//!
+//! While a file is open this node pins its lock. The pin conflicts with nothing and outlives the
+//! lock, and no node frees an unlinked file that is pinned.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use allmend_env::{Bug, failpoint, planted};
+use allmend_format::FileId;
+use allmend_locks::Pin;
+
+use crate::inode::Shared;
+use crate::{Attr, Error, Fs, Result};
+
+/// What all handles on one file share.
+pub(crate) struct OpenFile {
+    file: FileId,
+    fs: Weak<Fs>,
+    /// How many write-backs have failed, and the last one's reason.
+    failures: RefCell<(u32, Option<Error>)>,
+    _pin: Pin,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let Some(fs) = self.fs.upgrade() {
+            fs.open_files.borrow_mut().remove(&self.file);
+        }
+    }
+}
+
+/// An open file. Dropping it closes the file, without the promises of [`Fs::flush`].
+pub struct Handle {
+    open: Rc<OpenFile>,
+    /// The failures that this handle has reported, or that came before it.
+    failures_seen: Cell<u32>,
+}
+
+impl Handle {
+    /// The file that is open.
+    pub fn file(&self) -> FileId {
+        self.open.file
+    }
+}
+
+impl Fs {
+    /// Opens `file`, which from now on survives its last unlink on any node.
+    pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
+        let locked = self.shared(file).await?;
+        Ok((self.handle(&locked), self.attr(&locked)))
+    }
+
+    /// What `close` and `fsync` do: returns once the file's contents and attributes, and the names
+    /// that lead to it, are durable. Fails if a write since the last call was lost.
+    pub async fn flush(&self, handle: &Handle) -> Result<()> {
+        if planted(Bug::CloseWithoutCommit) {
+            return Ok(());
+        }
+        self.write_back_if_buffered(handle.file()).await.ok();
+        failpoint("fs.flush.before_commit").await;
+        // Whatever other nodes did to the file or its names was durable before this node saw it.
+        self.journal.durable(self.journal.last()).await?;
+        let (count, reason) = &*handle.open.failures.borrow();
+        match reason {
+            Some(reason) if handle.failures_seen.replace(*count) != *count => Err(reason.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn handle(&self, locked: &Shared) -> Handle {
+        let open = self.open_file(locked.id).unwrap_or_else(|| {
+            let open = Rc::new(OpenFile {
+                file: locked.id,
+                fs: self.this.clone(),
+                failures: RefCell::default(),
+                _pin: locked.guard().pin(),
+            });
+            self.open_files.borrow_mut().insert(locked.id, Rc::downgrade(&open));
+            open
+        });
+        let failures_seen = Cell::new(open.failures.borrow().0);
+        Handle { open, failures_seen }
+    }
+
+    pub(crate) fn is_open(&self, file: FileId) -> bool {
+        self.open_files.borrow().contains_key(&file)
+    }
+
+    /// Has the next flush of each handle on `file` fail.
+    pub(super) fn report_lost_writes(&self, file: FileId, error: &Error) {
+        tracing::error!("buffered writes to inode {file} are lost: {error}");
+        if let Some(open) = self.open_file(file) {
+            open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
+        }
+    }
+
+    fn open_file(&self, file: FileId) -> Option<Rc<OpenFile>> {
+        self.open_files.borrow().get(&file)?.upgrade()
+    }
+}

@@ -1,0 +1,140 @@
+//! Which blocks of a file lie where on the disk.
+
+use std::ops::{ControlFlow, Range};
+
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::item::{CONTENT, Mapping, XATTR_PLACE_KEYS, XATTRS};
+use allmend_format::{Damage, Extent};
+
+use super::BLOCK;
+use crate::Result;
+use crate::tree::Tree;
+use crate::txn::{Edit, Fate};
+
+impl Tree<'_> {
+    /// Shows `visit` the whole of each mapping that ends past block `from`, in order, until it breaks.
+    pub async fn scan_mappings<T>(
+        &self,
+        from: u64,
+        mut visit: impl FnMut(Mapping) -> ControlFlow<T>,
+    ) -> Result<Option<T>> {
+        if self.root.inode().has(Flag::Inline) {
+            return Ok(None);
+        }
+        let mut end = 0;
+        let decode = |key, value: &[u8]| {
+            let mapping = Mapping::decode(key, value, &self.fs.superblock)?;
+            if mapping.index < std::mem::replace(&mut end, mapping.end()) {
+                return Err(Damage::Malformed("its mappings overlap"));
+            }
+            Ok(visit(mapping))
+        };
+        self.scan(from..=*CONTENT.end(), decode).await
+    }
+
+    /// What is mapped of `blocks`.
+    pub async fn mappings(&self, blocks: Range<u64>) -> Result<Vec<Mapping>> {
+        let mut found = Vec::new();
+        let collect = |mapping: Mapping| {
+            found.extend(mapping.clip(blocks.start, blocks.end));
+            if mapping.end() < blocks.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        self.scan_mappings(blocks.start, collect).await?;
+        Ok(found)
+    }
+
+    /// The whole of the first mapping that ends past block `from`.
+    pub async fn next_mapping(&self, from: u64) -> Result<Option<Mapping>> {
+        self.scan_mappings(from, ControlFlow::Break).await
+    }
+}
+
+impl Edit<'_> {
+    /// Maps blocks that are a hole, joining them to the mapping before if they continue it.
+    pub async fn map(&mut self, mut mapping: Mapping) -> Result<()> {
+        if let Some(before) = self.tree.next_mapping(mapping.index.saturating_sub(1)).await?
+            && (before.end(), before.extent.end(), before.written)
+                == (mapping.index, mapping.extent.start, mapping.written)
+        {
+            self.remove(before.key()).await?;
+            mapping =
+                Mapping { extent: Extent::between(before.extent.start, mapping.extent.end()), ..before };
+        }
+        self.insert(mapping.key(), &mapping.encode()).await
+    }
+
+    /// Makes a hole of the first mapped stretch within `blocks`, and returns it. The caller frees it
+    /// or maps it again. This needs space only to cut the middle out of a mapping.
+    pub async fn unmap_next(&mut self, blocks: Range<u64>) -> Result<Option<Mapping>> {
+        let Some(whole) = self.tree.next_mapping(blocks.start).await? else { return Ok(None) };
+        let Some(cut) = whole.clip(blocks.start, blocks.end) else { return Ok(None) };
+        match (whole.clip(0, cut.index), whole.clip(cut.end(), u64::MAX)) {
+            (None, None) => self.remove(whole.key()).await?,
+            (Some(rest), None) | (None, Some(rest)) => {
+                self.rewrite(whole.key(), rest.key(), &rest.encode()).await?
+            }
+            (Some(before), Some(after)) => {
+                self.rewrite(whole.key(), after.key(), &after.encode()).await?;
+                self.insert(before.key(), &before.encode()).await?;
+            }
+        }
+        Ok(Some(cut))
+    }
+
+    /// Frees what is mapped of `blocks`, as far as one transaction goes. True if that was all.
+    pub async fn free_blocks(&mut self, blocks: Range<u64>) -> Result<bool> {
+        while !self.is_full() {
+            match self.unmap_next(blocks.clone()).await? {
+                Some(cut) => self.free(cut.extent),
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Frees blocks past the size. If some are left over, the file is marked and listed as trimming.
+    pub async fn trim(&mut self) -> Result<()> {
+        let (size, was_trimming) = (self.fields().size.get(), self.fields().has(Flag::Trimming));
+        let done = self.free_blocks(size.div_ceil(BLOCK)..u64::MAX).await?;
+        if done == was_trimming {
+            self.set_trimming(!done);
+        }
+        if done && size == 0 {
+            self.fields().set(Flag::Inline, true);
+            self.fields().set(Flag::Sparse, false);
+        }
+        Ok(())
+    }
+
+    /// Marks the file as having written blocks past its size, or as no longer having any.
+    pub fn set_trimming(&mut self, trimming: bool) {
+        self.fields().set(Flag::Trimming, trimming);
+        // An unlinked file stays listed until it is deleted.
+        if trimming {
+            self.fate = Fate::Listed;
+        } else if self.fields().links != 0 {
+            self.fate = Fate::Unlisted;
+        }
+    }
+
+    /// Frees what a deleted file owns, as far as one transaction goes. True if that was all.
+    pub async fn empty(&mut self) -> Result<bool> {
+        if self.fields().kind() == FileKind::Regular && !self.fields().has(Flag::Inline) {
+            self.fields().size = 0.into();
+            self.fields().set(Flag::Trimming, true);
+            if !self.free_blocks(0..u64::MAX).await? {
+                return Ok(false);
+            }
+            self.fields().set(Flag::Trimming, false);
+        }
+        // Attributes go whole, and inline bytes last, so that every step leaves a sound file.
+        while self.tree.root.node().level() > 0 {
+            match self.tree.first(XATTRS).await? {
+                Some(_) if self.is_full() => return Ok(false),
+                Some(key) => self.remove_all(key..=key | (XATTR_PLACE_KEYS - 1)).await?,
+                None => self.remove_all(CONTENT).await?,
+            }
+        }
+        Ok(true)
+    }
+}

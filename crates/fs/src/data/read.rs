@@ -1,0 +1,110 @@
+//! Reading: what is on the disk, under what is in the buffer, up to the size.
+
+use std::ops::{ControlFlow, Range};
+
+use allmend_format::FileId;
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::item::Mapping;
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use super::{BLOCK, blocks_of, overlay};
+use crate::inode::Shared;
+use crate::tree::Tree;
+use crate::{Error, Fs, Handle, Result, Seek};
+
+impl Fs {
+    /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
+    pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+        let locked = self.shared(handle.file()).await?;
+        locked.expect_regular()?;
+        let end = offset.saturating_add(length as u64).min(locked.size());
+        if offset >= end {
+            return Ok(Bytes::new());
+        }
+        let stored = self.read_stored(&locked, offset..end).await?;
+        Ok(match &*locked.buffer.borrow() {
+            None => stored,
+            Some(buffer) => {
+                let mut bytes = Vec::from(stored);
+                buffer.overlay(&mut bytes, offset);
+                bytes.into()
+            }
+        })
+    }
+
+    /// Where the symbolic link `file` points.
+    pub async fn readlink(&self, file: FileId) -> Result<Bytes> {
+        let locked = self.shared(file).await?;
+        if locked.kind() != FileKind::Symlink || !locked.fields().has(Flag::Inline) {
+            return Err(Error::Invalid);
+        }
+        Ok(Tree::of(self, &locked).inline_bytes().await?.into())
+    }
+
+    /// The first offset from `offset` on that is data, or that is in a hole.
+    pub async fn seek(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
+        let mut locked = self.shared(handle.file()).await?;
+        if locked.buffer.borrow().is_some() {
+            drop(locked);
+            locked = self.written_back(handle.file()).await?.into();
+        }
+        locked.expect_regular()?;
+        let size = locked.size();
+        let (tree, mut block) = (Tree::of(self, &locked), offset / BLOCK);
+        let found = match seek {
+            _ if offset >= size => None,
+            Seek::Data if !locked.fields().has(Flag::Sparse) => Some(offset),
+            Seek::Hole if !locked.fields().has(Flag::Sparse) => Some(size),
+            Seek::Data => {
+                let first_written = |mapping: Mapping| match mapping.written {
+                    true => ControlFlow::Break(offset.max(mapping.index * BLOCK)),
+                    false => ControlFlow::Continue(()),
+                };
+                tree.scan_mappings(block, first_written).await?.filter(|found| *found < size)
+            }
+            Seek::Hole => {
+                let skip_written = |mapping: Mapping| {
+                    if !mapping.written || mapping.index > block {
+                        return ControlFlow::Break(());
+                    }
+                    block = mapping.end();
+                    ControlFlow::Continue(())
+                };
+                tree.scan_mappings(offset / BLOCK, skip_written).await?;
+                Some((block * BLOCK).clamp(offset, size))
+            }
+        };
+        found.ok_or(Error::PastEnd)
+    }
+
+    /// `bytes` of the file as of its last transaction, with zeros in holes and past its size.
+    pub(super) async fn read_stored(&self, locked: &Shared, bytes: Range<u64>) -> Result<Bytes> {
+        let tree = Tree::of(self, locked);
+        let stored = bytes.start..bytes.end.min(locked.fields().size.get());
+        let pieces = if stored.is_empty() {
+            Vec::new()
+        } else if locked.fields().has(Flag::Inline) {
+            vec![(0, Bytes::from(tree.inline_bytes().await?))]
+        } else {
+            let written =
+                tree.mappings(blocks_of(stored.clone())).await?.into_iter().filter(|mapping| mapping.written);
+            let read = async |mapping: Mapping| {
+                self.read_extent(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
+            };
+            try_join_all(written.map(read)).await?
+        };
+        if let [(offset, data)] = &pieces[..]
+            && stored == bytes
+            && *offset <= bytes.start
+            && bytes.end <= offset + data.len() as u64
+        {
+            return Ok(data.slice((bytes.start - offset) as usize..(bytes.end - offset) as usize));
+        }
+        let mut whole = vec![0; (bytes.end - bytes.start) as usize];
+        for (offset, data) in pieces {
+            overlay(&mut whole[..(stored.end - stored.start) as usize], bytes.start, &data, offset);
+        }
+        Ok(whole.into())
+    }
+}

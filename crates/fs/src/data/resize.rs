@@ -1,0 +1,169 @@
+//! Changing which blocks a file has without writing to it: truncating, preallocating and punching.
+
+use std::ops::Range;
+
+use allmend_env::failpoint;
+use allmend_format::inode::{Flag, SIZE_MAX};
+use allmend_format::item::Mapping;
+
+use super::{BLOCK, blocks_of};
+use crate::inode::{Exclusive, now};
+use crate::space::Reservation;
+use crate::txn::Edit;
+use crate::{Allocate, Error, Fs, Handle, Result};
+
+/// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
+const STEP_BLOCKS: u64 = 32 * 1024;
+
+impl Fs {
+    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. A crash or a full
+    /// volume may leave a part of the range done; the size changes only at the end.
+    pub async fn allocate(
+        &self,
+        handle: &Handle,
+        allocate: Allocate,
+        offset: u64,
+        length: u64,
+    ) -> Result<()> {
+        let end = offset.checked_add(length).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
+        if matches!(allocate, Allocate::Reserve { .. }) && length / BLOCK > self.superblock.space_blocks() {
+            return Err(Error::NoSpace);
+        }
+        self.room_to_unlink().await?;
+        let mut from = Some(offset);
+        while let Some(start) = from {
+            let step = async |space: &Reservation| {
+                let locked = self.growable(handle.file()).await?;
+                self.write_back(&locked).await?;
+                match allocate {
+                    Allocate::Reserve { keep_size } => {
+                        self.reserve_step(&locked, start..end, keep_size, space).await
+                    }
+                    Allocate::Punch => self.punch_step(&locked, start..end, space).await,
+                }
+            };
+            from = self.with_space(step).await?;
+        }
+        Ok(())
+    }
+
+    /// Sets the size of a file with an empty buffer, and lets `finish` add to the same transaction.
+    pub(crate) async fn resize(
+        &self,
+        locked: &Exclusive,
+        size: u64,
+        space: &Reservation,
+        finish: impl AsyncFnOnce(&mut Edit<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let old_size = locked.size();
+        if size > old_size {
+            self.stage(locked, size, &[], space).await?;
+            self.write_back(locked).await?;
+        }
+        let mut edit = Edit::new(self, locked, space);
+        if size < old_size && edit.fields().has(Flag::Inline) {
+            let bytes = edit.tree.inline_bytes().await?;
+            edit.set_inline_bytes(&bytes[..size as usize]).await?;
+        } else if size <= old_size && !edit.fields().has(Flag::Inline) {
+            edit.fields().size = size.into();
+            edit.trim().await?;
+        }
+        edit.touch(now());
+        finish(&mut edit).await?;
+        failpoint("fs.truncate.before_commit").await;
+        let lsn = self.commit([edit]).await?;
+        if size < old_size && size > 0 {
+            locked.shortened.set(Some(lsn));
+        }
+        failpoint("fs.truncate.after_commit").await;
+        Ok(())
+    }
+
+    /// Fills the first hole in `bytes`, or some of it. Returns where to go on, if there is more.
+    async fn reserve_step(
+        &self,
+        locked: &Exclusive,
+        bytes: Range<u64>,
+        keep_size: bool,
+        space: &Reservation,
+    ) -> Result<Option<u64>> {
+        if locked.fields().has(Flag::Inline) {
+            self.move_out_of_line(locked, space).await?;
+        }
+        let mut edit = Edit::new(self, locked, space);
+        let Range { start: mut index, end } = blocks_of(bytes.clone());
+        let mut next = edit.tree.next_mapping(index).await?;
+        while let Some(mapping) = next.filter(|mapping| mapping.index <= index && index < end) {
+            index = mapping.end();
+            next = edit.tree.next_mapping(index).await?;
+        }
+        if index >= end {
+            if !keep_size && bytes.end > locked.size() {
+                self.resize(locked, bytes.end, space, async |_| Ok(())).await?;
+            }
+            return Ok(None);
+        }
+        let hole_end = next.map_or(end, |next| next.index.min(end));
+        let claim = space.claim_run((hole_end - index).min(STEP_BLOCKS), None)?;
+        let mapping = Mapping { index, extent: claim.extent(), written: false };
+        edit.take(claim);
+        edit.map(mapping).await?;
+        edit.fields().changed = now();
+        self.commit([edit]).await?;
+        Ok(Some(bytes.end.min(mapping.end() * BLOCK)))
+    }
+
+    /// Gives an inline file's bytes a block, so that it can have mappings.
+    async fn move_out_of_line(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
+        let mut edit = Edit::new(self, locked, space);
+        let size = locked.size();
+        edit.set_inline_bytes(&[]).await?;
+        edit.fields().size = size.into();
+        edit.fields().set(Flag::Inline, false);
+        if size > 0 {
+            let claim = space.claim_run(1, None)?;
+            self.disk.write(claim.extent().start.offset(), self.read_stored(locked, 0..BLOCK).await?).await?;
+            edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
+            edit.take(claim);
+        }
+        self.commit([edit]).await.map(drop)
+    }
+
+    /// Frees whole blocks of `bytes` for one transaction, and at the last zeroes the edges. Returns
+    /// where to go on, if there is more.
+    async fn punch_step(
+        &self,
+        locked: &Exclusive,
+        bytes: Range<u64>,
+        space: &Reservation,
+    ) -> Result<Option<u64>> {
+        let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
+        let is_inline = locked.fields().has(Flag::Inline);
+        if !inner.is_empty() && !is_inline {
+            let mut edit = Edit::new(self, locked, space);
+            let done = edit.free_blocks(inner.clone()).await?;
+            edit.fields().set(Flag::Sparse, true);
+            edit.touch(now());
+            self.commit([edit]).await?;
+            if !done {
+                return Ok(Some(bytes.start));
+            }
+        }
+        let edges = match inner.is_empty() || is_inline {
+            true => [bytes, 0..0],
+            false => [bytes.start..inner.start * BLOCK, inner.end * BLOCK..bytes.end],
+        };
+        for edge in edges
+            .map(|edge| edge.start..edge.end.min(locked.size()))
+            .into_iter()
+            .filter(|edge| !edge.is_empty())
+        {
+            let old = self.read_stored(locked, edge.clone()).await?;
+            if old.iter().any(|byte| *byte != 0) {
+                self.stage(locked, edge.start, &vec![0; old.len()], space).await?;
+            }
+        }
+        self.write_back(locked).await?;
+        Ok(None)
+    }
+}

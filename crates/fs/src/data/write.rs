@@ -1,0 +1,167 @@
+//! Writing into the buffer, with all the space that this can come to need.
+
+use std::ops::Range;
+
+use allmend_format::FileId;
+use allmend_format::inode::{Flag, SIZE_MAX};
+use allmend_format::item::Mapping;
+
+use super::{BLOCK, blocks_of};
+use crate::attr::without_privileges;
+use crate::inode::{Exclusive, now};
+use crate::space::Reservation;
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Error, Fs, Handle, Result, WriteAt};
+
+/// A writer writes its file back once it has buffered this much, or the node has.
+const FILE_BLOCKS_MAX: u64 = 1024;
+const NODE_BLOCKS_MAX: u64 = 16 * 1024;
+
+/// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
+const MAPPINGS_PER_SPLIT: u64 = 32;
+
+impl Fs {
+    /// Writes all of `data`, as one, and returns the offset that it went to. Every node sees it from
+    /// now on; it is durable after [`Fs::flush`].
+    pub async fn write(
+        &self,
+        handle: &Handle,
+        at: WriteAt,
+        data: &[u8],
+        drop_privileges: bool,
+    ) -> Result<u64> {
+        self.with_space(async |space| {
+            let locked = self.growable(handle.file()).await?;
+            let offset = match at {
+                WriteAt::Offset(offset) => offset,
+                WriteAt::End => locked.size(),
+            };
+            if data.is_empty() {
+                return Ok(offset);
+            }
+            let mode = locked.fields().mode.get();
+            if drop_privileges && without_privileges(mode) != mode {
+                let mut edit = Edit::new(self, &locked, space);
+                edit.fields().mode = without_privileges(mode).into();
+                self.commit([edit]).await?;
+            }
+            self.stage(&locked, offset, data, space).await?;
+            let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
+            if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
+                Box::pin(self.write_back(&locked)).await?;
+            }
+            Ok(offset)
+        })
+        .await
+    }
+
+    /// Locks a regular file, and sees to it that no old contents lie past its size.
+    pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
+        loop {
+            let locked = self.exclusive(file).await?;
+            locked.expect_regular()?;
+            if !locked.fields().has(Flag::Trimming) {
+                return Ok(locked);
+            }
+            let space = Reservation::empty(&self.pool);
+            let mut edit = Edit::new(self, &locked, &space);
+            Box::pin(edit.trim()).await?;
+            Box::pin(self.commit([edit])).await?;
+            drop(locked);
+            self.room_to_free().await?;
+        }
+    }
+
+    /// Puts `data` in the buffer, and grows the file to at least its end even if it is empty.
+    /// If this fails, nothing has changed.
+    pub(super) async fn stage(
+        &self,
+        locked: &Exclusive,
+        offset: u64,
+        data: &[u8],
+        space: &Reservation,
+    ) -> Result<()> {
+        let end =
+            offset.checked_add(data.len() as u64).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
+        let blocks = if data.is_empty() { 0..0 } else { blocks_of(offset..end) };
+        let merged = self.blocks_to_merge(locked, offset..end).await?;
+
+        let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(self, locked), 0, 0);
+        let apart = merged.iter().filter(|block| !blocks.contains(block)).map(|block| *block..block + 1);
+        for stretch in apart.chain([blocks.clone()]).filter(|stretch| !stretch.is_empty()) {
+            let cost = self.cost_of(locked, &tree, stretch).await?;
+            (new_blocks, tree_blocks) = (new_blocks + cost.0, tree_blocks + cost.1);
+        }
+        if locked.fields().has(Flag::Inline) && locked.buffer.borrow().is_none() {
+            // Three chunks, each of which may split a node on every level.
+            tree_blocks += 3 * split_blocks(&tree);
+        }
+        space.ensure(new_blocks + tree_blocks)?;
+
+        let mut old = Vec::new();
+        for block in merged {
+            old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
+        }
+        self.change_buffer(locked, |buffer| {
+            old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
+            buffer.put(offset, data);
+            (buffer.size, buffer.modified) = (buffer.size.max(end), now());
+            buffer.new_blocks += new_blocks;
+            space.transfer(new_blocks + tree_blocks, &buffer.space);
+        });
+        Ok(())
+    }
+
+    /// The blocks whose stored bytes must be in the buffer before `bytes` are written: those that
+    /// are written in part, and the last one when the file grows past it. What lies behind the size
+    /// there is undefined, and an inline file's bytes have to move with it.
+    async fn blocks_to_merge(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<Vec<u64>> {
+        let (stored, is_inline) = (locked.fields().size.get(), locked.fields().has(Flag::Inline));
+        let mut blocks = Vec::new();
+        if !bytes.is_empty() {
+            blocks.extend(
+                [bytes.start, bytes.end].into_iter().filter(|at| at % BLOCK != 0).map(|at| at / BLOCK),
+            );
+        }
+        let last = stored / BLOCK;
+        if bytes.end > stored && stored % BLOCK != 0 {
+            let is_written = |found: Vec<Mapping>| found.iter().any(|mapping| mapping.written);
+            if is_inline || is_written(Tree::of(self, locked).mappings(last..last + 1).await?) {
+                blocks.push(last);
+            }
+        }
+        let buffer = locked.buffer.borrow();
+        let is_overwritten =
+            |block: u64| bytes.start <= block * BLOCK && stored.min((block + 1) * BLOCK) <= bytes.end;
+        let is_buffered = |block| buffer.as_ref().is_some_and(|buffer| buffer.has(block));
+        blocks.retain(|block| block * BLOCK < stored && !is_overwritten(*block) && !is_buffered(*block));
+        blocks.sort_unstable();
+        blocks.dedup();
+        Ok(blocks)
+    }
+
+    /// What buffering `blocks` adds to the write-back's needs: blocks for data, and at worst for the tree.
+    async fn cost_of(&self, locked: &Exclusive, tree: &Tree<'_>, blocks: Range<u64>) -> Result<(u64, u64)> {
+        let mappings = tree.mappings(blocks.clone()).await?;
+        let buffer = locked.buffer.borrow();
+        let (mut new_blocks, mut splits) = (0, 0);
+        // Whether the block before this one is being given a new mapping too.
+        let mut continues =
+            buffer.as_ref().is_some_and(|buffer| buffer.is_all_new() && buffer.adjoins(blocks.start));
+        for block in blocks.filter(|block| buffer.as_ref().is_none_or(|buffer| !buffer.has(*block))) {
+            let mapping = mappings.get(mappings.partition_point(|mapping| mapping.end() <= block));
+            let written = mapping.filter(|mapping| mapping.index <= block).map(|mapping| mapping.written);
+            new_blocks += u64::from(written.is_none());
+            let remaps = written != Some(true);
+            splits += u64::from(remaps && (!continues || block % MAPPINGS_PER_SPLIT == 0));
+            continues = remaps;
+        }
+        Ok((new_blocks, splits * split_blocks(tree)))
+    }
+}
+
+/// The nodes that one insertion can add: one on each level, and two if the root splits.
+fn split_blocks(tree: &Tree<'_>) -> u64 {
+    u64::from(tree.root.node().level()) + 2
+}

@@ -1,0 +1,195 @@
+//! Write-back: the data first, and only then the transaction that maps it and covers it with the size.
+//!
+//! Blocks that the file has are overwritten in place. New ones are chosen here, when the whole run
+//! is known. If the mappings take several transactions, the size moves in the last, and until then
+//! the file is marked as trimming, so that a crash undoes the extension whole.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, Bug, failpoint, planted};
+use allmend_format::FileId;
+use allmend_format::inode::Flag;
+use allmend_format::item::{INLINE_BYTES_MAX, Mapping};
+use bytes::Bytes;
+use futures::future::join_all;
+
+use super::{BLOCK, Buffer, blocks_of};
+use crate::inode::Exclusive;
+use crate::space::{Claim, Reservation};
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Fs, Result};
+
+/// How long writes stay buffered. The journal takes less than the rest of a second to commit them.
+const BUFFERED_MAX: Duration = Duration::from_millis(400);
+
+/// A stretch of buffered blocks, and where it goes.
+struct Piece {
+    /// `written` says whether the blocks are already mapped as such.
+    mapping: Mapping,
+    data: Bytes,
+    /// The blocks, if the file did not have them before.
+    claim: Option<Claim>,
+}
+
+impl Fs {
+    /// Makes every write and every change that has returned on this node durable.
+    pub async fn sync(&self) -> Result<()> {
+        let files: Vec<_> = self.buffered.started.borrow().iter().map(|(_, file)| *file).collect();
+        let outcomes = join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await;
+        self.journal.durable(self.journal.last()).await?;
+        outcomes.into_iter().collect()
+    }
+
+    /// Runs for as long as the node does.
+    pub(crate) async fn write_back_old(self: Rc<Self>) {
+        loop {
+            let Some((since, _)) = self.buffered.started.borrow().front().copied() else {
+                self.buffered.stirred.notified().await;
+                continue;
+            };
+            env::sleep_until(since + BUFFERED_MAX).await;
+            // Those that are halfway there go too, which keeps the rounds few.
+            let is_due = |since: env::Instant| since.elapsed() >= BUFFERED_MAX / 2;
+            let due: Vec<_> = self
+                .buffered
+                .started
+                .borrow()
+                .iter()
+                .copied()
+                .take_while(|(since, _)| is_due(*since))
+                .collect();
+            join_all(due.iter().map(|(_, file)| self.write_back_if_buffered(*file))).await;
+            self.buffered.started.borrow_mut().drain(..due.len());
+        }
+    }
+
+    /// Also waits for a write-back of `file` that is under way. With neither, the file's lock is
+    /// left where it is.
+    pub(super) async fn write_back_if_buffered(&self, file: FileId) -> Result<()> {
+        let is_busy = self.inodes.borrow().get(&file).is_some_and(|inode| inode.has_unwritten());
+        if is_busy { self.written_back(file).await.map(drop) } else { Ok(()) }
+    }
+
+    /// Locks `file`, with nothing left in its buffer.
+    pub(crate) async fn written_back(&self, file: FileId) -> Result<Exclusive> {
+        let locked = self.exclusive(file).await?;
+        self.write_back(&locked).await?;
+        Ok(locked)
+    }
+
+    /// Empties the file's buffer into transactions. If that fails, the writes are lost.
+    pub(crate) async fn write_back(&self, locked: &Exclusive) -> Result<()> {
+        let Some(buffer) = self.take_buffer(locked) else { return Ok(()) };
+        locked.writing_back.set(true);
+        let outcome = Box::pin(self.write_out(locked, *buffer)).await;
+        locked.writing_back.set(false);
+        outcome.inspect_err(|error| self.report_lost_writes(locked.id, error))
+    }
+
+    async fn write_out(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
+        let Buffer { runs, space, size, modified, .. } = buffer;
+        let mut edit = Edit::new(self, locked, &space);
+        if locked.fields().has(Flag::Inline) && size <= INLINE_BYTES_MAX as u64 {
+            let mut bytes = match runs.into_values().next() {
+                Some(bytes) => bytes,
+                None => edit.tree.inline_bytes().await?,
+            };
+            bytes.resize(size as usize, 0);
+            edit.set_inline_bytes(&bytes).await?;
+            edit.touch(modified);
+            return self.commit([edit]).await.map(drop);
+        }
+
+        let old_size = locked.fields().size.get();
+        let mut pieces = Vec::new();
+        for (start, run) in runs {
+            place(&Tree::of(self, locked), &space, start, run.into(), &mut pieces).await?;
+        }
+        let grown = blocks_of(0..old_size).end..blocks_of(0..size).end;
+        let filled = pieces.iter().filter_map(|piece| piece.mapping.clip(grown.start, grown.end));
+        let has_hole = filled.map(|mapping| mapping.extent.blocks).sum::<u64>() < grown.end - grown.start;
+        let writes: Vec<_> =
+            pieces.iter().map(|piece| (piece.mapping.extent.start.offset(), piece.data.clone())).collect();
+        if !planted(Bug::SizeBeforeData) {
+            self.write_data(locked, &writes).await?;
+        }
+
+        failpoint("fs.write_back.before_map").await;
+        if edit.fields().has(Flag::Inline) {
+            // The bytes are among those just written, and become block 0 in this same transaction.
+            edit.set_inline_bytes(&[]).await?;
+            edit.fields().size = old_size.into();
+            edit.fields().set(Flag::Inline, false);
+        }
+        for piece in pieces.into_iter().filter(|piece| !piece.mapping.written) {
+            if edit.is_full() {
+                env::reached("a write-back took several transactions");
+                edit.set_trimming(true);
+                self.commit([edit]).await?;
+                edit = Edit::new(self, locked, &space);
+            }
+            match piece.claim {
+                Some(claim) => edit.take(claim),
+                None => _ = edit.unmap_next(piece.mapping.index..piece.mapping.end()).await?,
+            }
+            edit.map(Mapping { written: true, ..piece.mapping }).await?;
+        }
+        if edit.fields().has(Flag::Trimming) {
+            edit.set_trimming(false);
+        }
+        if has_hole {
+            edit.fields().set(Flag::Sparse, true);
+        }
+        edit.fields().size = size.into();
+        edit.touch(modified);
+        let lsn = self.commit([edit]).await?;
+        if planted(Bug::SizeBeforeData) {
+            self.journal.durable(lsn).await?;
+            env::sleep(Duration::from_millis(20)).await;
+            self.write_data(locked, &writes).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_data(&self, locked: &Exclusive, writes: &[(u64, Bytes)]) -> Result<()> {
+        // If a crash undid the shortening, what is written behind it would be part of the old file.
+        if let Some(lsn) = locked.shortened.take() {
+            self.journal.durable(lsn).await?;
+        }
+        failpoint("fs.write_back.before_data").await;
+        // All must have ended before a failure lets their blocks go back to the pool.
+        let outcomes =
+            join_all(writes.iter().map(|(offset, data)| self.disk.write(*offset, data.clone()))).await;
+        Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
+    }
+}
+
+/// Finds the blocks for `data`, which starts at the file's block `index`.
+async fn place(
+    tree: &Tree<'_>,
+    space: &Reservation,
+    mut index: u64,
+    mut data: Bytes,
+    pieces: &mut Vec<Piece>,
+) -> Result<()> {
+    let end = index + data.len() as u64 / BLOCK;
+    let mut goal = match index {
+        0 => None,
+        _ => tree.mappings(index - 1..index).await?.pop().map(|before| before.extent.end()),
+    };
+    let mut mapped = tree.mappings(index..end).await?.into_iter().peekable();
+    while index < end {
+        let (mapping, claim) = match mapped.next_if(|mapping| mapping.index == index) {
+            Some(mapping) => (mapping, None),
+            None => {
+                let claim = space.claim_run(mapped.peek().map_or(end, |next| next.index) - index, goal)?;
+                (Mapping { index, extent: claim.extent(), written: false }, Some(claim))
+            }
+        };
+        (index, goal) = (mapping.end(), Some(mapping.extent.end()));
+        pieces.push(Piece { mapping, data: data.split_to((mapping.extent.blocks * BLOCK) as usize), claim });
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! Why a call, a mount or a format fails.
+
+use allmend_format::{BlockAddr, Damage, PlanError, SuperblockError};
+
+/// What a call on the file system returns.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call on the file system failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("no such name")]
+    NotFound,
+    #[error("the name exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("the request makes no sense")]
+    Invalid,
+    #[error("the operation is not permitted")]
+    NotPermitted,
+    #[error("the file has too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    TooLarge,
+    #[error("nothing of the kind lies past that offset")]
+    PastEnd,
+    #[error("no such attribute")]
+    NoAttribute,
+    #[error("the volume is full")]
+    NoSpace,
+    /// The file was deleted since its id was learned. Looking its name up again settles it.
+    #[error("the file no longer exists")]
+    Stale,
+    #[error("block {block} is corrupt: {damage}")]
+    Corrupt { block: BlockAddr, damage: Damage },
+    #[error(transparent)]
+    Disk(#[from] allmend_iscsi::Error),
+    #[error("this node has stopped")]
+    Stopped,
+}
+
+impl Error {
+    /// The number that a program sees.
+    pub fn errno(&self) -> i32 {
+        match self {
+            Self::NotFound => libc::ENOENT,
+            Self::Exists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::Invalid => libc::EINVAL,
+            Self::NotPermitted => libc::EPERM,
+            Self::TooManyLinks => libc::EMLINK,
+            Self::TooLarge => libc::EFBIG,
+            Self::PastEnd => libc::ENXIO,
+            Self::NoAttribute => libc::ENODATA,
+            Self::NoSpace => libc::ENOSPC,
+            Self::Stale => libc::ESTALE,
+            Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
+        }
+    }
+
+    /// Reports a corrupt block in the log, since the caller will see no more than `EIO`.
+    pub(crate) fn corrupt(block: BlockAddr, damage: Damage) -> Self {
+        tracing::error!(
+            "block {block} is corrupt: {damage}; unmount everywhere and run `allmend fsck --repair`"
+        );
+        Self::Corrupt { block, damage }
+    }
+}
+
+impl From<allmend_cluster::Stopped> for Error {
+    fn from(_: allmend_cluster::Stopped) -> Self {
+        Self::Stopped
+    }
+}
+
+/// A journal that fails once has failed for good, and takes the node with it.
+impl From<allmend_journal::Error> for Error {
+    fn from(_: allmend_journal::Error) -> Self {
+        Self::Stopped
+    }
+}
+
+/// Why a volume could not be made or mounted.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum VolumeError {
+    #[error("the disk already holds an Allmend volume; pass --force to destroy it")]
+    Occupied,
+    #[error("the disk is smaller than the volume on it; check that the URL names the right one")]
+    Truncated,
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error(transparent)]
+    Superblock(#[from] SuperblockError),
+    #[error(transparent)]
+    Disk(#[from] allmend_iscsi::Error),
+    #[error(transparent)]
+    Cluster(#[from] allmend_cluster::Error),
+    #[error(transparent)]
+    Journal(#[from] allmend_journal::Error),
+    #[error(transparent)]
+    Fs(#[from] Error),
+}

@@ -1,0 +1,112 @@
+//! Giving up a lock.
+//!
+//! Before another node gets a lock, the kernel has forgotten what it covered, every change made
+//! under it is durable and home, and the journal records that a replay must leave those blocks
+//! alone. So no node sees a change that a crash could undo, and no replay undoes a later one.
+
+use std::rc::Rc;
+
+use allmend_env::{Bug, failpoint, planted};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId};
+use allmend_locks::{Holder, Key, Mode};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use crate::inode::{Exclusive, Inode};
+use crate::{Fs, KernelCache, Lock};
+
+impl Holder for Fs {
+    fn warn(self: Rc<Self>, key: Key) -> LocalBoxFuture<'static, ()> {
+        async move {
+            let Some(lock @ (Lock::File(file) | Lock::Name(file))) = Lock::from_key(key) else { return };
+            self.recalling.borrow_mut().insert(key);
+            match (lock, self.kernel_cache()) {
+                (Lock::File(_), Some(kernel)) => kernel.recall(file).await,
+                (_, Some(kernel)) => kernel.recall_name(file).await,
+                (_, None) => {}
+            }
+        }
+        .boxed_local()
+    }
+
+    fn surrender(
+        self: Rc<Self>,
+        key: Key,
+        held: Mode,
+        keep: Option<Mode>,
+    ) -> LocalBoxFuture<'static, Option<Bytes>> {
+        async move {
+            let lock = Lock::from_key(key)?;
+            let inode = match lock {
+                Lock::File(file) => self.inodes.borrow().get(&file).cloned(),
+                _ => None,
+            };
+            let mut value = None;
+            if held == Mode::Exclusive {
+                self.release(lock, inode.as_ref()).await;
+                value = inode.as_deref().map(pack);
+            }
+            if keep.is_none() {
+                if let Some(inode) = inode {
+                    self.evict(&inode).await;
+                }
+                self.recalling.borrow_mut().remove(&key);
+            }
+            value
+        }
+        .boxed_local()
+    }
+}
+
+impl Fs {
+    /// Makes what was changed under `lock` durable, and safe from this node's journal.
+    async fn release(&self, lock: Lock, inode: Option<&Rc<Inode>>) {
+        failpoint("fs.handoff.before_write_back").await;
+        if let Some(inode) = inode.filter(|inode| inode.has_unwritten()) {
+            let _alone = inode.buffer_gate().write_owned().await;
+            // A failure is reported to whoever has the file open.
+            self.write_back(&Exclusive::during_handoff(inode.clone())).await.ok();
+        }
+        if let Some(owner) = lock.owner()
+            && self.journal.release(owner).await.is_err()
+        {
+            // The node is stopping. Its lock must wait for the replay.
+            std::future::pending::<()>().await;
+        }
+        failpoint("fs.handoff.after_release").await;
+    }
+
+    async fn evict(&self, inode: &Inode) {
+        inode.evicted.set(true);
+        self.inodes.borrow_mut().remove(&inode.id);
+        if let Some(kernel) = self.kernel_cache() {
+            kernel.recall_pages(inode.id).await;
+        }
+    }
+
+    /// Caches the tree nodes that came with the lock of `file`, and returns its inode.
+    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<Block> {
+        let mut blocks =
+            value.chunks(BLOCK_BYTES).map(|bytes| Block::verify_anywhere(bytes, self.superblock.volume));
+        let inode = blocks.next()?.ok().filter(|block| block.is(BlockKind::Inode, file))?;
+        for node in blocks.flatten().filter(|node| node.is(BlockKind::Node, file) && !node.node().is_empty())
+        {
+            self.cache_node(node);
+        }
+        Some(inode)
+    }
+
+    fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {
+        self.kernel.borrow().clone().filter(|_| !planted(Bug::NoInvalidation))
+    }
+}
+
+/// What goes along with a file's lock, to spare the next holder its reads.
+fn pack(inode: &Inode) -> Bytes {
+    let nodes = inode.recent_nodes.borrow();
+    let mut value = Vec::with_capacity((1 + nodes.len()) * BLOCK_BYTES);
+    inode.block().seal_into(&mut value);
+    nodes.iter().for_each(|node| node.seal_into(&mut value));
+    value.into()
+}

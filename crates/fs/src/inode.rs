@@ -1,0 +1,284 @@
+//! Inodes in memory, and the guards through which they are reached.
+//!
+//! An inode is in the table from its first use under a lock until that lock leaves the node, so
+//! whatever the table holds is current. [`Shared`] proves that it may be read, [`Exclusive`] that
+//! it may be changed.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::ops::Deref;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allmend_env::{self as env, Instant};
+use allmend_format::inode::{self, FileKind, PERMISSION_BITS, Time};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId};
+use allmend_journal::Lsn;
+use allmend_locks::{Guard, Mode};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+
+use crate::data::Buffer;
+use crate::{Attr, Error, Fs, Lock, Result};
+
+/// A file that another node changed less than this long ago is called contended.
+const CONTENDED: Duration = Duration::from_secs(1);
+
+/// A file whose lock this node holds.
+pub(crate) struct Inode {
+    pub id: FileId,
+    block: RefCell<Block>,
+    /// Writes that the inode does not show yet.
+    pub buffer: RefCell<Option<Box<Buffer>>>,
+    /// Set while a buffer that was taken off the file is being written back.
+    pub writing_back: Cell<bool>,
+    /// Keeps readers of a buffer apart from a handoff, which lets them in while it writes the buffer back.
+    buffer_gate: OnceCell<Arc<RwLock<()>>>,
+    /// The tree nodes changed last, which the next holder is likely to want.
+    pub recent_nodes: RefCell<Vec<Block>>,
+    /// The last transaction that shortened the file.
+    pub shortened: Cell<Option<Lsn>>,
+    /// Until when the file counts as contended.
+    contended_until: Instant,
+    /// Set once the lock has gone. Somebody may still have the inode in hand.
+    pub evicted: Cell<bool>,
+}
+
+impl Inode {
+    pub fn new(block: Block, contended_until: Instant) -> Rc<Self> {
+        Rc::new(Self {
+            id: block.owner().as_file(),
+            block: RefCell::new(block),
+            buffer: RefCell::default(),
+            writing_back: Cell::new(false),
+            buffer_gate: OnceCell::new(),
+            recent_nodes: RefCell::default(),
+            shortened: Cell::default(),
+            contended_until,
+            evicted: Cell::new(false),
+        })
+    }
+
+    /// The inode's block as of the last transaction.
+    pub fn block(&self) -> Block {
+        self.block.borrow().clone()
+    }
+
+    pub fn set_block(&self, block: Block) {
+        self.block.replace(block);
+    }
+
+    /// The attributes as of the last transaction.
+    pub fn fields(&self) -> inode::Inode {
+        *self.block.borrow().inode()
+    }
+
+    pub fn kind(&self) -> FileKind {
+        self.block.borrow().inode().kind()
+    }
+
+    /// The size, with buffered writes.
+    pub fn size(&self) -> u64 {
+        self.buffer.borrow().as_ref().map_or_else(|| self.fields().size.get(), |buffer| buffer.size)
+    }
+
+    /// Whether writes that have returned are still short of their transaction.
+    pub fn has_unwritten(&self) -> bool {
+        self.writing_back.get() || self.buffer.borrow().is_some()
+    }
+
+    pub fn buffer_gate(&self) -> Arc<RwLock<()>> {
+        self.buffer_gate.get_or_init(Arc::default).clone()
+    }
+
+    /// Fails unless this is a directory that has not been removed.
+    pub fn expect_directory(&self) -> Result<()> {
+        match self.kind() {
+            FileKind::Directory if self.fields().links == 0 => Err(Error::NotFound),
+            FileKind::Directory => Ok(()),
+            _ => Err(Error::NotDirectory),
+        }
+    }
+
+    /// Fails unless this is a regular file.
+    pub fn expect_regular(&self) -> Result<()> {
+        match self.kind() {
+            FileKind::Regular => Ok(()),
+            FileKind::Directory => Err(Error::IsDirectory),
+            _ => Err(Error::Invalid),
+        }
+    }
+}
+
+/// An inode that no node can change while this lives.
+pub(crate) struct Shared {
+    pub inode: Rc<Inode>,
+    _reading_buffer: Option<OwnedRwLockReadGuard<()>>,
+    guard: Option<Guard>,
+}
+
+impl Shared {
+    fn new(inode: Rc<Inode>, guard: Guard) -> Self {
+        Self { inode, _reading_buffer: None, guard: Some(guard) }
+    }
+
+    pub fn guard(&self) -> &Guard {
+        self.guard.as_ref().expect("only a handoff goes without a guard, and it asks for none")
+    }
+}
+
+impl Deref for Shared {
+    type Target = Inode;
+
+    fn deref(&self) -> &Inode {
+        &self.inode
+    }
+}
+
+/// An inode that nobody else can read or change while this lives.
+pub(crate) struct Exclusive(Shared);
+
+impl Exclusive {
+    /// For the handoff of an exclusive lock, during which the lock cache admits no other writer.
+    pub fn during_handoff(inode: Rc<Inode>) -> Self {
+        Self(Shared { inode, _reading_buffer: None, guard: None })
+    }
+}
+
+impl From<Exclusive> for Shared {
+    fn from(locked: Exclusive) -> Self {
+        locked.0
+    }
+}
+
+impl Deref for Exclusive {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Fs {
+    pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
+        let mut locked =
+            self.load(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
+        if locked.has_unwritten() {
+            locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
+        }
+        Ok(locked)
+    }
+
+    /// [`Fs::shared`], if that needs no waiting.
+    pub(crate) fn shared_at_once(&self, file: FileId) -> Option<Shared> {
+        let inode = self.inodes.borrow().get(&file).filter(|inode| !inode.has_unwritten())?.clone();
+        Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
+    }
+
+    pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
+        self.load_exclusive(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
+    }
+
+    pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
+        self.load(file, guard).await.map(Exclusive)
+    }
+
+    /// Takes up the lock of a file that this node has just created, which it holds by birth.
+    pub(crate) fn newborn(&self, file: FileId) -> Shared {
+        let inode = self.inodes.borrow()[&file].clone();
+        if inode.kind() == FileKind::Directory {
+            drop(self.locks.create(Lock::Name(file).key()));
+        }
+        Shared::new(inode, self.locks.create(Lock::File(file).key()))
+    }
+
+    /// Finds the inode in the table, in what came with the lock, or on the disk.
+    async fn load(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let value = guard.take_value();
+        if let Some(inode) = self.inodes.borrow().get(&file) {
+            return Ok(Shared::new(inode.clone(), guard));
+        }
+        let block = match value.and_then(|value| self.unpack(file, &value)) {
+            Some(block) => block,
+            None => Box::pin(self.read_inode(file)).await?,
+        };
+        let age = Time::from(env::wall_clock()).seconds().saturating_sub(block.inode().changed.seconds());
+        let contended_until =
+            if age <= CONTENDED.as_secs() as i64 { env::now() + CONTENDED } else { Instant::ZERO };
+        let mut inodes = self.inodes.borrow_mut();
+        let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
+        Ok(Shared::new(inode, guard))
+    }
+
+    /// An id outlives its file, whose block may hold anything by now. So a block that is not this
+    /// file's inode is called corrupt only when the file is known to exist.
+    async fn read_inode(&self, file: FileId) -> Result<Block> {
+        match self.probe_block(file.block(), BlockKind::Inode, file.into()).await? {
+            Ok(block) => Ok(block),
+            Err(damage) if file == self.root() || self.is_open(file) => {
+                Err(Error::corrupt(file.block(), damage))
+            }
+            Err(_) => Err(Error::Stale),
+        }
+    }
+
+    /// Says what is wrong with the inode of a file that still has a name but could not be read.
+    pub(crate) async fn diagnose(&self, file: FileId) -> Error {
+        match self.probe_block(file.block(), BlockKind::Inode, file.into()).await {
+            Ok(found) => Error::corrupt(file.block(), found.err().unwrap_or(Damage::Checksum)),
+            Err(error) => error,
+        }
+    }
+
+    /// Whether an id from the disk could be a file's at all.
+    pub(crate) fn is_plausible(&self, file: FileId) -> bool {
+        self.superblock.group_of(file.block().into()).is_some()
+            && (file.creator().is_some() || file == FileId::offline(file.block()))
+    }
+
+    /// How long an answer that rests on the lock of `inode` may be repeated.
+    pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
+        if inode.evicted.get() { Instant::ZERO } else { self.held_until(Lock::File(inode.id)) }
+    }
+
+    /// How long an answer that rests on `lock`, which this node holds, may be repeated.
+    pub(crate) fn held_until(&self, lock: Lock) -> Instant {
+        if self.recalling.borrow().contains(&lock.key()) { Instant::ZERO } else { self.cluster.lease_end() }
+    }
+
+    pub(crate) fn attr(&self, inode: &Inode) -> Attr {
+        let fields = inode.fields();
+        let mut attr = Attr {
+            file: inode.id,
+            kind: fields.kind(),
+            permissions: fields.mode.get() & PERMISSION_BITS,
+            uid: fields.uid.get(),
+            gid: fields.gid.get(),
+            links: fields.links.get(),
+            device: fields.device.get(),
+            size: fields.size.get(),
+            // The inode's own block is counted once it holds data, or `cp` and `tar` would take
+            // an inline file for one big hole.
+            blocks: fields.blocks.get().max((fields.has(inode::Flag::Inline) && fields.size != 0).into()),
+            accessed: fields.accessed,
+            modified: fields.modified,
+            changed: fields.changed,
+            born: fields.born,
+            contended: inode.contended_until != Instant::ZERO && env::now() < inode.contended_until,
+            valid_until: self.valid_until(inode),
+        };
+        if attr.kind == FileKind::Directory {
+            attr.size = attr.blocks.saturating_add(1).saturating_mul(BLOCK_BYTES as u64);
+        }
+        if let Some(buffer) = &*inode.buffer.borrow() {
+            (attr.size, attr.modified, attr.changed) = (buffer.size, buffer.modified, buffer.modified);
+            attr.blocks = attr.blocks.saturating_add(buffer.new_blocks);
+        }
+        attr
+    }
+}
+
+/// The time to stamp on a change.
+pub(crate) fn now() -> Time {
+    env::wall_clock().into()
+}

@@ -1,0 +1,77 @@
+//! The locks of the file system, and their order.
+//!
+//! A call that needs several locks names them all at once and gets them in the order of their keys,
+//! which is the order of [`Lock`]'s variants. Files come before directories, so that the lock that
+//! many nodes want is taken last and held for the shortest time.
+//!
+//! Space is outside this order. A call draws on its node's pool, which needs no lock; if that is
+//! short it drops every lock before it looks for more (see `space::shortage`).
+
+use allmend_format::{BlockAddr, FileId, GroupId, Owner, Slot};
+use allmend_locks::Key;
+
+/// What a cluster lock covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// Every directory's parent: held to move a directory from one parent to another.
+    Moves,
+    /// The entry that names a directory. Only a rename or a removal of that directory takes it away,
+    /// so paths stay cached through a parent that keeps changing.
+    Name(FileId),
+    /// A file's inode, tree and data.
+    File(FileId),
+    /// A slot's ledger. A mounted node holds its own throughout.
+    Ledger(Slot),
+    /// The turn to call in everybody's spare space.
+    Shortage,
+    /// A group's header and bitmaps.
+    Group(GroupId),
+}
+
+impl Lock {
+    /// The blocks that the lock covers, if it covers any.
+    pub(crate) fn owner(self) -> Option<Owner> {
+        match self {
+            Self::File(file) => Some(file.into()),
+            Self::Ledger(slot) => Some(slot.into()),
+            Self::Group(group) => Some(group.into()),
+            Self::Moves | Self::Name(_) | Self::Shortage => None,
+        }
+    }
+
+    /// The lock that `key` stands for.
+    pub fn from_key(key: Key) -> Option<Self> {
+        let file = match key.born {
+            Some(creator) => FileId::new(BlockAddr(key.id), creator, key.serial),
+            None => FileId::offline(BlockAddr(key.id)),
+        };
+        Some(match key.space {
+            0 => Self::Moves,
+            1 => Self::Name(file),
+            2 | 3 => Self::File(file),
+            4 => Self::Ledger(Slot(key.id as u16)),
+            5 => Self::Shortage,
+            6 => Self::Group(GroupId(key.id as u32)),
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn key(self) -> Key {
+        let plain = |space, id| Key { space, id, serial: 0, born: None };
+        let born = |space, file: FileId| Key {
+            space,
+            id: file.block().0,
+            serial: file.serial(),
+            born: file.creator(),
+        };
+        match self {
+            Self::Moves => plain(0, 0),
+            Self::Name(dir) => born(1, dir),
+            Self::File(file) if file.serial() % 2 == 1 => born(2, file),
+            Self::File(dir) => born(3, dir),
+            Self::Ledger(slot) => plain(4, slot.0.into()),
+            Self::Shortage => plain(5, 0),
+            Self::Group(group) => plain(6, group.0.into()),
+        }
+    }
+}

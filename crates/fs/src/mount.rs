@@ -1,0 +1,179 @@
+//! A node's life: joining the cluster, the work it does in the background, and leaving.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use allmend_cluster::{Cluster, Replay, Stopped};
+use allmend_env::{self as env, Task, failpoint};
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
+use allmend_iscsi::Disk;
+use allmend_journal::Journal;
+use allmend_locks::{Guard, Locks, Mode};
+use futures::FutureExt;
+use hashlink::LruCache;
+use rustc_hash::FxBuildHasher;
+use tokio::sync::{RwLock, RwLockReadGuard};
+
+use crate::space::{Ledger, Pool};
+use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
+
+/// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
+const INODE_BYTES: usize = BLOCK_BYTES + 1024;
+
+/// How to mount.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node's name, address and timeouts.
+    pub cluster: allmend_cluster::Config,
+    /// When its journal commits and checkpoints.
+    pub journal: allmend_journal::Config,
+    /// The most memory for cached inodes, tree nodes and their locks.
+    pub cache_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { cluster: Default::default(), journal: Default::default(), cache_bytes: 512 << 20 }
+    }
+}
+
+/// What an unmount has to end.
+#[derive(Default)]
+pub(crate) struct Life {
+    tasks: RefCell<Vec<Task<()>>>,
+    ledger_guard: RefCell<Option<Guard>>,
+    /// Read-locked by background work while it runs.
+    turns: RwLock<()>,
+    leaving: Cell<bool>,
+}
+
+impl Fs {
+    /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
+    pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
+        let superblock = read_superblock(&disk).await?;
+        let replay = replayer(disk.clone(), superblock.clone());
+        let cluster = Cluster::join(disk.clone(), superblock.clone(), config.cluster, replay).await?;
+        let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
+        let journal = journal.inspect_err(|error| cluster.stop(error))?;
+        let fs =
+            Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        let watched = fs.clone();
+        let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
+        fs.life.tasks.borrow_mut().push(watchdog);
+        if let Err(error) = fs.start().await {
+            _ = fs.leave().await;
+            return Err(error.into());
+        }
+        Ok(fs)
+    }
+
+    fn new(
+        this: &Weak<Self>,
+        superblock: Superblock,
+        disk: Disk,
+        cluster: Cluster,
+        journal: Journal,
+        cache_bytes: usize,
+    ) -> Self {
+        let slot = cluster.me().slot;
+        // All pools together hold a small part of the volume, and each slot starts in groups of its own.
+        let pool_blocks =
+            (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
+        let home_group = GroupId(superblock.groups * u32::from(slot.0) / u32::from(superblock.slots));
+        let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
+        Self {
+            this: this.clone(),
+            locks: Locks::start(cluster.clone(), locks, this.clone()),
+            kernel: RefCell::default(),
+            life: Life::default(),
+            inodes: RefCell::default(),
+            nodes: RefCell::new(LruCache::with_hasher(
+                (cache_bytes / 4 / BLOCK_BYTES).max(16),
+                FxBuildHasher,
+            )),
+            recalling: RefCell::default(),
+            open_files: RefCell::default(),
+            buffered: Default::default(),
+            hints: Default::default(),
+            serial: Cell::new(0),
+            ledger: RefCell::new(Ledger::unread(&superblock, slot)),
+            pool: Pool::new(pool_blocks, home_group),
+            orphans: Default::default(),
+            census: Default::default(),
+            counters: Default::default(),
+            superblock,
+            disk,
+            cluster,
+            journal,
+        }
+    }
+
+    async fn start(self: &Rc<Self>) -> Result<()> {
+        self.serve_totals();
+        let guard = self.locks.lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
+        self.life.ledger_guard.replace(Some(guard));
+        self.open_ledger().await?;
+        self.serve_call_ins();
+        self.life.tasks.borrow_mut().extend([
+            env::spawn(self.clone().tend_pool()),
+            env::spawn(self.clone().sweep_orphans()),
+            env::spawn(self.clone().adopt_ledgers()),
+            env::spawn(self.clone().write_back_old()),
+        ]);
+        Ok(())
+    }
+
+    /// Leaves cleanly, with nothing to replay. No call may be running or made afterwards.
+    pub async fn unmount(&self) -> Result<()> {
+        let unmount = async {
+            self.life.leaving.set(true);
+            let synced = self.sync().await;
+            drop(self.life.turns.write().await);
+            self.sweep_last().await;
+            failpoint("fs.unmount.before_leave").await;
+            self.leave().await.and(synced)
+        };
+        let has_failed = self.cluster.stopped().map(|why| why != Stopped::Left);
+        tokio::select! {
+            biased;
+            unmounted = unmount => unmounted,
+            true = has_failed => Err(Error::Stopped),
+        }
+    }
+
+    async fn leave(&self) -> Result<()> {
+        self.life.ledger_guard.take();
+        self.kernel.take();
+        self.locks.leave().await;
+        self.life.tasks.take().iter().for_each(Task::abort);
+        self.journal.close().await.inspect_err(|error| self.cluster.stop(error))?;
+        self.cluster.leave().await;
+        Ok(())
+    }
+
+    /// Waits until this node is no longer a member. Every call fails from then on.
+    pub async fn stopped(&self) -> Stopped {
+        self.cluster.stopped().await
+    }
+
+    /// Permission for a piece of background work, which an unmount waits for. `None` once the node is going.
+    pub(crate) fn background_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        let is_going = self.life.leaving.get() || self.cluster.why_stopped().is_some();
+        if is_going { None } else { self.life.turns.try_read().ok() }
+    }
+}
+
+/// Step three of a recovery, for the cluster to call.
+fn replayer(disk: Disk, superblock: Superblock) -> Replay {
+    Rc::new(move |fenced| {
+        let (disk, superblock) = (disk.clone(), superblock.clone());
+        async move {
+            allmend_journal::replay(&disk, &superblock, &fenced)
+                .await
+                .map(drop)
+                .map_err(|error| error.to_string())
+        }
+        .boxed_local()
+    })
+}

@@ -1,0 +1,179 @@
+//! Giving a file a name: making a new one, or linking one that exists.
+
+use allmend_env::failpoint;
+use allmend_format::inode::{FileKind, Flag, PERMISSION_BITS};
+use allmend_format::{BLOCK_BYTES, FileId};
+use allmend_locks::Mode;
+
+use super::entries::{Target, check_name};
+use crate::inode::{Exclusive, Shared, now};
+use crate::space::Reservation;
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Attr, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Result, SetAttr, acl};
+
+impl Fs {
+    /// Makes a file of any kind as `name` in `dir`.
+    pub async fn make(&self, dir: FileId, name: &[u8], new: NewFile<'_>) -> Result<Entry> {
+        self.make_then(dir, name, new, |entry, _| entry).await
+    }
+
+    /// Makes a regular file as `name` in `dir`, and opens it.
+    pub async fn create(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        if_exists: IfExists,
+    ) -> Result<(Entry, Handle)> {
+        loop {
+            let made = self.make_then(dir, name, new, |entry, file| (entry, self.handle(file))).await;
+            let (Err(Error::Exists), IfExists::Open { truncate }) = (&made, if_exists) else { return made };
+            // Another node made it after the kernel's lookup, and yet another may remove it again.
+            if let Some(opened) = Box::pin(self.open_existing(dir, name, new, truncate)).await? {
+                return Ok(opened);
+            }
+        }
+    }
+
+    /// Gives `file` another name.
+    pub async fn link(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<Entry> {
+        check_name(name)?;
+        if file == dir {
+            return Err(Error::NotPermitted);
+        }
+        self.with_space(async |space| {
+            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
+            let [child, parent] =
+                <[_; 2]>::try_from(self.locks.lock_all(&keys).await?).expect("one for each key");
+            let (child, parent) =
+                (self.load_exclusive(file, child).await?, self.load_exclusive(dir, parent).await?);
+            self.expect_vacant(&parent, name).await?;
+            match child.kind() {
+                FileKind::Directory => return Err(Error::NotPermitted),
+                _ if child.fields().links == 0 => return Err(Error::NotFound),
+                _ => self.write_back(&child).await?,
+            }
+            let (time, mut edits) =
+                (now(), [Edit::new(self, &child, space), Edit::new(self, &parent, space)]);
+            edits[0].add_links(1, time)?;
+            edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
+            self.commit(edits).await?;
+            Ok(self.entry(&parent, &child))
+        })
+        .await
+    }
+
+    /// Makes the file, and calls `answer` while both locks are still held.
+    async fn make_then<T>(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        answer: impl Fn(Entry, &Shared) -> T,
+    ) -> Result<T> {
+        check_name(name)?;
+        if new.target.len() >= BLOCK_BYTES {
+            return Err(Error::NameTooLong);
+        }
+        self.with_space(async |space| {
+            let parent = self.exclusive(dir).await?;
+            self.expect_vacant(&parent, name).await?;
+            let mut child = self.new_inode(&parent, new, space).await?;
+            let (file, time) = (child.file(), child.fields().born);
+            let mut edit = Edit::new(self, &parent, space);
+            edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
+            failpoint("fs.create.before_commit").await;
+            self.commit([child, edit]).await?;
+            let child = self.newborn(file);
+            failpoint("fs.create.after_commit").await;
+            self.hints.note(dir, name, Some(Target { file, kind: new.kind }));
+            Ok(answer(self.entry(&parent, &child), &child))
+        })
+        .await
+    }
+
+    async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {
+        dir.expect_directory()?;
+        Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
+    }
+
+    async fn new_inode<'a>(
+        &'a self,
+        parent: &Exclusive,
+        new: NewFile<'_>,
+        space: &'a Reservation,
+    ) -> Result<Edit<'a>> {
+        let is_directory = new.kind == FileKind::Directory;
+        let default_acl = match new.kind {
+            FileKind::Symlink => None,
+            _ => Tree::of(self, parent).xattr(acl::DEFAULT).await?,
+        };
+        let umask = if default_acl.is_some() || new.kind == FileKind::Symlink { 0 } else { new.umask };
+        let (mut permissions, mut gid) = (new.permissions & PERMISSION_BITS & !umask, new.gid);
+        if parent.fields().mode.get() & libc::S_ISGID != 0 {
+            gid = parent.fields().gid.get();
+            permissions |= if is_directory { libc::S_ISGID } else { 0 };
+        }
+
+        let claim = space.claim_block()?;
+        let serial = self.serial.replace(self.serial.get().wrapping_add(2)) | u32::from(!is_directory);
+        let file = FileId::new(claim.extent().start, self.cluster.me(), serial);
+        let mut edit = Edit::create(self, file, new.kind.mode_bits() | permissions, claim, space);
+        let (time, fields) = (now(), edit.fields());
+        (fields.uid, fields.gid, fields.device) = (new.uid.into(), gid.into(), new.device.into());
+        (fields.born, fields.accessed, fields.links) = (time, time, (1 + u32::from(is_directory)).into());
+        fields.set(Flag::Inline, matches!(new.kind, FileKind::Regular | FileKind::Symlink));
+        if is_directory {
+            fields.parent = parent.id;
+        }
+        edit.touch(time);
+        if new.kind == FileKind::Symlink {
+            Box::pin(edit.set_inline_bytes(new.target)).await?;
+        }
+        if let Some(default_acl) = default_acl {
+            Box::pin(edit.inherit_acl(&default_acl)).await?;
+        }
+        Ok(edit)
+    }
+
+    /// `None` if the name has gone again.
+    async fn open_existing(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        caller: NewFile<'_>,
+        truncate: bool,
+    ) -> Result<Option<(Entry, Handle)>> {
+        let Lookup::Found(entry) = self.lookup(dir, name).await? else { return Ok(None) };
+        let (handle, attr) = match self.open(entry.file).await {
+            Err(Error::Stale) => return Ok(None),
+            opened => opened?,
+        };
+        let has_acl = !matches!(self.getxattr(attr.file, acl::ACCESS).await, Err(Error::NoAttribute));
+        if attr.kind != FileKind::Regular || !(caller.uid == 0 || !has_acl && plainly_allows(attr, caller)) {
+            return Err(Error::Stale);
+        }
+        let attr = match truncate {
+            true => {
+                self.setattr(
+                    attr.file,
+                    SetAttr { size: Some(0), drop_privileges: caller.uid != 0, ..SetAttr::default() },
+                )
+                .await?
+            }
+            false => self.getattr(attr.file).await?,
+        };
+        Ok(Some((Entry { attr: Some(attr), valid_until: allmend_env::Instant::ZERO, ..entry }, handle)))
+    }
+}
+
+/// Whether `caller` may read and write, whatever further groups it is in.
+fn plainly_allows(attr: Attr, caller: NewFile<'_>) -> bool {
+    let needed = match (attr.uid == caller.uid, attr.gid == caller.gid) {
+        (true, _) => 0o600,
+        (false, true) => 0o060,
+        (false, false) => 0o066,
+    };
+    attr.permissions & needed == needed
+}

@@ -1,0 +1,56 @@
+//! Taking a name away. A file that loses its last becomes an orphan in the same transaction.
+
+use allmend_env::failpoint;
+use allmend_format::FileId;
+use allmend_format::inode::{FileKind, Time};
+
+use crate::inode::{Shared, now};
+use crate::space::Reservation;
+use crate::txn::Edit;
+use crate::{Error, Fs, Result};
+
+impl Fs {
+    /// Removes `name`, which is not a directory, from `dir`.
+    pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<()> {
+        self.remove(dir, name, false).await
+    }
+
+    /// Removes the empty directory `name` from `dir`.
+    pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<()> {
+        self.remove(dir, name, true).await
+    }
+
+    async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
+        self.room_to_unlink().await?;
+        let scope = self.lock_names([(dir, name)]).await?;
+        let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
+        expect_removable(child, is_directory)?;
+        let (time, space) = (now(), Reservation::empty(&self.pool));
+        let mut edits = [Edit::new(self, scope.inode(dir), &space), Edit::new(self, child, &space)];
+        edits[0].set_entry(name, None, time).await?;
+        edits[1].lose_name(time)?;
+        failpoint("fs.unlink.before_commit").await;
+        self.commit(edits).await?;
+        self.hints.note(dir, name, None);
+        failpoint("fs.unlink.after_commit").await;
+        Ok(())
+    }
+}
+
+/// Fails unless `file` may lose its name to a caller that expects a directory, or expects none.
+pub fn expect_removable(file: &Shared, as_directory: bool) -> Result<()> {
+    match (file.kind() == FileKind::Directory, as_directory) {
+        (true, true) if file.fields().size != 0 => Err(Error::NotEmpty),
+        (true, false) => Err(Error::IsDirectory),
+        (false, true) => Err(Error::NotDirectory),
+        _ => Ok(()),
+    }
+}
+
+impl Edit<'_> {
+    /// A directory loses its own `.` as well.
+    pub fn lose_name(&mut self, time: Time) -> Result<()> {
+        let links = if self.fields().kind() == FileKind::Directory { i32::MIN } else { -1 };
+        self.add_links(links, time)
+    }
+}

@@ -1,0 +1,53 @@
+//! The questions that one node's file system asks another's.
+
+use std::rc::Rc;
+
+use allmend_cluster::Channel;
+use allmend_format::NodeId;
+use futures::FutureExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Fs;
+
+/// Return your spare space.
+pub const CALL_IN: Channel = Channel(16);
+
+/// How much have you used?
+pub const TOTALS: Channel = Channel(17);
+
+impl Fs {
+    /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
+    pub(crate) async fn ask<A: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
+        let answer = self.cluster.call(node, channel, encode(question)).await.ok()?;
+        postcard::from_bytes(&answer).ok()
+    }
+
+    /// Has `answer` answer every question on `channel`.
+    pub(crate) fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
+        &self,
+        channel: Channel,
+        answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
+    ) {
+        let fs = self.this.clone();
+        self.cluster.serve(channel, move |from, question| {
+            let asked = fs.upgrade().zip(postcard::from_bytes(&question).ok());
+            async move {
+                match asked {
+                    Some((fs, question)) => encode(&answer(fs, from, question).await),
+                    None => bytes::Bytes::new(),
+                }
+            }
+            .boxed_local()
+        });
+    }
+}
+
+fn encode(message: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(message).expect("messages are plain data").into()
+}

@@ -1,0 +1,241 @@
+//! Trading space between this node's pool and the allocation groups.
+//!
+//! A group's lock is held for one trade, by a task that holds no inode and waits for no other lock
+//! meanwhile. Each trade is one transaction over the group and the ledger, so the blocks are in
+//! exactly one of the two whenever the node dies.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use allmend_env::failpoint;
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, Extent, GroupId};
+use allmend_journal::Change;
+use allmend_locks::{Guard, Mode};
+
+use super::Claim;
+use crate::{Error, Fs, Lock, Result};
+
+/// How many headers are read at a time in the search for a group with room.
+const SCAN_GROUPS: u32 = 64;
+
+/// How many extents change hands in one transaction. Each may touch a bitmap and three ledger pages.
+const TRADE_EXTENTS: usize = 20;
+
+const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a pool");
+
+/// What to do about a lock that is in use, or held by a node that may be dead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Busy {
+    Skip,
+    Wait,
+}
+
+/// A group that this node may change.
+struct Group {
+    id: GroupId,
+    header: Block,
+    _guard: Guard,
+}
+
+impl Fs {
+    pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
+        Ok(match busy {
+            Busy::Skip => self.locks.try_lock(lock.key(), Mode::Exclusive).await?,
+            Busy::Wait => Some(self.locks.lock(lock.key(), Mode::Exclusive).await?),
+        })
+    }
+
+    /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
+    /// group has been tried.
+    pub(super) async fn borrow(&self, busy: Busy, wanted: impl Fn() -> u64) -> Result<()> {
+        let (first, groups) = (self.pool.home_group.get().0, self.superblock.groups);
+        let batches = |range: Range<u32>| {
+            range
+                .clone()
+                .step_by(SCAN_GROUPS as usize)
+                .map(move |start| start..range.end.min(start + SCAN_GROUPS))
+        };
+        for batch in batches(first..groups).chain(batches(0..first)).take_while(|_| wanted() > 0) {
+            for id in self.groups_with_room(batch).await?.into_iter().take_while(|_| wanted() > 0) {
+                let Some(mut group) = self.lock_group(id, busy).await? else { continue };
+                while let blocks @ 1.. = wanted()
+                    && or_skip(self.borrow_once(&mut group, blocks).await)? == Some(true)
+                {
+                    self.pool.home_group.set(id);
+                }
+                self.close_group(group).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what is still spare of `extents` to their groups, and says how many blocks that was.
+    pub(super) async fn give_back(&self, busy: Busy, extents: Vec<Extent>) -> Result<u64> {
+        let mut by_group = BTreeMap::<GroupId, Vec<(usize, Extent)>>::new();
+        for extent in extents {
+            let id = self.superblock.group_of(extent).expect("the pool holds nothing outside the groups");
+            let bitmap_of = |block| (block - self.superblock.group_space(id).start.0) / BITMAP_BLOCKS;
+            let bitmaps = bitmap_of(extent.start.0) as usize..=bitmap_of(extent.end().0 - 1) as usize;
+            let pieces =
+                bitmaps.map(|index| (index, self.superblock.bitmap_space(id, index).intersect(extent)));
+            by_group.entry(id).or_default().extend(pieces);
+        }
+        let mut blocks = 0;
+        for (id, mut pieces) in by_group {
+            let Some(mut group) = self.lock_group(id, busy).await? else { continue };
+            pieces.sort_unstable();
+            for pieces in pieces.chunks(TRADE_EXTENTS) {
+                blocks += or_skip(self.give_back_once(&mut group, pieces).await)?.unwrap_or(0);
+            }
+            self.close_group(group).await?;
+        }
+        Ok(blocks)
+    }
+
+    /// Those of `groups` whose headers, read without a lock, show room. The emptiest come first.
+    async fn groups_with_room(&self, groups: Range<u32>) -> Result<Vec<GroupId>> {
+        let start = self.superblock.group_header(GroupId(groups.start));
+        let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
+        let mut found = Vec::new();
+        for (id, bytes) in groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)) {
+            let space = self.superblock.group_space(id).blocks;
+            // A header that does not verify is probably being written, so it is worth a proper look.
+            let header = Block::verify(bytes, self.superblock.volume, self.superblock.group_header(id));
+            let free = header.map_or(1, |header| space.saturating_sub(header.group().taken_blocks()));
+            found.extend((free > 0).then_some((Reverse(eighths(free, space)), id)));
+        }
+        found.sort_unstable();
+        Ok(found.into_iter().map(|(_, id)| id).collect())
+    }
+
+    async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
+        let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
+        let header = self.read_block(self.superblock.group_header(id), BlockKind::Group, id.into()).await;
+        Ok(or_skip(header)?.map(|header| Group { id, header, _guard: guard }))
+    }
+
+    /// Sends the header home, where other nodes look for room.
+    async fn close_group(&self, group: Group) -> Result<()> {
+        Ok(self.journal.release(group.id.into()).await?)
+    }
+
+    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs. False if it has none.
+    async fn borrow_once(&self, group: &mut Group, blocks: u64) -> Result<bool> {
+        let free_in = |index: &usize| {
+            let space = self.superblock.bitmap_space(group.id, *index).blocks;
+            space.saturating_sub(group.header.group().taken[*index].get().into())
+        };
+        let with_room = (0..self.superblock.bitmaps_per_group()).filter(|index| free_in(index) > 0);
+        let Some(index) = with_room.min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
+        else {
+            return Ok(false);
+        };
+        let space = self.superblock.bitmap_space(group.id, index);
+        let mut bitmap = self.read_bitmap(group, index).await?;
+        let mut runs: Vec<_> = bitmap.bit_runs(0..space.blocks, false).collect();
+        runs.sort_by_key(|run| Reverse(run.end - run.start));
+        let mut left = blocks;
+        let extents = runs.into_iter().take(TRADE_EXTENTS).map_while(|run| {
+            let blocks = left.min(run.end - run.start);
+            left -= blocks;
+            (blocks > 0).then_some(Extent { start: space.start + run.start, blocks })
+        });
+        let extents: Vec<_> = extents.collect();
+
+        failpoint("fs.borrow.before_commit").await;
+        let room = self.journal.room().await?;
+        let mut ledger = self.ledger.borrow_mut();
+        if extents.iter().any(|extent| ledger.overlaps(*extent)) {
+            return Err(Error::corrupt(bitmap.addr(), OFFERED_TWICE));
+        }
+        for extent in extents {
+            bitmap.set_bits(bits(space, extent), true);
+            group.header.group_mut().taken[index] += extent.blocks as u16;
+            ledger.add(extent);
+            self.pool.add(extent);
+        }
+        let mut changes = vec![rewritten(&mut group.header), rewritten(&mut bitmap)];
+        ledger.drain_changes(&mut changes);
+        self.journal.append(room, changes);
+        self.counters.trades.update(|count| count + 1);
+        Ok(true)
+    }
+
+    async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {
+        let mut header = group.header.clone();
+        let mut bitmaps = BTreeMap::new();
+        let mut claims = Vec::new();
+        for &(index, piece) in pieces {
+            let Some(claim) = self.pool.claim_spare(piece) else { continue };
+            let (space, extent) = (self.superblock.bitmap_space(group.id, index), claim.extent());
+            let taken = &mut header.group_mut().taken[index];
+            // A bitmap that comes back whole is neither read nor written: its count says it all.
+            if extent != space || u64::from(taken.get()) != space.blocks {
+                let mut bitmap = match bitmaps.remove(&index) {
+                    Some(bitmap) => bitmap,
+                    None => self.read_bitmap(group, index).await?,
+                };
+                if bitmap.bit_runs(bits(space, extent), false).next().is_some() {
+                    return Err(Error::corrupt(bitmap.addr(), OFFERED_TWICE));
+                }
+                bitmap.set_bits(bits(space, extent), false);
+                bitmaps.insert(index, bitmap);
+            }
+            *taken -= extent.blocks as u16;
+            claims.push(claim);
+        }
+        if claims.is_empty() {
+            return Ok(0);
+        }
+
+        failpoint("fs.give_back.before_commit").await;
+        let room = self.journal.room().await?;
+        let mut ledger = self.ledger.borrow_mut();
+        let blocks = claims.iter().map(|claim| claim.extent().blocks).sum();
+        claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
+        group.header = header;
+        let mut changes: Vec<_> = bitmaps.values_mut().chain([&mut group.header]).map(rewritten).collect();
+        ledger.drain_changes(&mut changes);
+        self.journal.append(room, changes);
+        self.counters.trades.update(|count| count + 1);
+        Ok(blocks)
+    }
+
+    async fn read_bitmap(&self, group: &Group, index: usize) -> Result<Block> {
+        let (addr, owner) = (self.superblock.bitmap(group.id, index), group.id.into());
+        let taken = u64::from(group.header.group().taken[index].get());
+        if taken == 0 {
+            return Ok(Block::new(BlockKind::Bitmap, self.superblock.volume, addr, owner));
+        }
+        let bitmap = self.read_block(addr, BlockKind::Bitmap, owner).await?;
+        let all = 0..self.superblock.bitmap_space(group.id, index).blocks;
+        if bitmap.bit_runs(all, true).map(|run| run.end - run.start).sum::<u64>() != taken {
+            return Err(Error::corrupt(addr, Damage::Malformed("it disagrees with its group's header")));
+        }
+        Ok(bitmap)
+    }
+}
+
+/// Rounds how empty something is, so that a node stays where it is until elsewhere is much better.
+fn eighths(free: u64, of: u64) -> u64 {
+    (free * 8).div_ceil(of)
+}
+
+fn bits(space: Extent, extent: Extent) -> Range<u64> {
+    extent.start.0 - space.start.0..extent.end().0 - space.start.0
+}
+
+fn rewritten(block: &mut Block) -> Change {
+    block.set_version(block.version().wrapping_add(1));
+    Change::Write(block.clone())
+}
+
+/// A corrupt group has been logged, and the other groups still serve.
+fn or_skip<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Corrupt { .. }) => Ok(None),
+        other => other.map(Some),
+    }
+}

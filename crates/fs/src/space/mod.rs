@@ -1,0 +1,22 @@
+//! Space: where blocks come from and where they go.
+//!
+//! Files take blocks from their node's *pool*, and freed blocks go back to the pool of whichever
+//! node frees them. Neither takes a lock, so no call ever waits for space while it holds an inode,
+//! and freeing can never be stuck behind those who starve. The pool is durable in the slot's
+//! *ledger*, beside the slot's *orphans*. In the background a node trades with the *groups* to keep
+//! its pool near a target size, and *adopts* the ledgers of slots that nobody owns.
+
+mod adopt;
+mod extent_set;
+mod groups;
+mod ledger;
+mod orphan;
+mod pool;
+mod shortage;
+mod tend;
+mod usage;
+
+pub(crate) use ledger::Ledger;
+pub(crate) use orphan::Orphans;
+pub(crate) use pool::{Claim, Pool, Reservation};
+pub(crate) use usage::Census;

@@ -1,0 +1,194 @@
+//! Orphans: files that are still to be deleted, or to be trimmed to their size.
+//!
+//! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
+//! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
+//! goes in the last of them, so a crash anywhere leaves the rest of the work on the disk.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, Instant, failpoint};
+use allmend_format::FileId;
+use allmend_format::inode::{FileKind, Flag};
+use futures::StreamExt;
+use tokio::sync::Notify;
+
+use super::groups::Busy;
+use super::{Ledger, Reservation};
+use crate::inode::Exclusive;
+use crate::txn::{Edit, Fate};
+use crate::{Error, Fs, Lock, Result};
+
+/// How long an unlinked file stays. A program that has just looked its name up can still open it.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// The longest pause between two tries at a file that is open somewhere.
+const RETRY_MAX: Duration = Duration::from_secs(4);
+
+/// Sweeps are this far apart, so that each finds a batch.
+const ROUND: Duration = Duration::from_millis(50);
+
+/// How many files are worked on side by side.
+const SWEEP_WIDTH: usize = 32;
+
+/// When each orphan in this node's ledger is next looked at, and how long it waited for that.
+#[derive(Default)]
+pub(crate) struct Orphans {
+    queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
+    /// Signalled when an orphan becomes the first one due.
+    listed: Notify,
+    /// Held through a sweep, so that whoever starts the next knows that the last has ended.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Orphans {
+    /// Lists `file` in the transaction being appended.
+    pub fn list(&self, ledger: &mut Ledger, file: FileId, unlinked: bool) {
+        ledger.list(file);
+        self.schedule(file, if unlinked { GRACE } else { ROUND });
+    }
+
+    pub(super) fn schedule(&self, file: FileId, wait: Duration) {
+        let (key, mut queue) = ((env::now() + wait, file), self.queue.borrow_mut());
+        if queue.first_key_value().is_none_or(|(first, _)| key < *first) {
+            self.listed.notify_one();
+        }
+        queue.insert(key, wait);
+    }
+
+    fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
+        let mut queue = self.queue.borrow_mut();
+        let ((_, file), waited) = queue.first_entry().filter(|first| first.key().0 <= due_by)?.remove_entry();
+        Some((file, waited))
+    }
+}
+
+/// How a look at an orphan ended.
+enum Outcome {
+    Done,
+    Progress,
+    /// It is open somewhere, or its lock was not to be had.
+    InUse,
+}
+
+impl Fs {
+    /// Runs for as long as the node does.
+    pub(crate) async fn sweep_orphans(self: Rc<Self>) {
+        loop {
+            let first = self.orphans.queue.borrow().first_key_value().map(|((due, _), _)| *due);
+            match first.map(|due| due.saturating_duration_since(env::now())) {
+                None => self.orphans.listed.notified().await,
+                Some(Duration::ZERO) => {
+                    let Some(turn) = self.background_turn() else { return };
+                    self.sweep(Duration::ZERO, Busy::Skip).await;
+                    drop(turn);
+                    env::sleep(ROUND).await;
+                }
+                Some(wait) => _ = env::timeout(wait, self.orphans.listed.notified()).await,
+            }
+        }
+    }
+
+    /// Works off every orphan now, without grace, and says how many are in use.
+    pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
+        self.sweep(RETRY_MAX, busy).await
+    }
+
+    /// Frees what can be freed at once, before an unmount.
+    pub(crate) async fn sweep_last(&self) {
+        self.sweep_all(Busy::Skip).await;
+    }
+
+    /// Waits until the ledger has room for one more orphan. The caller holds no lock.
+    pub(crate) async fn room_to_unlink(&self) -> Result<()> {
+        let limit = self.ledger.borrow().capacity() / 4;
+        let is_full = || self.ledger.borrow().orphans() > limit;
+        if is_full() {
+            env::reached("the ledger was full of orphans");
+            Box::pin(self.sweep_all(Busy::Skip)).await;
+        }
+        if is_full() && Box::pin(self.sweep_all(Busy::Wait)).await > limit {
+            tracing::warn!("too many deleted files are still open; close some, or delete from another node");
+            return Err(Error::NoSpace);
+        }
+        self.room_to_free().await
+    }
+
+    /// Looks at the orphans that are due within `horizon`, and says how many are in use.
+    async fn sweep(&self, horizon: Duration, busy: Busy) -> usize {
+        let _turn = self.orphans.turn.lock().await;
+        let due_by = env::now() + horizon;
+        let due: Vec<_> = std::iter::from_fn(|| self.orphans.pop(due_by)).collect();
+        let work = futures::stream::iter(due).map(async |(file, waited)| {
+            let outcome = self.work_off(file, busy).await;
+            if !matches!(outcome, Ok(Outcome::Done)) {
+                self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
+            }
+            usize::from(matches!(outcome, Ok(Outcome::InUse)))
+        });
+        work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, in_use| sum + in_use).await
+    }
+
+    async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
+        while self.ledger.borrow().lists(file) {
+            self.room_to_free().await?;
+            let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
+                return Ok(Outcome::InUse);
+            };
+            let step = match self.load_exclusive(file, guard).await {
+                Ok(locked) => self.work_off_step(&locked).await,
+                Err(error) => Err(error),
+            };
+            match step {
+                Ok(Outcome::Progress) => env::yield_now().await,
+                // Another slot listed it too and was first; or it is beyond us, and left to fsck.
+                Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,
+                other => return other,
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
+        let (file, fields) = (locked.id, locked.fields());
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, locked, &space);
+        if fields.has(Flag::Trimming) {
+            edit.trim().await?;
+        } else if fields.links != 0 {
+            edit.fate = Fate::Unlisted;
+        } else if self.is_open(file) || self.locks.pinned_elsewhere(locked.guard()).await? {
+            env::reached("an orphan was still open");
+            return Ok(Outcome::InUse);
+        } else {
+            self.take_buffer(locked);
+            if edit.empty().await? {
+                edit.fate = Fate::Deleted;
+            }
+        }
+        let fate = edit.fate;
+        failpoint("fs.orphan.before_commit").await;
+        self.commit([edit]).await?;
+        if fate == Fate::Deleted {
+            self.locks.forget(Lock::File(file).key());
+            if locked.kind() == FileKind::Directory {
+                self.locks.forget(Lock::Name(file).key());
+            }
+        }
+        failpoint("fs.orphan.after_commit").await;
+        Ok(Outcome::Progress)
+    }
+
+    async fn drop_listing(&self, file: FileId) -> Result<()> {
+        let room = self.journal.room().await?;
+        let (mut ledger, mut changes) = (self.ledger.borrow_mut(), Vec::new());
+        ledger.unlist(file);
+        ledger.drain_changes(&mut changes);
+        if !changes.is_empty() {
+            self.journal.append(room, changes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! Which of the blocks in this node's ledger can be handed out now.
+//!
+//! A block in the ledger is *available*, or *claimed* by work that has not committed yet, or in
+//! *quarantine*: freed, but not to be written until the freeing is durable and no replay could
+//! write over it. A [`Reservation`] promises a number of available blocks without choosing them.
+//! None of this is on the disk, so a crash leaves it all simply free.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use allmend_env::Instant;
+use allmend_format::{BlockAddr, Extent, GroupId, Owner};
+use tokio::sync::{Mutex, Notify};
+
+use super::extent_set::ExtentSet;
+use crate::{Error, Result};
+
+/// A request of at least this many blocks should not have to be met in pieces.
+const RUN_BLOCKS: u64 = 16;
+
+pub(crate) struct Pool {
+    available: RefCell<ExtentSet>,
+    reserved_blocks: Cell<u64>,
+    quarantine: RefCell<Vec<Freed>>,
+    /// How many extents are in quarantine, those being let out included.
+    quarantined: Cell<usize>,
+    /// Held while some are being let out.
+    pub(super) quarantine_turn: Mutex<()>,
+    /// The size to keep the pool near.
+    pub(super) target_blocks: u64,
+    /// Until when it is not refilled ahead of need, because space is short.
+    pub(super) frugal_until: Cell<Instant>,
+    /// Where the search for a group with room starts.
+    pub(super) home_group: Cell<GroupId>,
+    /// Set when a long request had to be split.
+    pub(super) lacks_runs: Cell<bool>,
+    /// Signalled when the pool may want tending.
+    pub(super) stirred: Notify,
+}
+
+/// Blocks in quarantine.
+pub(super) struct Freed {
+    pub extent: Extent,
+    /// Whose tombstone must reach the disk first.
+    pub tombstone: Option<Owner>,
+}
+
+impl Pool {
+    pub fn new(target_blocks: u64, home_group: GroupId) -> Rc<Self> {
+        Rc::new(Self {
+            available: RefCell::default(),
+            reserved_blocks: Cell::new(0),
+            quarantine: RefCell::default(),
+            quarantined: Cell::new(0),
+            quarantine_turn: Mutex::new(()),
+            target_blocks,
+            frugal_until: Cell::new(Instant::ZERO),
+            home_group: Cell::new(home_group),
+            lacks_runs: Cell::new(false),
+            stirred: Notify::new(),
+        })
+    }
+
+    /// The blocks that are available and promised to nobody.
+    pub fn spare_blocks(&self) -> u64 {
+        self.available.borrow().blocks().saturating_sub(self.reserved_blocks.get())
+    }
+
+    /// The most cells that the pool could come to need in the ledger without gaining a block.
+    pub fn fragments(&self) -> usize {
+        self.available.borrow().len() + self.quarantined.get()
+    }
+
+    pub(super) fn add(&self, extent: Extent) {
+        self.available.borrow_mut().insert(extent, |_| {});
+    }
+
+    /// Holds back `extent`, which the transaction being appended frees.
+    pub fn quarantine(&self, extent: Extent, tombstone: Option<Owner>) {
+        self.quarantine.borrow_mut().push(Freed { extent, tombstone });
+        self.quarantined.update(|count| count + 1);
+        self.stirred.notify_one();
+    }
+
+    pub(super) fn take_quarantine(&self) -> Vec<Freed> {
+        self.quarantine.take()
+    }
+
+    pub(super) fn end_quarantine(&self, freed: Freed) {
+        self.quarantined.update(|count| count - 1);
+        self.add(freed.extent);
+    }
+
+    /// The extents to give away, shortest first, so as to keep at most so many blocks and extents.
+    pub(super) fn surplus(&self, keep_blocks: u64, keep_extents: usize) -> Vec<Extent> {
+        let available = self.available.borrow();
+        let mut excess_blocks = self.spare_blocks().saturating_sub(keep_blocks);
+        let excess_extents = available.len().saturating_sub(keep_extents);
+        let surplus = available.by_length().enumerate().map_while(|(rank, extent)| {
+            let blocks = if rank < excess_extents { extent.blocks } else { extent.blocks.min(excess_blocks) };
+            excess_blocks = excess_blocks.saturating_sub(blocks);
+            (blocks > 0).then(|| Extent::between(extent.start + (extent.blocks - blocks), extent.end()))
+        });
+        surplus.collect()
+    }
+
+    /// Claims as much of `extent` as is still available and spare.
+    pub(super) fn claim_spare(self: &Rc<Self>, extent: Extent) -> Option<Claim> {
+        let found = self.available.borrow().overlap(extent)?.intersect(extent);
+        let blocks = found.blocks.min(self.spare_blocks());
+        (blocks > 0).then(|| self.claim(Extent { blocks, ..found }))
+    }
+
+    fn claim(self: &Rc<Self>, extent: Extent) -> Claim {
+        self.available.borrow_mut().remove(extent, |_| {});
+        Claim { pool: self.clone(), extent: Some(extent) }
+    }
+}
+
+/// A promise of some of the pool's blocks. What is left of it goes back when it is dropped.
+pub(crate) struct Reservation {
+    pool: Rc<Pool>,
+    blocks: Cell<u64>,
+    /// What was asked for when the pool last could not give it.
+    refused_blocks: Cell<u64>,
+}
+
+impl Reservation {
+    pub fn empty(pool: &Rc<Pool>) -> Self {
+        Self { pool: pool.clone(), blocks: Cell::new(0), refused_blocks: Cell::new(0) }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.blocks.get()
+    }
+
+    pub(super) fn refused_blocks(&self) -> u64 {
+        self.refused_blocks.get()
+    }
+
+    /// Makes it at least `blocks`. `NoSpace` here only means that the pool is short.
+    pub fn ensure(&self, blocks: u64) -> Result<()> {
+        let more = blocks.saturating_sub(self.blocks.get());
+        let spare = self.pool.spare_blocks();
+        if more > 0 && spare.saturating_sub(more) < self.pool.target_blocks / 2 {
+            self.pool.stirred.notify_one();
+        }
+        if more > spare {
+            self.refused_blocks.set(blocks);
+            return Err(Error::NoSpace);
+        }
+        self.resize(self.blocks.get() + more);
+        Ok(())
+    }
+
+    /// Moves `blocks`, which this must have, to `other`.
+    pub fn transfer(&self, blocks: u64, other: &Self) {
+        self.resize(self.blocks.get() - blocks);
+        other.resize(other.blocks.get() + blocks);
+    }
+
+    /// Claims a block for metadata. It comes from the back of an extent, leaving the front to a
+    /// file that is growing into it.
+    pub fn claim_block(&self) -> Result<Claim> {
+        self.ensure(1)?;
+        let fit = self.pool.available.borrow().best_fit(1).ok_or(Error::NoSpace)?;
+        Ok(self.spend((fit.start + (fit.blocks - 1)).into()))
+    }
+
+    /// Claims between one and `blocks` consecutive blocks for data, from `goal` on if it can.
+    pub fn claim_run(&self, blocks: u64, goal: Option<BlockAddr>) -> Result<Claim> {
+        self.ensure(blocks)?;
+        let available = self.pool.available.borrow();
+        let at_goal =
+            goal.and_then(|goal| Some(Extent::between(goal, available.overlap(goal.into())?.end())));
+        let fit = at_goal.filter(|fit| fit.blocks >= blocks).or_else(|| available.best_fit(blocks));
+        let fit = fit.ok_or(Error::NoSpace)?;
+        drop(available);
+        if fit.blocks < blocks && blocks >= RUN_BLOCKS {
+            self.pool.lacks_runs.set(true);
+            self.pool.stirred.notify_one();
+        }
+        Ok(self.spend(Extent { start: fit.start, blocks: fit.blocks.min(blocks) }))
+    }
+
+    fn spend(&self, extent: Extent) -> Claim {
+        self.resize(self.blocks.get() - extent.blocks);
+        self.pool.claim(extent)
+    }
+
+    fn resize(&self, blocks: u64) {
+        self.pool.reserved_blocks.update(|reserved| reserved + blocks - self.blocks.replace(blocks));
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// Particular blocks, taken out of the pool. They go back unless a transaction keeps them.
+pub(crate) struct Claim {
+    pool: Rc<Pool>,
+    extent: Option<Extent>,
+}
+
+impl Claim {
+    pub fn extent(&self) -> Extent {
+        self.extent.expect("only `keep` empties a claim")
+    }
+
+    /// For the transaction that takes the blocks out of the ledger.
+    pub fn keep(mut self) -> Extent {
+        self.extent.take().expect("only `keep` empties a claim")
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let Some(extent) = self.extent {
+            self.pool.add(extent);
+        }
+    }
+}

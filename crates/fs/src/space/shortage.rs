@@ -1,0 +1,164 @@
+//! What a call does when its node's pool is short, up to the verdict that the volume is full.
+//!
+//! The call has dropped all its locks by then, so whatever it waits for here cannot be waiting for
+//! it. It first asks the groups. If they have too little, every node is asked to free its closed
+//! orphans and to return its pool, and the ledgers of the dead are adopted. `NoSpace` comes only
+//! after two rounds of this have turned up too little.
+
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_cluster::Standing;
+use allmend_env as env;
+use allmend_format::NodeId;
+use allmend_locks::Mode;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::Reservation;
+use super::groups::Busy;
+use crate::peers::CALL_IN;
+use crate::{Error, Fs, Lock, Result};
+
+/// How long a node that was called in takes no more space than it needs.
+const FRUGAL: Duration = Duration::from_secs(3);
+
+/// How often a call that waits on a dead node looks whether the living have returned enough.
+const POLL: Duration = Duration::from_millis(25);
+
+/// What each further try is given on top of the last, since a tree is refused one node at a time.
+const TREE_SLACK_BLOCKS: u64 = 2;
+
+/// What a node did when it was called in.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Returned {
+    blocks: u64,
+    /// Orphans that were open somewhere.
+    open_orphans: u64,
+}
+
+impl Fs {
+    /// Runs `attempt` until it no longer fails for want of space, or there is none to be had.
+    ///
+    /// An attempt takes its own locks and has dropped them when it returns. That is what keeps
+    /// space out of the lock order.
+    pub(crate) async fn with_space<T>(
+        &self,
+        mut attempt: impl AsyncFnMut(&Reservation) -> Result<T>,
+    ) -> Result<T> {
+        let space = Reservation::empty(&self.pool);
+        let mut wanted = 0;
+        loop {
+            self.room_to_free().await?;
+            match attempt(&space).await {
+                Err(Error::NoSpace) if space.refused_blocks() > 0 => {}
+                other => return other,
+            }
+            env::reached("a writer backed off for space");
+            wanted = space.refused_blocks().max(wanted + TREE_SLACK_BLOCKS);
+            Box::pin(self.gather(&space, wanted)).await?;
+        }
+    }
+
+    /// Grows `space` to `blocks`.
+    async fn gather(&self, space: &Reservation, blocks: u64) -> Result<()> {
+        if self.gather_nearby(space, blocks, Busy::Skip).await? {
+            return Ok(());
+        }
+        env::reached("space was called in");
+        self.counters.call_ins.update(|count| count + 1);
+        // The call-in may have to wait for a dead node's replay. It runs apart, so that space
+        // that turns up sooner is used sooner.
+        let missing = Rc::new(Reservation::empty(&self.pool));
+        let mut call_in = env::spawn(self.strong().call_in(Rc::downgrade(&missing), blocks - space.blocks()));
+        loop {
+            if let Ok(verdict) = env::timeout(POLL, &mut call_in).await {
+                missing.transfer(missing.blocks(), space);
+                return verdict;
+            }
+            let is_stalled =
+                self.cluster.view().members.iter().any(|member| member.standing != Standing::Active);
+            if is_stalled && self.gather_nearby(space, blocks, Busy::Skip).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Grows `space` to `blocks` from this node's own frees and from the groups, if they suffice.
+    async fn gather_nearby(&self, space: &Reservation, blocks: u64, busy: Busy) -> Result<bool> {
+        let wanted = || match space.ensure(blocks) {
+            Ok(()) => 0,
+            Err(_) => blocks - space.blocks() - self.pool.spare_blocks(),
+        };
+        if wanted() > 0 {
+            self.end_quarantine().await?;
+            self.borrow(busy, wanted).await?;
+        }
+        Ok(wanted() == 0)
+    }
+
+    /// Calls in everybody's spare space until `space` has `blocks`, or nobody waits for it any more.
+    async fn call_in(self: Rc<Self>, space: Weak<Reservation>, blocks: u64) -> Result<()> {
+        let _turn = self.locks.lock(Lock::Shortage.key(), Mode::Exclusive).await?;
+        let mut barren_rounds = 0;
+        while space.strong_count() > 0 {
+            self.pool.frugal_until.set(env::now() + FRUGAL);
+            let members = self.members();
+            let others = members.iter().filter(|node| **node != self.cluster.me());
+            let answers = join_all(others.map(|node| self.call_in_from(*node))).await;
+            let (Some(space), Some(_turn)) = (space.upgrade(), self.background_turn()) else {
+                return Err(Error::Stopped);
+            };
+            let adopted_all = self.adopt_all().await?;
+            let open_here = self.sweep_all(Busy::Wait).await as u64;
+            if self.gather_nearby(&space, blocks, Busy::Wait).await? {
+                break;
+            }
+            let sum = |field: fn(&Returned) -> u64| {
+                answers.iter().flatten().map(field).fold(0, u64::saturating_add)
+            };
+            let was_outrun = sum(|returned| returned.blocks) >= blocks;
+            if adopted_all && !was_outrun && members == self.members() {
+                barren_rounds += 1;
+            }
+            if barren_rounds == 2 {
+                return Err(Error::NoSpace);
+            }
+            // A program's `close` returns a moment before its node hears that the file is closed.
+            if !adopted_all || open_here > 0 || sum(|returned| returned.open_orphans) > 0 {
+                env::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the node died or left. It is out of the view by then, and its ledger can be adopted.
+    async fn call_in_from(&self, node: NodeId) -> Option<Returned> {
+        if let Some(returned) = self.ask(node, CALL_IN, &()).await {
+            return Some(returned);
+        }
+        let mut views = self.cluster.views();
+        _ = views.wait_for(|view| view.members.iter().all(|member| member.node != node)).await;
+        None
+    }
+
+    pub(super) fn members(&self) -> Vec<NodeId> {
+        self.cluster.view().members.iter().map(|member| member.node).collect()
+    }
+
+    pub(crate) fn serve_call_ins(&self) {
+        self.serve(CALL_IN, async |fs, _, (): ()| {
+            // A node that is leaving says nothing: the caller learns that it has gone.
+            let Some(_turn) = fs.background_turn() else { return std::future::pending().await };
+            fs.return_everything().await.unwrap_or_default()
+        });
+    }
+
+    async fn return_everything(&self) -> Result<Returned> {
+        self.pool.frugal_until.set(env::now() + FRUGAL);
+        let open_orphans = self.sweep_all(Busy::Wait).await as u64;
+        self.end_quarantine().await?;
+        let blocks = self.give_back(Busy::Wait, self.pool.surplus(0, 0)).await?;
+        Ok(Returned { blocks, open_orphans })
+    }
+}

@@ -1,0 +1,95 @@
+//! Keeping the pool fit for use: near its target size, in few pieces, with room in the ledger.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, failpoint};
+use futures::future::try_join_all;
+
+use super::groups::Busy;
+use crate::{Fs, Result};
+
+/// A pool in more pieces than this gives back the smallest, down to half as many.
+const FRAGMENTS_MAX: usize = 1024;
+
+/// How long frees gather between two rounds.
+const ROUND: Duration = Duration::from_millis(20);
+
+/// How long to leave the groups alone after a search that came up short.
+const BARREN: Duration = Duration::from_secs(5);
+
+impl Fs {
+    /// Runs for as long as the node does.
+    pub(crate) async fn tend_pool(self: Rc<Self>) {
+        loop {
+            self.pool.stirred.notified().await;
+            let Some(turn) = self.background_turn() else { return };
+            if let Err(error) = self.tend_once().await {
+                tracing::debug!("tending the pool: {error}");
+            }
+            drop(turn);
+            env::sleep(ROUND).await;
+        }
+    }
+
+    async fn tend_once(&self) -> Result<()> {
+        self.end_quarantine().await?;
+        let (pool, target) = (&self.pool, self.pool.target_blocks);
+        let is_bloated = || pool.spare_blocks() > 2 * target || pool.fragments() > FRAGMENTS_MAX;
+        if is_bloated() {
+            self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
+            if is_bloated() {
+                pool.stirred.notify_one();
+            }
+        }
+        if pool.lacks_runs.take() || pool.spare_blocks() < target / 2 {
+            let goal = pool.spare_blocks() + target;
+            let is_content = || env::now() < pool.frugal_until.get() || pool.fragments() > FRAGMENTS_MAX;
+            let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
+            self.borrow(Busy::Skip, wanted).await?;
+            if wanted() > 0 {
+                pool.frugal_until.set(env::now() + BARREN);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes everything that has been freed so far available.
+    pub(super) async fn end_quarantine(&self) -> Result<()> {
+        let _turn = self.pool.quarantine_turn.lock().await;
+        let freed = self.pool.take_quarantine();
+        if freed.is_empty() {
+            return Ok(());
+        }
+        self.journal.settled(self.journal.last()).await?;
+        try_join_all(
+            freed.iter().filter_map(|freed| freed.tombstone).map(|owner| self.journal.release(owner)),
+        )
+        .await?;
+        failpoint("fs.quarantine.before_end").await;
+        freed.into_iter().for_each(|freed| self.pool.end_quarantine(freed));
+        Ok(())
+    }
+
+    /// Waits until the ledger has room for what a transaction may free. The caller holds no lock.
+    ///
+    /// Extents may fill half of the ledger and orphans a quarter. The rest is for the calls that
+    /// have passed this point and not yet committed.
+    pub(crate) async fn room_to_free(&self) -> Result<()> {
+        let is_full = || {
+            let ledger = self.ledger.borrow();
+            ledger.extents().max(self.pool.fragments()) > ledger.capacity() / 2
+        };
+        while is_full() {
+            env::reached("the ledger was full of extents");
+            Box::pin(self.end_quarantine()).await?;
+            if Box::pin(self.give_back(Busy::Skip, self.pool.surplus(u64::MAX, FRAGMENTS_MAX / 2))).await?
+                == 0
+            {
+                env::sleep(ROUND).await;
+                self.cluster.lease().await?;
+            }
+        }
+        Ok(())
+    }
+}

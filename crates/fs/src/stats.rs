@@ -1,0 +1,63 @@
+//! What a node has done since it mounted.
+
+use std::cell::Cell;
+
+use serde::Serialize;
+
+use crate::Fs;
+
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct Counters {
+    pub transactions: Cell<u64>,
+    /// Transactions that moved space between the pool and a group.
+    pub trades: Cell<u64>,
+    /// Times that every node was asked for its spare space.
+    pub call_ins: Cell<u64>,
+}
+
+/// The counters of every layer of a node.
+#[derive(Serialize)]
+pub struct Stats {
+    /// The file system's own.
+    pub fs: FsStats,
+    /// The cluster locks'.
+    pub locks: allmend_locks::Stats,
+    /// The journal's.
+    pub journal: allmend_journal::Stats,
+    /// The membership's and the peer connections'.
+    pub cluster: allmend_cluster::Stats,
+    /// The disk session's.
+    pub disk: allmend_iscsi::Stats,
+}
+
+/// The file system's counters, and what it holds now.
+#[derive(Serialize)]
+pub struct FsStats {
+    #[serde(flatten)]
+    counters: Counters,
+    cached_inodes: usize,
+    cached_nodes: usize,
+    open_files: usize,
+    buffered_blocks: u64,
+    pool_blocks: u64,
+    pool_extents: usize,
+    orphans: usize,
+}
+
+impl Fs {
+    /// The counters of every layer.
+    pub fn stats(&self) -> Stats {
+        let fs = FsStats {
+            counters: self.counters.clone(),
+            cached_inodes: self.inodes.borrow().len(),
+            cached_nodes: self.nodes.borrow().len(),
+            open_files: self.open_files.borrow().len(),
+            buffered_blocks: self.buffered.blocks.get(),
+            pool_blocks: self.pool.spare_blocks(),
+            pool_extents: self.pool.fragments(),
+            orphans: self.ledger.borrow().orphans(),
+        };
+        let (locks, journal) = (self.locks.stats(), self.journal.stats());
+        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk: self.disk.stats() }
+    }
+}

@@ -1,0 +1,73 @@
+//! Reading from the disk, and the cache of tree nodes.
+//!
+//! What is read under a lock is only as good as the lock. A node that was paused meanwhile may
+//! have lost it, and the blocks may be another file's by now, so every read ends by checking the
+//! lease. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
+//! version is current.
+
+use allmend_format::node::Child;
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
+use bytes::Bytes;
+
+use crate::{Error, Fs, Result};
+
+/// How often a block that fails its checksum is read, in case the fault was on the way.
+const READS_MAX: u32 = 3;
+
+impl Fs {
+    pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+        let bytes = self.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await?;
+        self.cluster.lease().await?;
+        Ok(bytes)
+    }
+
+    /// The newest image of the block at `addr`, or why it is not a block of `kind` and `owner`.
+    pub(crate) async fn probe_block(
+        &self,
+        addr: BlockAddr,
+        kind: BlockKind,
+        owner: Owner,
+    ) -> Result<Result<Block, Damage>> {
+        let mut found = self.journal.dirty(addr).ok_or(Damage::Checksum);
+        for _ in 0..READS_MAX {
+            if matches!(found, Err(Damage::Checksum | Damage::Magic)) {
+                found = Block::verify(&self.read_extent(addr.into()).await?, self.superblock.volume, addr);
+            }
+        }
+        Ok(found.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced)))
+    }
+
+    /// The newest image of a block that must be there.
+    pub(crate) async fn read_block(&self, addr: BlockAddr, kind: BlockKind, owner: Owner) -> Result<Block> {
+        self.probe_block(addr, kind, owner).await?.map_err(|damage| Error::corrupt(addr, damage))
+    }
+
+    /// The tree node that `child` points to, if it is cached.
+    pub(crate) fn cached_node(&self, child: Child, owner: Owner) -> Option<Block> {
+        let mut nodes = self.nodes.borrow_mut();
+        nodes
+            .get(&child.addr())
+            .filter(|node| node.version() == child.version() && node.owner() == owner)
+            .cloned()
+    }
+
+    /// The tree node that `child` points to.
+    pub(crate) async fn read_node(&self, child: Child, owner: Owner) -> Result<Block> {
+        if self.superblock.group_of(child.addr().into()).is_none() {
+            return Err(Error::corrupt(
+                owner.as_file().block(),
+                Damage::Malformed("its tree leaves the volume"),
+            ));
+        }
+        let node = self.read_block(child.addr(), BlockKind::Node, owner).await?;
+        if node.version() != child.version() || node.node().is_empty() {
+            return Err(Error::corrupt(child.addr(), Damage::Misplaced));
+        }
+        self.cache_node(node.clone());
+        Ok(node)
+    }
+
+    pub(crate) fn cache_node(&self, node: Block) {
+        self.nodes.borrow_mut().insert(node.addr(), node);
+    }
+}

@@ -1,0 +1,118 @@
+//! Extended attributes, which live in the file's tree beside its contents.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use allmend_format::FileId;
+use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS, xattr_keys};
+
+use crate::acl;
+use crate::inode::now;
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Error, Fs, Result, SetXattr};
+
+impl Fs {
+    /// The value of the attribute `name` of `file`.
+    pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
+        let locked = self.shared(file).await?;
+        Tree::of(self, &locked).xattr(name).await?.ok_or(Error::NoAttribute)
+    }
+
+    /// The names of the attributes of `file`.
+    pub async fn listxattr(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
+        let locked = self.shared(file).await?;
+        let places = Tree::of(self, &locked).xattr_places(XATTRS).await?;
+        Ok(places.into_iter().map(|(_, name)| name).collect())
+    }
+
+    /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.
+    pub async fn setxattr(&self, file: FileId, name: &[u8], value: &[u8], rule: SetXattr) -> Result<()> {
+        if name.is_empty() || name.len() > NAME_BYTES_MAX || value.len() > XATTR_BYTES_MAX {
+            return Err(Error::Invalid);
+        }
+        self.change_xattr(file, async |edit| {
+            match (edit.remove_xattr(name).await?, rule) {
+                (true, SetXattr::Create) => return Err(Error::Exists),
+                (false, SetXattr::Replace) => return Err(Error::NoAttribute),
+                _ => {}
+            }
+            match name {
+                acl::ACCESS => edit.set_access_acl(value).await,
+                acl::DEFAULT => edit.set_default_acl(value).await,
+                _ => edit.insert_xattr(name, value).await,
+            }
+        })
+        .await
+    }
+
+    /// Removes the attribute `name` of `file`.
+    pub async fn removexattr(&self, file: FileId, name: &[u8]) -> Result<()> {
+        let is_acl = matches!(name, acl::ACCESS | acl::DEFAULT);
+        self.change_xattr(file, async |edit| {
+            if edit.remove_xattr(name).await? || is_acl { Ok(()) } else { Err(Error::NoAttribute) }
+        })
+        .await
+    }
+
+    async fn change_xattr(
+        &self,
+        file: FileId,
+        change: impl AsyncFn(&mut Edit<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.with_space(async |space| {
+            // A buffer's reservation is made for the tree as it was.
+            let locked = self.written_back(file).await?;
+            let mut edit = Edit::new(self, &locked, space);
+            change(&mut edit).await?;
+            edit.fields().changed = now();
+            self.commit([edit]).await.map(drop)
+        })
+        .await
+    }
+}
+
+impl Tree<'_> {
+    pub async fn xattr(&self, name: &[u8]) -> Result<Option<Vec<u8>>> {
+        let Some(place) = self.xattr_place(name).await? else { return Ok(None) };
+        self.chunks(place + 1..=last_key(place)).await.map(Some)
+    }
+
+    async fn xattr_place(&self, name: &[u8]) -> Result<Option<u64>> {
+        let places = self.xattr_places(xattr_keys(name, &self.fs.superblock)).await?;
+        Ok(places.into_iter().find(|(_, found)| found == name).map(|(place, _)| place))
+    }
+
+    /// The first key and the name of each attribute within `keys`.
+    async fn xattr_places(&self, keys: RangeInclusive<u64>) -> Result<Vec<(u64, Vec<u8>)>> {
+        let mut places = Vec::new();
+        let collect = |key: u64, value: &[u8]| {
+            places.extend(key.is_multiple_of(XATTR_PLACE_KEYS).then(|| (key, value.to_vec())));
+            Ok(ControlFlow::<()>::Continue(()))
+        };
+        self.scan(keys, collect).await?;
+        Ok(places)
+    }
+}
+
+impl Edit<'_> {
+    /// Adds an attribute that the file does not have.
+    pub async fn insert_xattr(&mut self, name: &[u8], value: &[u8]) -> Result<()> {
+        let keys = xattr_keys(name, &self.tree.fs.superblock);
+        let taken = self.tree.xattr_places(keys.clone()).await?;
+        let mut places = keys.step_by(XATTR_PLACE_KEYS as usize);
+        let place = places.find(|place| taken.iter().all(|(key, _)| key != place)).ok_or(Error::TooLarge)?;
+        self.insert(place, name).await?;
+        self.insert_chunks(place + 1, value).await
+    }
+
+    /// False if the file had no such attribute.
+    pub async fn remove_xattr(&mut self, name: &[u8]) -> Result<bool> {
+        let Some(place) = self.tree.xattr_place(name).await? else { return Ok(false) };
+        self.remove_all(place..=last_key(place)).await?;
+        Ok(true)
+    }
+}
+
+fn last_key(place: u64) -> u64 {
+    place + (XATTR_PLACE_KEYS - 1)
+}
