@@ -88,9 +88,7 @@ impl Answers {
             Ok(done) => return self.succeed(command, done),
             Err(Failure::Conflict) => (status::RESERVATION_CONFLICT, None),
             Err(Failure::Aborted) => (status::TASK_ABORTED, None),
-            Err(Failure::Check(sense, information)) => {
-                (status::CHECK_CONDITION, Some(sense.encode(information)))
-            }
+            Err(Failure::Check(sense, culprit)) => (status::CHECK_CONDITION, Some(sense.encode(culprit))),
             Err(Failure::Host(sense)) => (status::CHECK_CONDITION, Some(sense.encode(None))),
         };
         let data = sense.map(|sense| [&(sense.len() as u16).to_be_bytes()[..], &sense].concat());

@@ -14,6 +14,7 @@ use std::time::Duration;
 use allmend_env::timeout;
 use allmend_iscsi::wire::framing::{Inbox, SEGMENT_BYTES_MAX};
 use allmend_iscsi::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode};
+use allmend_iscsi::wire::scsi::Sense;
 use allmend_iscsi::wire::text::Keys;
 use allmend_iscsi::wire::violation;
 use bytes::Bytes;
@@ -165,7 +166,10 @@ impl Connection {
     fn receive(&mut self, Pdu { header, data }: Pdu) -> io::Result<()> {
         let session = self.session.clone();
         match (header.opcode(), &session) {
-            (opcode::DATA_OUT, _) => return self.take_data(header, &data),
+            (opcode::DATA_OUT, _) => {
+                self.take_data(header, &data);
+                return Ok(());
+            }
             (opcode::COMMAND | opcode::TASK_REQUEST, Some(_)) => {}
             (opcode::NOP_OUT | opcode::TEXT_REQUEST | opcode::LOGOUT_REQUEST, _) => {}
             (kind, _) => return Err(violation(format!("a PDU of kind {kind:#04x} has no place here"))),
@@ -238,13 +242,13 @@ impl Connection {
         self.transfers.insert(transfer.command.task_tag(), transfer);
     }
 
-    fn take_data(&mut self, header: Header, data: &[u8]) -> io::Result<()> {
-        // Data may have been on its way when its command was aborted.
-        let Some(mut transfer) = self.transfers.remove(&header.task_tag()) else { return Ok(()) };
+    fn take_data(&mut self, header: Header, data: &[u8]) {
+        // Data may have been on its way when its command ended.
+        let Some(mut transfer) = self.transfers.remove(&header.task_tag()) else { return };
         if (header.data_sn(), header.buffer_offset()) != (transfer.data_sn, transfer.data.len())
             || transfer.data.len() + data.len() > transfer.burst_end
         {
-            return Err(violation("data out of order, or more than was asked for"));
+            return self.conclude(transfer.command, Err(Sense::DATA_PHASE_ERROR.into()));
         }
         transfer.data.extend_from_slice(data);
         transfer.data_sn = transfer.data_sn.wrapping_add(1);
@@ -255,7 +259,6 @@ impl Connection {
         } else {
             self.transfers.insert(header.task_tag(), transfer);
         }
-        Ok(())
     }
 
     fn start(&mut self, task: Task, command: Header, data: Bytes) {
@@ -271,9 +274,13 @@ impl Connection {
         if self.session.as_ref().is_some_and(|session| session.loses_answer()) {
             return Err(io::Error::other("an answer was lost on purpose"));
         }
+        self.conclude(command, outcome);
+        Ok(())
+    }
+
+    fn conclude(&mut self, command: Header, outcome: Outcome) {
         self.answers.open_window(self.outstanding());
         self.answers.conclude(command, outcome);
-        Ok(())
     }
 
     /// Carries out a task management function, and returns its response code.

@@ -18,6 +18,8 @@ mod connection;
 pub mod control;
 mod counters;
 mod faults;
+#[cfg(feature = "sim")]
+pub mod fuzz;
 mod login;
 mod medium;
 mod nexus;

@@ -126,7 +126,7 @@ impl Task {
         self.tally().compare_and_writes.add(1);
         if let Some(offset) = difference {
             self.tally().miscompares.add(1);
-            return Err(Failure::Check(Sense::MISCOMPARE, Some(offset as u32)));
+            return Err(Failure::Check(Sense::MISCOMPARE, Some(offset as u16)));
         }
         self.tally().cached_sectors.add((depth == Depth::Cache).into());
         self.finish_writing(range).await?;

@@ -5,7 +5,7 @@ use allmend_iscsi::wire::put_number;
 use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
 
 use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
-use super::{Done, Outcome};
+use super::{Done, Failure, Outcome};
 use crate::SECTOR;
 use crate::store::Store;
 
@@ -91,12 +91,17 @@ pub(super) fn luns(cdb: Cdb) -> Outcome {
 }
 
 pub(super) fn capacity(cdb: Cdb, store: &dyn Store) -> Done {
+    const SECTORS_IN_A_PAGE_LOG2: u64 = 3;
     const THIN_AND_ZEROED: u64 = 0xc0;
     let last = store.capacity_bytes() / SECTOR - 1;
     if cdb.op() == op::READ_CAPACITY_10 {
         return Done::giving(fields(8, &[(0, 4, last.min(u32::MAX.into())), (4, 4, SECTOR)]), 8);
     }
-    Done::giving(fields(32, &[(0, 8, last), (8, 4, SECTOR), (14, 1, THIN_AND_ZEROED)]), cdb.field(10, 4))
+    let data = fields(
+        32,
+        &[(0, 8, last), (8, 4, SECTOR), (13, 1, SECTORS_IN_A_PAGE_LOG2), (14, 1, THIN_AND_ZEROED)],
+    );
+    Done::giving(data, cdb.field(10, 4))
 }
 
 pub(super) fn modes(cdb: Cdb) -> Outcome {
@@ -107,8 +112,9 @@ pub(super) fn modes(cdb: Cdb) -> Outcome {
     let set = |bits| if values == CHANGEABLE { 0 } else { bits };
     // Writes are cached.
     let caching = fields(20, &[(0, 2, 0x0812), (2, 1, set(0x04))]);
-    // Commands may be reordered, and those that another initiator aborts are answered.
-    let control = fields(12, &[(0, 2, 0x0a0a), (3, 1, set(0x10)), (5, 1, set(0x40))]);
+    // Commands may be reordered, and those that another initiator aborts are answered. There is no limit
+    // on being busy.
+    let control = fields(12, &[(0, 2, 0x0a0a), (3, 1, set(0x10)), (5, 1, set(0x40)), (8, 2, set(0xffff))]);
     let pages = match (page, subpage) {
         _ if values == SAVED => return Err(Sense::CANNOT_SAVE.into()),
         (0x08, 0 | 0xff) => caching,
@@ -163,7 +169,7 @@ pub(super) fn operations(cdb: Cdb) -> Outcome {
     let data = match (cdb.0[2] & 7, OPERATIONS.iter().find(|operation| operation.0 == code)) {
         (0, _) => all_operations(&timeouts),
         (1, Some(Operation(_, [_, ..], _))) | (2, Some(Operation(_, [], _))) | (4.., _) => {
-            return Err(Sense::INVALID_FIELD.into());
+            return Err(Failure::Check(Sense::INVALID_FIELD, Some(2)));
         }
         (_, Some(Operation(_, actions, usage)))
             if actions.is_empty() || actions.iter().any(|&a| wanted == u64::from(a)) =>

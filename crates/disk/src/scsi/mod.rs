@@ -50,7 +50,8 @@ impl Done {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Failure {
-    Check(Sense, Option<u32>),
+    /// With the offset of the byte at fault, if there is one.
+    Check(Sense, Option<u16>),
     /// The host's own storage failed.
     Host(Sense),
     Conflict,

@@ -1,5 +1,7 @@
 //! What the simulated tests share.
 
+#![allow(dead_code, reason = "each test binary uses a part")]
+
 use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{Host, Sim};

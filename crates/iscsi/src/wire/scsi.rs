@@ -153,6 +153,7 @@ impl Sense {
     pub const RESERVATIONS_RELEASED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a04 };
     pub const REGISTRATIONS_PREEMPTED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a05 };
     pub const NO_SPACE: Sense = Sense { key: sense_key::DATA_PROTECT, code: 0x2707 };
+    pub const DATA_PHASE_ERROR: Sense = Sense { key: sense_key::ABORTED_COMMAND, code: 0x4b00 };
     pub const MISCOMPARE: Sense = Sense { key: sense_key::MISCOMPARE, code: 0x1d00 };
 
     const fn illegal(code: u16) -> Sense {
@@ -167,14 +168,20 @@ impl Sense {
         Sense { key: number(data, key_at, 1) as u8 & 0x0f, code: number(data, code_at, 2) as u16 }
     }
 
-    /// Sense data in the fixed format. `information` is, for a miscompare, the offset of the difference.
-    pub fn encode(self, information: Option<u32>) -> [u8; 18] {
+    /// Sense data in the fixed format. `culprit` is the offset of the byte at fault: in the data for a
+    /// miscompare, and otherwise in the command.
+    pub fn encode(self, culprit: Option<u16>) -> [u8; 18] {
         let mut data = [0; 18];
-        data[0] = if information.is_some() { 0xf0 } else { 0x70 };
-        data[2] = self.key;
-        put_number(&mut data, 3, 4, information.unwrap_or(0).into());
-        data[7] = 10;
+        (data[0], data[2], data[7]) = (0x70, self.key, 10);
         put_number(&mut data, 12, 2, self.code.into());
+        match culprit.map(u64::from) {
+            Some(offset) if self.key == sense_key::MISCOMPARE => {
+                data[0] |= 0x80;
+                put_number(&mut data, 3, 4, offset);
+            }
+            Some(offset) => put_number(&mut data, 15, 3, 0xc0_0000 | offset),
+            None => {}
+        }
         data
     }
 
