@@ -21,7 +21,8 @@ impl Drop for Serving {
 fn serve(mut command: Command, dir: &TempDir, listen: &str) -> (Serving, Url) {
     command.args(["disk", "serve", "--size", "200T", "--listen", listen, "--dir"]).arg(dir.path());
     let mut serving = Serving(command.stdout(Stdio::piped()).spawn().unwrap());
-    let url = BufReader::new(serving.0.stdout.take().unwrap()).lines().next().expect("the disk did not start");
+    let url =
+        BufReader::new(serving.0.stdout.take().unwrap()).lines().next().expect("the disk did not start");
     (serving, url.unwrap().parse().unwrap())
 }
 
@@ -56,7 +57,13 @@ fn acknowledged_writes_and_the_fence_survive_kill_9() {
 fn a_full_host_fails_the_writes_that_need_space_and_nothing_else() {
     let dir = TempDir::new().unwrap();
     let mut confined = Command::new("unshare");
-    confined.args(["--map-root-user", "--mount", "sh", "-c", r#"mount -t tmpfs -o size=8m full "$0" && exec "$@""#]);
+    confined.args([
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        r#"mount -t tmpfs -o size=8m full "$0" && exec "$@""#,
+    ]);
     confined.arg(dir.path()).arg(ALLMEND);
     let (_serving, url) = serve(confined, &dir, "127.0.0.1:0");
     block_on(async {

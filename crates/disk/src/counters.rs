@@ -65,6 +65,8 @@ counters! {
     miscompares,
     /// Commands that a reservation refused.
     conflicts,
+    /// Times that the fence let it at the medium: once for each write, swap or unmap, or instalment of one.
+    admitted,
     /// Times that this initiator was preempted.
     preempted,
     /// Commands cut short by a preemption, a reset or a new login.

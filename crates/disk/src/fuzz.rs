@@ -25,7 +25,8 @@ pub const CAPACITY_BYTES: u64 = 4 << 20;
 /// A whole login in one PDU. The first command after it has number 0.
 pub fn login(isid: u64) -> Vec<u8> {
     let mut keys = Keys::default();
-    let text = keys.push("InitiatorName", "iqn.2026-01.org.allmend:fuzz").push("TargetName", TARGET_NAME).encode();
+    let text =
+        keys.push("InitiatorName", "iqn.2026-01.org.allmend:fuzz").push("TargetName", TARGET_NAME).encode();
     let header = Header::new(opcode::LOGIN_REQUEST).immediate().with_isid(isid);
     pdu(header.with_stages(stage::OPERATIONAL, Some(stage::FULL_FEATURE)), &text)
 }
@@ -86,7 +87,8 @@ async fn relay(listener: Listener, disk: SocketAddr, garbles: Vec<(usize, u8)>) 
     let (mut garbles, mut relayed) = (garbles.into_iter().peekable(), 0);
     loop {
         let (mut from_node, mut to_node) = listener.accept().await.0.into_split();
-        let (mut from_disk, mut to_disk) = net::connect(disk, None).await.expect("the disk is up").into_split();
+        let (mut from_disk, mut to_disk) =
+            net::connect(disk, None).await.expect("the disk is up").into_split();
         let answers = async {
             let mut buffer = [0; 1024];
             while let Ok(bytes @ 1..) = from_disk.read(&mut buffer).await {

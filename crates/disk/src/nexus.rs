@@ -95,6 +95,7 @@ impl Nexus {
     pub fn land<T>(&self, ticket: Ticket, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
         let _gate = held(self.gate.lock());
         self.check(ticket, Access::Write)?;
+        self.tally.admitted.add(1);
         change().map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
     }
 

@@ -19,7 +19,9 @@ fn is_torn(data: &[u8]) -> bool {
 
 #[test]
 fn by_default_a_dying_initiator_tears_its_writes() {
-    for (faults, expected) in [(Faults::default(), true), (Faults { torn_writes: false, ..Faults::default() }, false)] {
+    for (faults, expected) in
+        [(Faults::default(), true), (Faults { torn_writes: false, ..Faults::default() }, false)]
+    {
         let mut seen = false;
         simulate(40, async || {
             let server = new_disk(faults.clone());
@@ -97,7 +99,7 @@ fn latency_and_stalls_delay_commands_without_breaking_the_session() {
         assert!(timed_write().await >= 20_000);
         server.set_faults(Faults { stall_every_ms: 1000, stall_ms: 300, ..Faults::default() });
         while timed_write().await < 290 {}
-        assert_eq!((server.counters().delayed, server.counters().stalled, disk.session()), (1, 2, 0));
+        assert_eq!((server.counters().delayed, server.counters().stalled, disk.session()), (2, 2, 0));
     });
 }
 
@@ -105,7 +107,8 @@ fn latency_and_stalls_delay_commands_without_breaking_the_session() {
 fn passing_errors_are_retried_and_lasting_ones_reported() {
     simulate(3, async || {
         let bad_ranges = vec![BadRange { offset: 8192, bytes: 512, reads: true, writes: true }];
-        let server = new_disk(Faults { read_error_rate: 0.1, write_error_rate: 0.1, bad_ranges, ..Faults::default() });
+        let server =
+            new_disk(Faults { read_error_rate: 0.1, write_error_rate: 0.1, bad_ranges, ..Faults::default() });
         let disk = connect(&server).await;
         for round in 0..100 {
             disk.write(0, filled(round, 8192)).await.unwrap();

@@ -101,7 +101,8 @@ fn of_two_that_fence_each_other_exactly_one_wins() {
         let server = new_disk(Faults { jitter_us: 500, ..Faults::default() });
         let (one, two) = (fencer(&server).await, connect(&server).await);
         two.register(VICTIM).await.unwrap();
-        let outcomes = futures::future::join(one.preempt_and_abort(VICTIM), two.preempt_and_abort(FENCER)).await;
+        let outcomes =
+            futures::future::join(one.preempt_and_abort(VICTIM), two.preempt_and_abort(FENCER)).await;
         let (winner, key, loser) = match outcomes {
             (Ok(Preempt::Done), Ok(Preempt::Conflict)) => (one, FENCER, two),
             (Ok(Preempt::Conflict), Ok(Preempt::Done)) => (two, VICTIM, one),

@@ -94,7 +94,9 @@ fn a_client_that_never_reads_gets_little_done_and_is_dropped() {
 
 /// A stream of PDUs that are near enough to sense to get past the first checks.
 fn plausible_nonsense(rng: &mut SmallRng) -> Vec<u8> {
-    let operations = [0, 3, 0x12, 0x1a, 0x25, 0x28, 0x2a, 0x35, 0x42, 0x5e, 0x5f, 0x88, 0x89, 0x8a, 0x91, 0x9e, 0xa0, 0xa3];
+    let operations = [
+        0, 3, 0x12, 0x1a, 0x25, 0x28, 0x2a, 0x35, 0x42, 0x5e, 0x5f, 0x88, 0x89, 0x8a, 0x91, 0x9e, 0xa0, 0xa3,
+    ];
     let byte = |rng: &mut SmallRng| match rng.random_range(0..20) {
         0 => rng.random(),
         1..4 => *[1, 2, 3, 7, 12, 24, 0xff].choose(rng).unwrap(),
@@ -110,7 +112,8 @@ fn plausible_nonsense(rng: &mut SmallRng) -> Vec<u8> {
         }
         let sizes = [0, 8, 24, 512, 1024, 4096];
         let data: Vec<_> = (0..*sizes.choose(rng).unwrap()).map(|_| byte(rng)).collect();
-        let expected_bytes = data.len() + if rng.random_ratio(1, 5) { *sizes.choose(rng).unwrap() } else { 0 };
+        let expected_bytes =
+            data.len() + if rng.random_ratio(1, 5) { *sizes.choose(rng).unwrap() } else { 0 };
         if cdb.op() == op::PERSISTENT_RESERVE_OUT {
             cdb = cdb.with(5, 4, 24);
         }

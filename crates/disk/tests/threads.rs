@@ -60,7 +60,9 @@ fn a_writer_stopped_with_writes_in_flight_changes_no_byte_once_fenced_1000_times
     let victim = async |url: Url, round: u64, stopped: mpsc::Sender<()>, resumed: mpsc::Receiver<()>| {
         let disk = Disk::connect(&url, Options::default()).await.unwrap();
         disk.register(round).await.unwrap();
-        let write = |index| disk.write(index * WRITE_BYTES as u64, vec![allmend_env::random() as u8; WRITE_BYTES].into());
+        let write = |index| {
+            disk.write(index * WRITE_BYTES as u64, vec![allmend_env::random() as u8; WRITE_BYTES].into())
+        };
         let lane = async |index| {
             while write(index).await.inspect_err(|error| assert_eq!(*error, Error::Fenced)).is_ok() {}
         };
@@ -103,7 +105,10 @@ fn a_petabyte_takes_only_the_space_that_is_written_and_keeps_it() {
     const PETABYTE: u64 = 1 << 50;
     let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let used_bytes = || -> u64 {
-        std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512).sum()
+        std::fs::read_dir(dir.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512)
+            .sum()
     };
     let data = |offset: u64| sector_of(offset + 1).repeat(2048);
     let offsets = [0, 512 + (16 << 40), PETABYTE / 2 - 4096, PETABYTE - (1 << 20)];
@@ -132,8 +137,10 @@ fn a_petabyte_takes_only_the_space_that_is_written_and_keeps_it() {
 fn a_login_needs_the_secret() {
     let dir = TempDir::new_in("/dev/shm").unwrap();
     let chap = |secret: &str| Some(Chap { user: "farm".to_owned(), secret: secret.into() });
-    let server = Server::start(Settings { chap: chap("open sesame!"), ..Settings::new(dir.path(), 1 << 20) }).unwrap();
-    let log_in = |chap| block_on(Disk::connect(&server.url(), Options { chap, ..Options::default() })).map(drop);
+    let server =
+        Server::start(Settings { chap: chap("open sesame!"), ..Settings::new(dir.path(), 1 << 20) }).unwrap();
+    let log_in =
+        |chap| block_on(Disk::connect(&server.url(), Options { chap, ..Options::default() })).map(drop);
     assert_eq!(log_in(chap("open sesame!")), Ok(()));
     for wrong in [None, chap("open barley!")] {
         assert!(log_in(wrong).unwrap_err().to_string().contains("check the CHAP user and secret"));

@@ -1,0 +1,80 @@
+//! Our initiator against a target that we did not write. It destroys what is on that disk.
+//!
+//! `scripts/test-against-lio` runs this on Linux's own. For any other, name it in `ALLMEND_TEST_DISK`, and
+//! its secret's file in `ALLMEND_TEST_CHAP`, and pass `--ignored --test-threads 1`.
+
+use std::time::Duration;
+
+use allmend_env::{block_on, random};
+use allmend_iscsi::{Chap, Disk, Error, Options, Preempt, Swap};
+use bytes::Bytes;
+use futures::future::join_all;
+
+async fn connect() -> Disk {
+    let url = std::env::var("ALLMEND_TEST_DISK").expect("set ALLMEND_TEST_DISK").parse().unwrap();
+    let chap = std::env::var("ALLMEND_TEST_CHAP").ok().map(|path| Chap::from_file(path.as_ref()).unwrap());
+    Disk::connect(&url, Options { chap, ..Options::default() }).await.unwrap()
+}
+
+fn noise(bytes: usize) -> Bytes {
+    (0..bytes / 8).flat_map(|_| random().to_le_bytes()).collect()
+}
+
+#[test]
+#[ignore = "needs another target"]
+fn data_of_every_size_comes_back_with_hundreds_of_commands_waiting() {
+    block_on(async {
+        let disk = connect().await;
+        let round_trip = async |offset: u64, bytes: usize| {
+            let data = noise(bytes);
+            disk.write(offset, data.clone()).await.unwrap();
+            assert!(disk.read(offset, bytes).await.unwrap() == data);
+        };
+        join_all((0..14).map(|power| round_trip(512 + (512 << power), 512 << power))).await;
+        join_all((0..600).map(|index| round_trip(index * 4096, 4096))).await;
+        disk.flush().await.and(disk.unmap(0, 1 << 20).await).unwrap();
+        // Long enough for a target that pings to give up on an initiator that does not answer.
+        allmend_env::sleep(Duration::from_secs(8)).await;
+        round_trip(0, 512).await;
+        assert_eq!(disk.stats().reconnects, 0);
+    });
+}
+
+#[test]
+#[ignore = "needs another target"]
+fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
+    block_on(async {
+        let (fencer, victim) = (connect().await, connect().await);
+        let can = fencer.capabilities().await.unwrap();
+        assert!(can.compare_and_write && can.all_registrants && can.aptpl, "{can:?}");
+        fencer.register(1).await.and(fencer.reserve().await).unwrap();
+        victim.register(2).await.and(victim.reserve().await).unwrap();
+        assert!(fencer.capabilities().await.unwrap().aptpl_active);
+        assert!(victim.read_reservation().await.unwrap().unwrap().is_fence());
+
+        victim.write(0, vec![1; 512].into()).await.unwrap();
+        assert_eq!(victim.compare_and_write(0, &[1; 512], &[2; 512]).await, Ok(Swap::Done));
+        assert_eq!(fencer.compare_and_write(0, &[1; 512], &[3; 512]).await, Ok(Swap::Miscompare));
+
+        let writes = join_all((1..=16).map(async |lane| {
+            while victim
+                .write(lane << 16, noise(1 << 16))
+                .await
+                .inspect_err(|e| assert_eq!(*e, Error::Fenced))
+                .is_ok()
+            {}
+        }));
+        let fence = async {
+            allmend_env::sleep(Duration::from_millis(200)).await;
+            assert_eq!(fencer.preempt_and_abort(2).await, Ok(Preempt::Done));
+            fencer.read(0, 17 << 16).await.unwrap()
+        };
+        let (_, fenced) = futures::future::join(writes, fence).await;
+        assert_eq!(victim.compare_and_write(0, &[2; 512], &[4; 512]).await, Err(Error::Fenced));
+        assert_eq!(victim.unmap(0, 1 << 16).await, if can.unmap { Err(Error::Fenced) } else { Ok(()) });
+        assert!(fencer.read(0, fenced.len()).await.unwrap() == fenced);
+        assert_eq!(victim.read_keys().await.unwrap(), [1]);
+        assert_eq!(fencer.preempt_and_abort(2).await, Ok(Preempt::Conflict));
+        fencer.unregister().await.unwrap();
+    });
+}
