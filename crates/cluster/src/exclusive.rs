@@ -124,7 +124,7 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
     let spared = [me.key, me.views.roster().head.sentinel];
     let others = our_keys(&me.disk).await?.into_iter().filter(|key| !spared.contains(key));
-    try_join_all(others.map(|key| fence_key(me, key))).await?;
+    try_join_all(others.map(|key| fence_key(me, key, async || Ok(false)))).await?;
     Ok(tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect())
 }
 
@@ -151,7 +151,7 @@ pub(crate) async fn clear_if_abandoned(me: &Registrant) -> Result<()> {
         }
         tracing::warn!("an `fsck` or `mkfs` died while it had the volume; fencing it");
         reached("an abandoned exclusive hold was cleared");
-        fence_key(me, key).await?;
+        fence_key(me, key, async || Ok(me.views.roster().head.exclusive != Some(key))).await?;
         me.views.edit(|roster| _ = roster.head.exclusive.take_if(|holder| *holder == key)).await?;
     }
     Ok(())

@@ -52,7 +52,7 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
             let control = me.control(node.slot, Reading::Hint).await?;
             Ok(control.tenant_if(node).is_none_or(|tenant| tenant.fenced))
         };
-        remove_key(me, tenant.key, is_recorded).await?;
+        fence_key(me, tenant.key, is_recorded).await?;
         failpoint("cluster.fence.before_record").await;
         let record = |control: &mut Control| match &mut control.tenant {
             Some(tenant) if control.generation == node.generation => tenant.fenced = true,
@@ -63,13 +63,9 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
     Ok(Some(Fenced { node, key: tenant.key }))
 }
 
-/// Fences a writer that has no slot to record it in.
-pub(crate) async fn fence_key(me: &Registrant, key: ReservationKey) -> Result<()> {
-    remove_key(me, key, async || Ok(false)).await
-}
-
-/// Returns once no write under `key` can land any more.
-async fn remove_key(
+/// Returns once no write under `key` can land any more. `is_recorded` tells whether another fencer
+/// has left word on the disk that it had the proof.
+pub(crate) async fn fence_key(
     me: &Registrant,
     key: ReservationKey,
     is_recorded: impl AsyncFn() -> Result<bool>,

@@ -25,7 +25,7 @@ mod volume;
 
 use std::rc::Rc;
 
-use allmend_cluster::Exclusive;
+use allmend_cluster::{Error as ClusterError, Exclusive};
 use allmend_format::{BlockAddr, SuperblockError};
 use allmend_iscsi::Disk;
 pub use finding::{Finding, Findings, Problem, Subject};
@@ -116,7 +116,18 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         return Ok(report);
     }
     let volume = Rc::new(Volume { disk: disk.clone(), superblock });
-    let mut exclusive = Exclusive::take(disk, &volume.superblock).await?;
+    let taken = match options.repair {
+        true => Exclusive::take_and_mend(disk, &volume.superblock).await,
+        false => Exclusive::take(disk, &volume.superblock).await,
+    };
+    let mut exclusive = match taken {
+        Err(damage @ (ClusterError::DamagedView | ClusterError::DamagedControl(_))) => {
+            report.found.note(Problem::Slot, Subject::Volume, damage);
+            return Ok(report);
+        }
+        taken => taken?,
+    };
+    exclusive.mended().iter().for_each(|what| report.found.note(Problem::Slot, Subject::Volume, what));
     let outcome = async {
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), volume.superblock.encode()).await?;

@@ -64,7 +64,7 @@ async fn storm() {
     sleep(ms(10_000)).await;
     until("all have mounted again", || {
         restart_the_ended(&farm, nodes, 1);
-        farm.members().len() == nodes
+        (0..nodes).all(|index| farm.latest(index).is_member() && !farm.latest(index).is_told_to_leave())
     })
     .await;
     farm.check_nothing_leaks().await;

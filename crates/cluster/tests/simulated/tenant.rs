@@ -53,6 +53,10 @@ impl Mount {
         self.outcome.borrow().clone().unwrap()
     }
 
+    pub fn is_told_to_leave(&self) -> bool {
+        self.should_leave.get()
+    }
+
     pub fn begin_unmount(&self) {
         self.should_leave.set(true);
     }
