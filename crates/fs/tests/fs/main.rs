@@ -1,0 +1,6 @@
+//! What the file system does, shown on small simulated clusters. Every test ends with a clean fsck.
+
+mod contents;
+mod names;
+mod rig;
+mod space;

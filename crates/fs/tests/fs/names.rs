@@ -1,0 +1,116 @@
+//! Directories and the names in them.
+
+use std::collections::BTreeSet;
+
+use allmend_fs::{Error, FileId, Fs, Rename};
+use futures::future::join_all;
+
+use crate::rig::*;
+
+/// Up to `most` names from position `from` on, and where to go on.
+async fn some_names(fs: &Fs, dir: FileId, mut from: u64, most: usize) -> (Vec<String>, u64) {
+    let mut names = Vec::new();
+    let listed = fs.list(dir, from, |listed| {
+        names.push(String::from_utf8(listed.name.to_vec()).unwrap());
+        from = listed.next;
+        names.len() < most
+    });
+    listed.await.unwrap();
+    (names, from)
+}
+
+#[test]
+fn a_listing_shows_each_lasting_name_once_while_the_directory_grows_and_shrinks() {
+    on_volume(1024 * MIB, async |rig| {
+        let (writer, lister) = (rig.mount().await, rig.mount().await);
+        let name = |prefix: &str, number: usize| format!("{prefix}{number}-{}", "x".repeat(number % 200));
+        let dir = writer.run(async move |fs| {
+            let dir = mkdir(fs, fs.root(), "dir").await;
+            for number in 0..12_000 {
+                create(fs, dir, &name(["lasting", "early"][number % 2], number)).await.unwrap();
+            }
+            dir
+        });
+        let (dir, mut from, mut seen) = (dir.await, 0, BTreeSet::new());
+        for round in 0.. {
+            let (names, next) = lister.run(async move |fs| some_names(fs, dir, from, 300).await).await;
+            if names.is_empty() {
+                break;
+            }
+            assert!(names.into_iter().all(|name| seen.insert(name)), "a name came twice");
+            from = next;
+            let churn = writer.run(async move |fs| {
+                for number in
+                    (round * 400..(round + 1) * 400).filter(|number| number % 2 == 1 && *number < 12_000)
+                {
+                    fs.unlink(dir, name("early", number).as_bytes()).await.unwrap();
+                    create(fs, dir, &name("late", number)).await.unwrap();
+                }
+            });
+            churn.await;
+        }
+        assert_eq!(seen.iter().filter(|name| name.starts_with("lasting")).count(), 6000);
+        let empty = lister.run(async move |fs| {
+            for name in &some_names(fs, dir, 0, usize::MAX).await.0[2..] {
+                fs.unlink(dir, name.as_bytes()).await.unwrap();
+            }
+            assert_eq!(fs.getattr(dir).await.unwrap().blocks, 0);
+            fs.rmdir(fs.root(), b"dir").await.unwrap();
+        });
+        empty.await;
+    });
+}
+
+#[test]
+fn of_opposing_directory_moves_one_wins() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await];
+        for round in 0..50 {
+            let dirs = nodes[0].run(async move |fs| {
+                let top = mkdir(fs, fs.root(), &round.to_string()).await;
+                let (a, b) = (mkdir(fs, top, "0").await, mkdir(fs, top, "1").await);
+                (top, [mkdir(fs, b, "in").await, mkdir(fs, a, "in").await])
+            });
+            let (top, into) = dirs.await;
+            let moves = [0, 1].map(|side| {
+                nodes[side].run(async move |fs| {
+                    fs.rename(top, &[b'0' + side as u8], into[side], b"moved", Rename::Replace).await
+                })
+            });
+            let outcomes = join_all(moves).await;
+            assert!(matches!(outcomes[..], [Ok(()), Err(Error::Invalid)] | [Err(Error::Invalid), Ok(())]));
+        }
+    });
+}
+
+#[test]
+fn every_kind_of_rename_keeps_the_counts_right() {
+    on_volume(256 * MIB, async |rig| {
+        let test = rig.mount().await.run(async |fs| {
+            let root = fs.root();
+            let (a, b) = (mkdir(fs, root, "a").await, mkdir(fs, root, "b").await);
+            let (sub, file) = (mkdir(fs, a, "sub").await, put(fs, b, "file", b"1").await.unwrap());
+            fs.link(file, a, b"twin").await.unwrap();
+            fs.rename(a, b"twin", b, b"file", Rename::Replace).await.unwrap();
+            assert_eq!(find(fs, a, "twin").await, Some(file));
+            assert!(matches!(
+                fs.rename(a, b"sub", b, b"file", Rename::Replace).await,
+                Err(Error::NotDirectory)
+            ));
+            assert!(matches!(
+                fs.rename(b, b"file", a, b"sub", Rename::Replace).await,
+                Err(Error::IsDirectory)
+            ));
+            assert!(matches!(fs.rename(b, b"file", a, b"sub", Rename::NoReplace).await, Err(Error::Exists)));
+            assert!(matches!(fs.rename(a, b"sub", root, b"a", Rename::Replace).await, Err(Error::NotEmpty)));
+            assert!(matches!(fs.rename(root, b"a", a, b"a", Rename::Replace).await, Err(Error::Invalid)));
+            fs.rename(a, b"sub", b, b"file", Rename::Exchange).await.unwrap();
+            assert_eq!((find(fs, a, "sub").await, find(fs, b, "file").await), (Some(file), Some(sub)));
+            mkdir(fs, a, "empty").await;
+            fs.rename(b, b"file", a, b"empty", Rename::Replace).await.unwrap();
+            assert_eq!(fs.getattr(a).await.unwrap().links, 3);
+            assert_eq!(fs.getattr(b).await.unwrap().links, 2);
+        });
+        test.await;
+    });
+}

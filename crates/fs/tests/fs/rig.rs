@@ -1,0 +1,110 @@
+//! A simulated disk with a volume on it, and nodes that mount it.
+
+use std::cell::RefCell;
+use std::net::Ipv4Addr;
+use std::rc::Rc;
+
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{Host, Sim};
+use allmend_fs::{Config, FileId, FileKind, Fs, Handle, IfExists, Lookup, NewFile, Plan, Result, WriteAt};
+use allmend_iscsi::{Disk, Options};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+pub const MIB: u64 = 1 << 20;
+
+pub struct Rig {
+    pub disk: SimDisk,
+    nodes: RefCell<Vec<Node>>,
+}
+
+/// A mounted node.
+#[derive(Clone)]
+pub struct Node {
+    pub host: Host,
+    fs: Rc<Fs>,
+}
+
+/// Runs `test` on a fresh volume of `volume_bytes`, unmounts what is still mounted, and checks the volume.
+pub fn on_volume(volume_bytes: u64, test: impl AsyncFnOnce(&Rig)) -> allmend_fsck::Report {
+    Sim::new(1).block_on(async {
+        let disk = SimDisk::start(Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into()), volume_bytes);
+        let rig = Rig { disk, nodes: RefCell::default() };
+        let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
+        allmend_fs::mkfs(&connect(&rig.disk).await, plan, false).await.unwrap();
+        test(&rig).await;
+        for node in rig.nodes.take() {
+            node.run(async |fs| fs.unmount().await.unwrap()).await;
+        }
+        let report = allmend_fsck::check(&connect(&rig.disk).await, Default::default()).await.unwrap();
+        assert!(report.is_clean(), "{report}");
+        report
+    })
+}
+
+async fn connect(disk: &SimDisk) -> Disk {
+    Disk::connect(&disk.url(), Options::default()).await.unwrap()
+}
+
+impl Rig {
+    pub async fn mount(&self) -> Node {
+        let number = allmend_env::random() as u16;
+        let host =
+            Host::new(&format!("node{number}"), Ipv4Addr::from_bits(0x0a01_0000 | u32::from(number)).into());
+        let disk = self.disk.clone();
+        let fs = host
+            .spawn(async move { Fs::mount(connect(&disk).await, Config::default()).await.unwrap() })
+            .await;
+        self.nodes.borrow_mut().push(Node { host, fs: fs.clone() });
+        Node { host, fs }
+    }
+
+    pub fn kill(&self, node: &Node) {
+        self.nodes.borrow_mut().retain(|other| !Rc::ptr_eq(&other.fs, &node.fs));
+        node.host.kill();
+    }
+}
+
+impl Node {
+    /// Starts `work` on this node.
+    pub fn run<T: 'static>(&self, work: impl AsyncFnOnce(&Fs) -> T + 'static) -> allmend_env::Task<T> {
+        let fs = self.fs.clone();
+        self.host.spawn(async move { work(&fs).await })
+    }
+}
+
+pub fn noise(seed: u64, bytes: u64) -> Vec<u8> {
+    let mut noise = vec![0; bytes as usize];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
+    noise
+}
+
+pub async fn mkdir(fs: &Fs, dir: FileId, name: &str) -> FileId {
+    fs.make(dir, name.as_bytes(), NewFile::of(FileKind::Directory, 0o755)).await.unwrap().file
+}
+
+pub async fn create(fs: &Fs, dir: FileId, name: &str) -> Result<Handle> {
+    Ok(fs.create(dir, name.as_bytes(), NewFile::of(FileKind::Regular, 0o644), IfExists::Fail).await?.1)
+}
+
+/// Creates, writes and closes.
+pub async fn put(fs: &Fs, dir: FileId, name: &str, data: &[u8]) -> Result<FileId> {
+    let handle = create(fs, dir, name).await?;
+    for piece in data.chunks(MIB as usize) {
+        fs.write(&handle, WriteAt::End, piece, false).await?;
+    }
+    fs.flush(&handle).await.expect("only a write finds the volume full");
+    Ok(handle.file())
+}
+
+pub async fn find(fs: &Fs, dir: FileId, name: &str) -> Option<FileId> {
+    match fs.lookup(dir, name.as_bytes()).await.unwrap() {
+        Lookup::Found(entry) => Some(entry.file),
+        Lookup::Absent { .. } => None,
+    }
+}
+
+pub async fn contents(fs: &Fs, file: FileId) -> Vec<u8> {
+    let (handle, attr) = fs.open(file).await.unwrap();
+    fs.read(&handle, 0, attr.size as usize + 1).await.unwrap().into()
+}

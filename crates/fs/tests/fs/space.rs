@@ -1,0 +1,90 @@
+//! Space: that all of it can be used, and that all of it comes back.
+
+use std::time::Duration;
+
+use allmend_env as env;
+use allmend_fs::{Error, Fs, WriteAt};
+use futures::future::join_all;
+
+use crate::rig::*;
+
+/// Writes files of `bytes` until the volume is full, and says how many.
+async fn fill(fs: &Fs, prefix: String, bytes: u64) -> u64 {
+    for count in 0.. {
+        match put(fs, fs.root(), &format!("{prefix}-{count}"), &noise(count, bytes)).await {
+            Ok(_) => {}
+            Err(Error::NoSpace) => return count,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    unreachable!()
+}
+
+async fn free_blocks(node: &Node) -> u64 {
+    env::sleep(Duration::from_millis(200)).await;
+    node.run(async |fs| fs.statfs().await.unwrap().free_blocks).await
+}
+
+#[test]
+fn three_nodes_fill_the_volume_to_the_brim_and_can_still_delete() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
+        let fills = nodes
+            .iter()
+            .enumerate()
+            .map(|(index, node)| node.run(async move |fs| fill(fs, index.to_string(), MIB).await));
+        join_all(fills).await;
+        nodes[0].run(async |fs| fill(fs, "small".into(), 5000).await).await;
+        assert!(free_blocks(&nodes[1]).await < 16);
+        nodes[1].run(async |fs| fs.unlink(fs.root(), b"2-0").await.unwrap()).await;
+        nodes[2].run(async |fs| put(fs, fs.root(), "again", &noise(0, MIB / 2)).await.unwrap()).await;
+    });
+}
+
+#[test]
+fn an_unlinked_file_lives_while_it_is_open_elsewhere_and_goes_when_that_node_dies() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, remover) = (rig.mount().await, rig.mount().await);
+        let before = free_blocks(&remover).await;
+        let handle = holder
+            .run(async |fs| fs.open(put(fs, fs.root(), "f", &noise(1, MIB)).await.unwrap()).await.unwrap().0);
+        let handle = handle.await;
+        remover.run(async |fs| fs.unlink(fs.root(), b"f").await.unwrap()).await;
+        env::sleep(Duration::from_secs(20)).await;
+        let used = holder.run(async move |fs| {
+            assert_eq!(fs.read(&handle, 0, MIB as usize).await.unwrap(), noise(1, MIB));
+            fs.write(&handle, WriteAt::End, &noise(2, MIB), false).await.unwrap();
+            fs.flush(&handle).await.unwrap();
+            allmend_env::spawn(async move {
+                std::future::pending::<()>().await;
+                drop(handle)
+            });
+        });
+        used.await;
+        assert!(free_blocks(&remover).await <= before - 512);
+        rig.kill(&holder);
+        while free_blocks(&remover).await != before {}
+    });
+}
+
+#[test]
+fn space_that_only_the_dead_could_free_is_waited_for() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
+        for (index, node) in nodes[1..].iter().enumerate() {
+            let hoard = node.run(async move |fs| {
+                let file = put(fs, fs.root(), &index.to_string(), &noise(0, 100 * MIB)).await.unwrap();
+                let handle = fs.open(file).await.unwrap().0;
+                fs.unlink(fs.root(), index.to_string().as_bytes()).await.unwrap();
+                fs.sync().await.unwrap();
+                allmend_env::spawn(async move {
+                    std::future::pending::<()>().await;
+                    drop(handle)
+                });
+            });
+            hoard.await;
+        }
+        nodes[1..].iter().for_each(|node| rig.kill(node));
+        nodes[0].run(async |fs| put(fs, fs.root(), "big", &noise(0, 220 * MIB)).await.unwrap()).await;
+    });
+}
