@@ -6,9 +6,12 @@ mod disk;
 mod fence;
 mod fsck;
 mod inspect;
+mod mkfs;
+mod mount;
 mod size;
 mod status;
 mod torture;
+mod up;
 
 use std::process::ExitCode;
 
@@ -30,8 +33,11 @@ enum Command {
     Fence(fence::Args),
     Fsck(fsck::Args),
     Inspect(inspect::Args),
+    Mkfs(mkfs::Args),
+    Mount(mount::Args),
     Status(status::Args),
     Torture(torture::Args),
+    Up(up::Args),
 }
 
 impl Command {
@@ -42,8 +48,11 @@ impl Command {
             Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Inspect(args) => inspect::run(args),
+            Command::Mkfs(args) => mkfs::run(args),
+            Command::Mount(args) => mount::run(args),
             Command::Status(args) => status::run(args),
             Command::Torture(args) => torture::run(args),
+            Command::Up(args) => up::run(args),
         }
     }
 }

@@ -10,3 +10,10 @@ pub fn parse(text: &str) -> Result<u64, String> {
         .and_then(|(number, power)| number.checked_mul(1 << (10 * power)))
         .ok_or_else(|| "write a whole number with K, M, G, T or P, such as 256M".to_owned())
 }
+
+/// Writes a size with the largest unit that fits, to one decimal.
+pub fn show(bytes: u64) -> String {
+    let power = (bytes.max(1).ilog2() as usize / 10).clamp(1, 5);
+    let number = format!("{:.1}", bytes as f64 / (1u64 << (10 * power)) as f64);
+    format!("{} {}iB", number.trim_end_matches(".0"), ["K", "M", "G", "T", "P"][power - 1])
+}

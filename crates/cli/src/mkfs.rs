@@ -1,0 +1,50 @@
+//! `allmend mkfs`: makes a volume.
+
+use std::process::ExitCode;
+
+use allmend_format::{BLOCK_BYTES, Plan};
+use anyhow::{Context, Result};
+
+use crate::connect::DiskArgs;
+use crate::size;
+
+const EXAMPLES: &str = "\
+Examples:
+  allmend mkfs iscsi://127.0.0.1:3260
+  allmend mkfs iscsi://san1:3260/iqn.2026-01.com.example:farm/0 --slots 256 --chap-file /etc/allmend/chap";
+
+/// Make a volume on a shared disk.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    disk: DiskArgs,
+    /// How many nodes can mount it at once, up to 1024. [default: to suit the disk]
+    #[arg(long, value_name = "N")]
+    slots: Option<u16>,
+    /// The size of each slot's journal, from 4M. [default: 256M, or less on a small disk]
+    #[arg(long, value_name = "SIZE", value_parser = size::parse)]
+    journal_size: Option<u64>,
+    /// Destroy the volume that is there. One that is mounted is still refused.
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let url = &args.disk.url;
+    let plan = Plan { slots: args.slots, journal_bytes: args.journal_size };
+    let superblock = allmend_env::block_on(async {
+        let disk = args.disk.connect().await?;
+        allmend_fs::mkfs(&disk, plan, args.force).await.with_context(|| format!("cannot format {url}"))
+    })?;
+    let shown = |blocks: u64| size::show(blocks * BLOCK_BYTES as u64);
+    println!(
+        "Made volume {}: {} for files, and {} slots with a journal of {} each.",
+        superblock.volume,
+        shown(superblock.space_blocks()),
+        superblock.slots,
+        shown(superblock.journal_blocks.into()),
+    );
+    println!("Mount it on each node with: allmend mount {url} DIR");
+    Ok(ExitCode::SUCCESS)
+}

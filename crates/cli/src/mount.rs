@@ -1,0 +1,148 @@
+//! `allmend mount`: runs one node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use allmend_fs::{Config, Fs};
+use allmend_fuse::{Ending, Session};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connect::DiskArgs;
+use crate::size;
+
+const EXAMPLES: &str = "\
+Examples:
+  allmend mount iscsi://127.0.0.1:3260 /mnt/farm
+  allmend mount iscsi://san1:3260 /mnt/farm --name render17 --listen 10.0.0.17:7260 --cache-size 1G
+
+It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0. A node
+that has been fenced exits with 1, and its mount fails every call until it is mounted again.
+The node's counters: getfattr --only-values -n user.allmend.stats /mnt/farm";
+
+const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+
+/// Mount a volume, as one node of its cluster.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    disk: DiskArgs,
+    /// Where to mount it. A dead mount that is there is cleared.
+    dir: PathBuf,
+    /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where other nodes reach this one. [default: a free port on the address that reaches the disk]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// The most memory to keep metadata in. File data is cached by the kernel.
+    #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
+    cache_size: u64,
+    /// How long a node's heartbeat may stand still before this one fences it. Use the same on all nodes. [default: 3s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    fence_after: Option<Duration>,
+    /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    partition_after: Option<Duration>,
+    /// The longest that the disk takes to finish or abort a command. Too short is unsafe. [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    disk_command_timeout: Option<Duration>,
+    /// Let set-user-ID and set-group-ID programs take effect.
+    #[arg(long)]
+    suid: bool,
+    /// Let device files be opened.
+    #[arg(long)]
+    dev: bool,
+    /// For tests: use nothing that is newer than Linux 5.14.
+    #[arg(long, hide = true)]
+    oldest_kernel: bool,
+    /// For tests: make no checkpoint until the journal is full.
+    #[arg(long, hide = true)]
+    put_off_checkpoints: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    prepare(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
+    allmend_env::block_on(args.serve())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn prepare(dir: &Path) -> Result<()> {
+    if allmend_fuse::clear_dead(dir).context("a dead mount is in the way; remove it with `umount -l`")? {
+        tracing::info!("cleared a dead mount from {}", dir.display());
+    }
+    ensure!(dir.is_dir(), "there is no such directory; make it first");
+    let attributes = rustix::fs::statx(CWD, dir, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
+    if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
+        bail!("a running mount is there already; unmount it, or choose another directory");
+    }
+    Ok(())
+}
+
+impl Args {
+    async fn serve(&self) -> Result<()> {
+        let (url, dir) = (&self.disk.url, self.dir.display());
+        let mut quit = std::pin::pin!(quit_signal()?);
+        let join = async {
+            let disk = self.disk.connect().await?;
+            Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
+        };
+        let fs = tokio::select! {
+            biased;
+            fs = join => fs?,
+            // Stopping here is a crash like any other: the others recover whatever was claimed.
+            () = &mut quit => bail!("interrupted before {url} was mounted"),
+        };
+        let options = allmend_fuse::Options {
+            source: url.to_string(),
+            suid: self.suid,
+            devices: self.dev,
+            oldest_kernel: self.oldest_kernel,
+        };
+        let session = match Session::mount(fs.clone(), &self.dir, &options).await {
+            Ok(session) => session,
+            Err(error) => {
+                fs.unmount().await?;
+                return Err(error)
+                    .with_context(|| format!("cannot mount on {dir}; check that /dev/fuse can be used"));
+            }
+        };
+        tracing::info!("mounted {url} on {dir} as node {}", fs.cluster().me());
+        match session.serve(quit).await {
+            Ending::Left => tracing::info!("unmounted {dir} and left the cluster"),
+            Ending::Stopped(reason) => bail!("{reason}; every call on {dir} fails until it is mounted again"),
+        }
+        Ok(())
+    }
+
+    fn config(&self) -> Config {
+        let mut config = Config { cache_bytes: self.cache_size as _, ..Config::default() };
+        let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        config.cluster.name = self.name.clone().unwrap_or_else(host);
+        config.cluster.listen = self.listen;
+        let timing = &mut config.cluster.timing;
+        timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
+        timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
+        timing.drain = self.disk_command_timeout.unwrap_or(timing.drain);
+        if self.put_off_checkpoints {
+            config.journal = allmend_journal::Config::put_off_checkpoints();
+        }
+        config
+    }
+}
+
+/// Ready at the first SIGTERM or SIGINT from now on.
+pub fn quit_signal() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

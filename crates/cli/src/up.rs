@@ -1,0 +1,265 @@
+//! `allmend up`: a whole cluster on this machine, for trying things out.
+//!
+//! It only runs the other subcommands, each as a process of its own. Under the directory:
+//! `disk/` holds the data, `mnt/N` are the mounts, and `log/` and `pid/` have a file for each process.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::time::Duration;
+
+use allmend_env::{now, sleep};
+use allmend_format::SuperblockError;
+use allmend_fs::VolumeError;
+use allmend_iscsi::{Disk, Url};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::mount::quit_signal;
+use crate::size;
+
+const EXAMPLES: &str = "\
+Examples:
+  allmend up --nodes 4 --dir /tmp/farm
+  allmend up --nodes 64 --dir /dev/shm/farm --size 200T
+
+Ctrl-C unmounts everything. Run again with the same directory, it finds the same data.";
+
+const DEFAULT_SIZE_BYTES: u64 = 200 << 40;
+const POLL: Duration = Duration::from_millis(10);
+const WATCH_POLL: Duration = Duration::from_millis(250);
+const STOP_MAX: Duration = Duration::from_secs(30);
+
+/// Start a disk, a volume and several nodes on this machine.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// How many nodes to mount, at DIR/mnt/0 and onwards.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    nodes: u16,
+    /// Where to keep the disk, the mounts, the logs and the pid files.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The size of a new disk. It is sparse. [default: 200T]
+    #[arg(long, value_parser = size::parse)]
+    size: Option<u64>,
+    /// The slots of a new volume. [default: to suit the disk and the nodes]
+    #[arg(long, value_name = "N")]
+    slots: Option<u16>,
+    /// The size of each journal of a new volume. [default: 256M, or less on a small disk]
+    #[arg(long, value_name = "SIZE", value_parser = size::parse)]
+    journal_size: Option<u64>,
+    /// Where the disk listens.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    listen: String,
+    /// More options for every `allmend mount`.
+    #[arg(last = true, value_name = "MOUNT OPTIONS")]
+    mount_options: Vec<String>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    for part in ["mnt", "log", "pid"].map(|part| args.dir.join(part)) {
+        fs::create_dir_all(&part)
+            .with_context(|| format!("cannot make {}; choose another --dir", part.display()))?;
+    }
+    let dir = fs::canonicalize(&args.dir)?;
+    let lock = File::open(&dir)?;
+    ensure!(lock.try_lock().is_ok(), "`allmend up` is running in {} already; stop it first", dir.display());
+    let mut farm = Farm { args, dir, disk: None, nodes: Vec::new() };
+    allmend_env::block_on(async {
+        let quit = quit_signal()?;
+        let result = tokio::select! {
+            result = farm.run() => result,
+            () = quit => Ok(()),
+        };
+        farm.stop().await;
+        result.map(|()| ExitCode::SUCCESS)
+    })
+}
+
+struct Farm {
+    args: Args,
+    dir: PathBuf,
+    disk: Option<Process>,
+    nodes: Vec<Process>,
+}
+
+impl Farm {
+    async fn run(&mut self) -> Result<()> {
+        let began = now();
+        let url = self.start_disk().await?;
+        self.format_if_blank(&url).await?;
+        for index in 0..self.args.nodes {
+            let mount = self.mount(index);
+            allmend_fuse::clear_dead(&mount)?;
+            fs::create_dir_all(&mount)?;
+            let name = format!("node{index}");
+            let mut command = allmend(["mount", &url.to_string(), "--name", &name])?;
+            self.nodes.push(Process::start(
+                &self.dir,
+                &name,
+                command.arg(mount).args(&self.args.mount_options),
+            )?);
+        }
+        for node in &mut self.nodes {
+            node.wait_for_word("mounted").await?;
+        }
+        self.welcome(&url, began.elapsed());
+        loop {
+            sleep(WATCH_POLL).await;
+            self.nodes.retain_mut(|node| !node.report_exit());
+            self.disk.take_if(|disk| disk.report_exit());
+        }
+    }
+
+    fn mount(&self, index: u16) -> PathBuf {
+        self.dir.join(format!("mnt/{index}"))
+    }
+
+    async fn start_disk(&mut self) -> Result<Url> {
+        let data = self.dir.join("disk");
+        let mut command = allmend(["disk", "serve", "--listen", &self.args.listen, "--dir"])?;
+        command.arg(&data);
+        let is_new = !fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some());
+        if let Some(size) = self.args.size.or(is_new.then_some(DEFAULT_SIZE_BYTES)) {
+            command.args(["--size", &size.to_string()]);
+        }
+        let disk = self.disk.insert(Process::start(&self.dir, "disk", &mut command)?);
+        let url = disk.wait_for_word("iscsi://").await?;
+        fs::write(self.dir.join("url"), format!("{url}\n"))?;
+        Ok(url.parse()?)
+    }
+
+    async fn format_if_blank(&self, url: &Url) -> Result<()> {
+        let disk = Disk::connect(url, Default::default()).await?;
+        let Args { nodes, slots, journal_size, .. } = self.args;
+        let slots = match allmend_fs::read_superblock(&disk).await {
+            Err(VolumeError::Superblock(SuperblockError::NotAllmend)) => {
+                let mut plan = allmend_format::Plan { slots, journal_bytes: journal_size };
+                let usual = allmend_format::Superblock::plan(disk.capacity_bytes(), plan, || 0)?.slots;
+                // A killed node's successor needs a slot while the old one is being recovered.
+                plan.slots = slots.or(Some(usual.max(nodes + 2).min(allmend_format::SLOTS_MAX)));
+                allmend_fs::mkfs(&disk, plan, false).await?.slots
+            }
+            found => found?.slots,
+        };
+        ensure!(
+            nodes <= slots,
+            "the volume has only {slots} slots; ask for fewer --nodes, or use a new --dir"
+        );
+        Ok(())
+    }
+
+    fn welcome(&self, url: &Url, took: Duration) {
+        let (nodes, dir) = (self.args.nodes, self.dir.display());
+        let (first, last) = (self.mount(0), self.mount(nodes - 1));
+        let (first, last) = (first.display(), last.display());
+        println!("{nodes} nodes are up, in {took:.1?}: {first} to {last} share the disk at {url}.");
+        println!("Logs are in {dir}/log. In another terminal, try:\n");
+        println!("  echo hello > {first}/greeting; cat {last}/greeting");
+        if nodes > 1 {
+            println!("  kill -9 $(cat {dir}/pid/node0); cat {last}/greeting");
+        }
+        println!("  allmend status {url}");
+        println!("  allmend mount {url} {first} --name node0");
+        println!("  allmend bench {dir}/mnt/*");
+        println!("\nCtrl-C stops everything and keeps the data.");
+    }
+
+    async fn stop(&mut self) {
+        self.nodes.iter().for_each(Process::ask_to_stop);
+        let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
+        for node in self.nodes.drain(..) {
+            node.reap(deadline).await;
+        }
+        for index in 0..self.args.nodes {
+            if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
+                eprintln!("cannot unmount {}: {error}; try `umount -l`", self.mount(index).display());
+            }
+        }
+        if let Some(disk) = self.disk.take() {
+            disk.ask_to_stop();
+            disk.reap(now() + STOP_MAX).await;
+        }
+    }
+}
+
+fn allmend<const N: usize>(arguments: [&str; N]) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(arguments);
+    Ok(command)
+}
+
+struct Process {
+    name: String,
+    child: Child,
+    log: PathBuf,
+    pid_file: PathBuf,
+}
+
+impl Process {
+    fn start(dir: &Path, name: &str, command: &mut Command) -> Result<Self> {
+        let (log, pid_file) = (dir.join(format!("log/{name}.log")), dir.join("pid").join(name));
+        // The last run's log may be the only account of why it ended.
+        let _ = fs::rename(&log, log.with_extension("log.old"));
+        let output = File::create(&log)?;
+        // In a group of its own, or Ctrl-C would stop the disk before the nodes have left.
+        command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).process_group(0);
+        end_with_us(command);
+        let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
+        fs::write(&pid_file, format!("{}\n", child.id()))?;
+        Ok(Self { name: name.to_owned(), child, log, pid_file })
+    }
+
+    /// Waits for the log to have a word that starts with `prefix`, and returns it.
+    async fn wait_for_word(&mut self, prefix: &str) -> Result<String> {
+        loop {
+            let exited = self.child.try_wait()?;
+            let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
+            if let Some(status) = exited {
+                bail!("{} did not start ({status}):\n{}", self.name, log.trim_end());
+            }
+            let whole_lines = &log[..log.rfind('\n').unwrap_or(0)];
+            if let Some(word) = whole_lines.split_whitespace().find(|word| word.starts_with(prefix)) {
+                return Ok(word.to_owned());
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Returns whether it has exited, and says so if it has.
+    fn report_exit(&mut self) -> bool {
+        let Ok(Some(status)) = self.child.try_wait() else { return false };
+        println!("{} has ended ({status}); see {}", self.name, self.log.display());
+        true
+    }
+
+    fn ask_to_stop(&self) {
+        for signal in [Signal::TERM, Signal::CONT] {
+            let _ = kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    async fn reap(mut self, deadline: allmend_env::Instant) {
+        while matches!(self.child.try_wait(), Ok(None)) {
+            if now() > deadline {
+                let _ = self.child.kill();
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.pid_file);
+    }
+}
+
+/// If this process is killed outright, so are its children: the next run recovers, as after a power cut.
+#[allow(unsafe_code)]
+fn end_with_us(command: &mut Command) {
+    // SAFETY: the closure makes one system call and touches no memory.
+    unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+}

@@ -1,0 +1,336 @@
+//! Whatever returned on one node is seen on another, with the kernel's caches full.
+//!
+//! Each test first has the reader cache the old answer. The last shows that the others would
+//! notice if the kernel were not made to forget.
+
+mod common;
+
+use std::fs::{self, File, FileTimes, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::SystemTime;
+
+use common::{Farm, Mapping, Setup, contents, cores, in_parallel, wait_until};
+
+const ROUNDS: usize = 40;
+
+/// Runs `test` with all of this kernel's help, and with only what Linux 5.14 offers.
+fn on_every_kernel(nodes: usize, test: impl Fn(&Farm)) {
+    for mount_options in [vec![], vec!["--oldest-kernel"]] {
+        let farm = Farm::with(nodes, Setup { mount_options, ..Setup::default() });
+        test(&farm);
+        farm.finish();
+    }
+}
+
+fn read_write(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// A descriptor that uses the page cache, which it would not if opened just after a change elsewhere.
+fn open_cached(farm: &Farm, node: usize, name: &str) -> File {
+    let mut found = None;
+    wait_until("the file to count as quiet", || {
+        let file = found.insert(File::open(farm.path(node, name)).unwrap());
+        file.read_at(&mut [0], 0).unwrap();
+        let before = farm.node(node).counter("/fuse/calls/read");
+        file.read_at(&mut [0], 0).unwrap();
+        farm.node(node).counter("/fuse/calls/read") == before
+    });
+    found.unwrap()
+}
+
+fn read_at(file: &File, offset: usize, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    let len = file.read_at(&mut bytes, offset as u64).unwrap();
+    bytes[..len].to_vec()
+}
+
+fn list(path: &Path) -> Vec<String> {
+    let names = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let mut names: Vec<_> = names.collect();
+    names.sort();
+    names
+}
+
+fn put_back_times(path: &Path) {
+    let times = FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH).set_modified(SystemTime::UNIX_EPOCH);
+    File::open(path).unwrap().set_times(times).unwrap();
+}
+
+/// Has node 0 `write` versions 1 to `versions`, while threads `read`, given the newest version confirmed so far.
+fn race(versions: u64, write: impl Fn(u64) + Sync, read: impl Fn(u64) + Sync) {
+    struct Done<'a>(&'a AtomicBool);
+    impl Drop for Done<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let (confirmed, done) = (AtomicU64::new(0), AtomicBool::new(false));
+    in_parallel(1 + cores().clamp(2, 4), |thread| {
+        let _done = Done(&done);
+        while !done.load(SeqCst) {
+            let version = confirmed.load(SeqCst);
+            if thread > 0 {
+                read(version);
+            } else if version < versions {
+                write(version + 1);
+                confirmed.store(version + 1, SeqCst);
+            } else {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn an_open_descriptor_a_fresh_open_and_stat_see_every_write() {
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "file"), "start").unwrap();
+        let (reader, writer) = (open_cached(farm, 1, "file"), read_write(&farm.path(0, "file")));
+        for round in 0..ROUNDS {
+            // Inline, a few pages, and shorter again.
+            let data = contents(round as u64, [100, 9000, 70_000, 5000][round % 4] + round);
+            writer.write_all_at(&data, 0).unwrap();
+            writer.set_len(data.len() as u64).unwrap();
+            let checks: [&dyn Fn(); 4] = [
+                &|| assert!(read_at(&reader, 0, 1 << 17) == data, "round {round}"),
+                &|| assert!(fs::read(farm.path(1, "file")).unwrap() == data, "round {round}"),
+                &|| assert_eq!(fs::metadata(farm.path(1, "file")).unwrap().len(), data.len() as u64),
+                &|| assert_eq!(reader.metadata().unwrap().len(), data.len() as u64),
+            ];
+            // Whichever comes first gets no help from the others.
+            (0..4).for_each(|check| checks[(round / 4 + check) % 4]());
+        }
+    });
+}
+
+#[test]
+fn new_contents_show_even_with_the_same_size_and_times() {
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "file"), contents(0, 20_000)).unwrap();
+        put_back_times(&farm.path(0, "file"));
+        let reader = open_cached(farm, 1, "file");
+        for round in 1..ROUNDS {
+            // The reader's own node takes its turn as the writer.
+            let (path, data) = (farm.path(round % 2, "file"), contents(round as u64, 20_000));
+            File::options().write(true).open(&path).unwrap().write_all(&data).unwrap();
+            put_back_times(&path);
+            assert!(read_at(&reader, 0, 20_000) == data, "round {round}");
+        }
+    });
+}
+
+#[test]
+fn a_mapping_sees_writes_without_any_call() {
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "file"), [0; 3 * 4096]).unwrap();
+        let mapping = Mapping::new(&File::open(farm.path(1, "file")).unwrap(), 3 * 4096, false);
+        let writer = read_write(&farm.path(0, "file"));
+        for round in 1..ROUNDS as u8 {
+            assert_eq!(mapping.get(5000), round - 1);
+            writer.write_all_at(&[round], 5000).unwrap();
+            assert_eq!(mapping.get(5000), round);
+        }
+    });
+}
+
+#[test]
+fn dirty_mapped_pages_survive_their_lock_being_taken() {
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "file"), [0; 2 * 4096]).unwrap();
+        let mapping = Mapping::new(&read_write(&farm.path(0, "file")), 2 * 4096, true);
+        let other = read_write(&farm.path(1, "file"));
+        for round in 1..ROUNDS as u8 {
+            mapping.set(0, round);
+            other.write_all_at(&[round], 4096).unwrap();
+            assert_eq!((mapping.get(0), mapping.get(4096)), (round, round));
+            mapping.sync();
+            assert_eq!(read_at(&other, 0, 1), [round]);
+        }
+    });
+}
+
+#[test]
+fn names_that_come_go_and_change_show_in_lookups_and_listings() {
+    let farm = Farm::new(2);
+    // A fresh directory each time, since names are not cached in one that has just changed.
+    for round in 0..ROUNDS {
+        let path = |node, name: &str| farm.path(node, format!("{round}/{name}"));
+        fs::create_dir_all(path(0, "inner")).unwrap();
+        for name in ["removed", "replaced", "spare", "kept"] {
+            fs::write(path(0, name), name).unwrap();
+        }
+        put_back_times(&path(0, ""));
+        let kept = File::open(path(1, "kept")).unwrap();
+        assert!(!path(1, "new").exists() && path(1, "removed").exists() && path(1, "inner").exists());
+        assert_eq!(fs::read(path(1, "replaced")).unwrap(), b"replaced");
+        assert_eq!(list(&path(1, "")), ["inner", "kept", "removed", "replaced", "spare"]);
+
+        fs::write(path(0, "new"), "").unwrap();
+        fs::hard_link(path(0, "replaced"), path(0, "old")).unwrap();
+        fs::rename(path(0, "spare"), path(0, "replaced")).unwrap();
+        fs::rename(path(0, "removed"), path(0, "inner/removed")).unwrap();
+        fs::rename(path(0, "inner"), path(0, "moved")).unwrap();
+        put_back_times(&path(0, ""));
+
+        assert_eq!(list(&path(1, "")), ["kept", "moved", "new", "old", "replaced"]);
+        assert!(path(1, "new").exists() && !path(1, "removed").exists() && !path(1, "inner").exists());
+        assert_eq!(fs::read(path(1, "replaced")).unwrap(), b"spare");
+        let link = fs::read_link(format!("/proc/self/fd/{}", kept.as_raw_fd())).unwrap();
+        assert_eq!(link, path(1, "kept"), "a name that did not change must not be dropped");
+    }
+    assert!(farm.node(1).counter("/fuse/names_dropped") > 0, "no name was ever cached");
+    farm.finish();
+}
+
+#[test]
+fn a_name_made_or_moved_here_follows_changes_elsewhere() {
+    let farm = Farm::new(2);
+    for round in 0..ROUNDS {
+        let path = |node, name: &str| farm.path(node, format!("{round}/{name}"));
+        fs::create_dir_all(path(0, "from/dir")).unwrap();
+        fs::create_dir(path(0, "to")).unwrap();
+        fs::write(path(0, "from/file"), "").unwrap();
+        fs::hard_link(path(0, "from/file"), path(0, "to/link")).unwrap();
+        for name in ["file", "dir"] {
+            fs::rename(path(0, &format!("from/{name}")), path(0, &format!("to/{name}"))).unwrap();
+        }
+        for name in ["to/file", "to/dir", "to/link"] {
+            assert!(path(0, name).exists());
+            fs::rename(path(1, name), path(1, &format!("{name}.moved"))).unwrap();
+            assert!(!path(0, name).exists(), "{name} in round {round}");
+        }
+    }
+    farm.finish();
+}
+
+#[test]
+fn modes_owners_and_link_counts_show_and_are_enforced() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), "secret").unwrap();
+    for round in 1..ROUNDS as u32 {
+        let old = fs::metadata(farm.path(1, "file")).unwrap();
+        fs::set_permissions(farm.path(0, "file"), Permissions::from_mode(round)).unwrap();
+        std::os::unix::fs::chown(farm.path(0, "file"), Some(round), None).unwrap();
+        fs::hard_link(farm.path(0, "file"), farm.path(0, round.to_string())).unwrap();
+        let new = fs::metadata(farm.path(1, "file")).unwrap();
+        assert_eq!((new.mode() & 0o7777, new.uid(), new.nlink()), (round, round, old.nlink() + 1));
+        assert_eq!(new.ino(), fs::metadata(farm.path(0, "file")).unwrap().ino());
+    }
+    farm.shell(
+        "guest() { setpriv --reuid 7000 --regid 7000 --clear-groups \"$@\"; }
+         for _ in 1 2 3; do
+             chmod 644 0/file; guest cat 1/file
+             chmod 600 0/file; if guest cat 1/file; then exit 1; fi
+         done
+         chmod 6777 0/file; stat 1/file; guest sh -c 'echo more >> 1/file'
+         [ $(stat -c %a 1/file) = 777 ]; [ $(stat -c %a 0/file) = 777 ]",
+    );
+    farm.finish();
+}
+
+#[test]
+fn followers_of_a_growing_file_never_fall_behind_a_confirmed_append() {
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "log"), 0u64.to_be_bytes()).unwrap();
+        let reader = open_cached(farm, 1, "log");
+        let writer = File::options().append(true).open(farm.path(0, "log")).unwrap();
+        race(
+            1500,
+            |version| (&writer).write_all(&version.to_be_bytes()).unwrap(),
+            |version| assert_eq!(read_at(&reader, version as usize * 8, 8), version.to_be_bytes()),
+        );
+    });
+}
+
+#[test]
+fn readers_with_pages_in_flight_neither_block_a_writer_nor_miss_its_writes() {
+    const PAGES: u64 = 64;
+    on_every_kernel(2, |farm| {
+        fs::write(farm.path(0, "file"), vec![0; PAGES as usize * 4096]).unwrap();
+        let reader = open_cached(farm, 1, "file");
+        let (writer, rival) = (read_write(&farm.path(0, "file")), read_write(&farm.path(1, "file")));
+        let offset = |version: u64| version * 7 % PAGES * 4096;
+        race(
+            300,
+            |version| writer.write_all_at(&version.to_be_bytes(), offset(version)).unwrap(),
+            |version| {
+                if version % 50 == 0 {
+                    rival.write_all_at(b"part of a page", offset(version + 1) + 100).unwrap();
+                }
+                let seen =
+                    u64::from_be_bytes(read_at(&reader, offset(version) as usize, 8).try_into().unwrap());
+                assert!(seen >= version, "read {seen} after {version} was confirmed");
+            },
+        );
+    });
+}
+
+#[test]
+fn a_name_being_replaced_is_never_missing_or_old() {
+    let farm = Farm::new(3);
+    fs::write(farm.path(0, "asset"), "0").unwrap();
+    race(
+        1000,
+        |version| {
+            fs::write(farm.path(0, "asset.part"), version.to_string()).unwrap();
+            fs::rename(farm.path(0, "asset.part"), farm.path(0, "asset")).unwrap();
+        },
+        |version| {
+            let path = farm.path(version as usize % 3, "asset");
+            fs::metadata(&path).unwrap();
+            let seen: u64 = fs::read_to_string(&path).unwrap().parse().unwrap();
+            assert!(seen >= version, "read {seen} after {version} was confirmed");
+        },
+    );
+    farm.finish();
+}
+
+#[test]
+fn a_paused_node_answers_nothing_stale_from_the_kernel() {
+    let farm = Farm::new(3);
+    fs::write(farm.path(0, "file"), "old").unwrap();
+    let reader = open_cached(&farm, 1, "file");
+    assert!(!farm.path(1, "absent").exists());
+    farm.node(1).pause();
+
+    fs::write(farm.path(0, "file"), "new!").unwrap();
+    fs::write(farm.path(0, "absent"), "").unwrap();
+    let asking = AtomicU64::new(0);
+    in_parallel(4, |thread| {
+        asking.fetch_add(1, SeqCst);
+        match thread {
+            0 => {
+                let mut bytes = [0; 4];
+                assert!(reader.read_at(&mut bytes, 0).is_err() || &bytes == b"new!", "{bytes:?}");
+            }
+            1 => assert!(reader.metadata().map_or(true, |metadata| metadata.len() == 4)),
+            2 => assert_ne!(
+                fs::metadata(farm.path(1, "absent")).err().map(|e| e.kind()),
+                Some(ErrorKind::NotFound)
+            ),
+            _ => {
+                wait_until("the others to ask", || asking.load(SeqCst) == 4);
+                // A kernel that still trusts its caches answers long before this is done.
+                farm.must(["status", &farm.url()]);
+                farm.node(1).resume();
+            }
+        }
+    });
+}
+
+#[test]
+fn without_invalidation_reads_would_be_stale() {
+    let farm = Farm::new(1);
+    farm.spawn(1, |command| _ = command.env("ALLMEND_PLANT", "no-invalidation")).wait_until_mounted();
+    fs::write(farm.path(0, "file"), "old").unwrap();
+    put_back_times(&farm.path(0, "file"));
+    let reader = open_cached(&farm, 1, "file");
+    read_write(&farm.path(0, "file")).write_all(b"new").unwrap();
+    put_back_times(&farm.path(0, "file"));
+    assert_eq!(read_at(&reader, 0, 3), b"old");
+}

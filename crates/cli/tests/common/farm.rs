@@ -1,0 +1,304 @@
+//! A disk process, a volume on it, and nodes, all in a directory that is removed afterwards.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex, Once, Weak};
+use std::time::Duration;
+
+use rustix::mount::{UnmountFlags, unmount};
+
+use super::{Node, Process, Signal};
+
+const PREFIX: &str = "allmend-test-";
+
+/// Every node ever started, with its index.
+type Incarnations = Mutex<Vec<(usize, Arc<Node>)>>;
+
+/// How to build a [`Farm`].
+#[derive(Clone)]
+pub struct Setup {
+    pub size: &'static str,
+    pub slots: u16,
+    pub journal_size: &'static str,
+    pub disk_options: Vec<&'static str>,
+    pub mount_options: Vec<&'static str>,
+    /// After this long every process is killed, which turns a hung call into a failed one.
+    pub time_limit: Duration,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            size: "16G",
+            slots: 8,
+            journal_size: "16M",
+            disk_options: Vec::new(),
+            mount_options: Vec::new(),
+            time_limit: Duration::from_secs(180),
+        }
+    }
+}
+
+/// How a command ended, and all that it printed.
+#[derive(Debug)]
+pub struct Outcome {
+    pub status: ExitStatus,
+    pub output: String,
+}
+
+/// Every method takes `&self`, so threads can share a farm. If the test fails, the logs are printed.
+pub struct Farm {
+    setup: Setup,
+    dir: PathBuf,
+    url: Mutex<String>,
+    disk: Mutex<Option<Arc<Process>>>,
+    nodes: Arc<Incarnations>,
+    _timer: Sender<()>,
+}
+
+impl Farm {
+    /// A fresh volume with nodes `0..nodes` mounted.
+    pub fn new(nodes: usize) -> Self {
+        Self::with(nodes, Setup::default())
+    }
+
+    pub fn with(nodes: usize, setup: Setup) -> Self {
+        let farm = Self::unformatted(setup);
+        let Setup { slots, journal_size, .. } = farm.setup;
+        farm.must(["mkfs", &farm.url(), "--slots", &slots.to_string(), "--journal-size", journal_size]);
+        let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |_| {})).collect();
+        nodes.iter().for_each(|node| node.wait_until_mounted());
+        farm
+    }
+
+    /// Only a blank disk.
+    pub fn unformatted(setup: Setup) -> Self {
+        let farm = Self::empty(setup);
+        farm.start_disk();
+        farm
+    }
+
+    /// Only a directory.
+    pub fn empty(setup: Setup) -> Self {
+        static SWEPT: Once = Once::new();
+        SWEPT.call_once(remove_abandoned_farms);
+        let dir = scratch().join(format!("{PREFIX}{}-{}", std::process::id(), next_number()));
+        fs::create_dir_all(dir.join("log")).unwrap();
+        let nodes = Arc::default();
+        let _timer = kill_after(setup.time_limit, Arc::downgrade(&nodes));
+        Self { setup, dir, url: Mutex::default(), disk: Mutex::default(), nodes, _timer }
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn url(&self) -> String {
+        self.url.lock().unwrap().clone()
+    }
+
+    pub fn disk(&self) -> Arc<Process> {
+        self.disk.lock().unwrap().clone().expect("a disk was started")
+    }
+
+    /// Starts the disk; or starts it again, on the same port, once it has been killed.
+    pub fn start_disk(&self) {
+        let url = self.url();
+        let listen =
+            url.strip_prefix("iscsi://").map_or("127.0.0.1:0", |rest| rest.split('/').next().unwrap());
+        let mut command = allmend(["disk", "serve", "--size", self.setup.size, "--listen", listen, "--dir"]);
+        command.arg(self.dir.join("disk")).args(&self.setup.disk_options);
+        let disk = Process::start(command, &self.dir.join("log/disk"));
+        let line = disk.wait_for_log("iscsi://");
+        *self.url.lock().unwrap() =
+            line.split(' ').find(|word| word.starts_with("iscsi://")).unwrap().to_owned();
+        *self.disk.lock().unwrap() = Some(Arc::new(disk));
+    }
+
+    /// The latest incarnation with this index.
+    pub fn node(&self, index: usize) -> Arc<Node> {
+        let nodes = self.nodes.lock().unwrap();
+        nodes.iter().rev().find(|node| node.0 == index).expect("the node was started").1.clone()
+    }
+
+    /// `path` as node `index` sees it.
+    pub fn path(&self, index: usize, path: impl AsRef<Path>) -> PathBuf {
+        self.dir.join(format!("mnt/{index}")).join(path)
+    }
+
+    /// Mounts a new incarnation named `nodeINDEX`, over the dead one if there is one.
+    #[track_caller]
+    pub fn mount(&self, index: usize) -> Arc<Node> {
+        let node = self.spawn(index, |_| {});
+        node.wait_until_mounted();
+        node
+    }
+
+    /// Starts an incarnation without waiting for it. `adjust` may add options or environment variables.
+    pub fn spawn(&self, index: usize, adjust: impl FnOnce(&mut Command)) -> Arc<Node> {
+        self.spawn_as(index, &format!("node{index}"), "", adjust)
+    }
+
+    /// The same under any name, and with `failpoints` set from its first instruction.
+    pub fn spawn_as(
+        &self,
+        index: usize,
+        name: &str,
+        failpoints: &str,
+        adjust: impl FnOnce(&mut Command),
+    ) -> Arc<Node> {
+        let mount = self.dir.join(format!("mnt/{index}"));
+        // This fails on a dead mount, which the node is to clear.
+        let _ = fs::create_dir_all(&mount);
+        let table = self.dir.join(format!("failpoints-{}", next_number()));
+        fs::write(&table, failpoints).unwrap();
+        let mut command = allmend(["mount", &self.url(), "--name", name]);
+        adjust(command.arg(&mount).args(&self.setup.mount_options).env("ALLMEND_FAILPOINTS", &table));
+        let process = Process::start(command, &self.dir.join(format!("log/node{index}")));
+        let node = Arc::new(Node { process, mount, failpoints: table });
+        self.nodes.lock().unwrap().push((index, node.clone()));
+        node
+    }
+
+    /// Starts any program. Use this and not [`Command::spawn`], whose child inherits files on mounts.
+    pub fn start(&self, command: Command) -> Process {
+        Process::start(command, &self.dir.join(format!("output-{}", next_number())))
+    }
+
+    #[track_caller]
+    pub fn run_command(&self, command: Command) -> Outcome {
+        let process = self.start(command);
+        Outcome { status: process.wait(), output: process.log() }
+    }
+
+    /// Runs `allmend` with these arguments.
+    #[track_caller]
+    pub fn run(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Outcome {
+        self.run_command(allmend(arguments))
+    }
+
+    /// The same, and it must succeed.
+    #[track_caller]
+    pub fn must(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> String {
+        self.run(arguments).expect_success()
+    }
+
+    /// Runs a script in the directory of mounts, where node 0 is `0/`. It must succeed.
+    #[track_caller]
+    pub fn shell(&self, script: &str) -> String {
+        let mut command = Command::new("bash");
+        command.args(["-euo", "pipefail", "-c", script]).current_dir(self.dir.join("mnt"));
+        self.run_command(command).expect_success()
+    }
+
+    /// Has every running node leave cleanly.
+    #[track_caller]
+    pub fn unmount_all(&self) {
+        let mut nodes: Vec<_> = self.nodes.lock().unwrap().iter().map(|node| node.1.clone()).collect();
+        nodes.retain(|node| node.exit_status().is_none());
+        nodes.iter().for_each(|node| node.signal(Signal::TERM));
+        nodes.iter().for_each(|node| node.leave());
+    }
+
+    /// How a test ends: everything unmounts, no node has panicked, and `fsck` finds nothing wrong.
+    #[track_caller]
+    pub fn finish(&self) {
+        self.unmount_all();
+        for (index, node) in self.nodes.lock().unwrap().clone() {
+            assert!(!node.log().contains("panicked"), "node {index} panicked");
+        }
+        self.must(["fsck", &self.url()]);
+    }
+}
+
+impl Outcome {
+    #[track_caller]
+    pub fn expect_success(self) -> String {
+        assert!(self.status.success(), "{}:\n{}", self.status, self.output);
+        self.output
+    }
+
+    /// It must have failed, without a panic, and have said `text`.
+    #[track_caller]
+    pub fn expect_refusal(self, text: &str) {
+        let Self { status, output } = self;
+        let clear = output.contains(text) && !output.contains("panicked");
+        assert!(!status.success() && clear, "expected a refusal with `{text}`, but got {status}:\n{output}");
+    }
+}
+
+impl Drop for Farm {
+    fn drop(&mut self) {
+        let nodes = std::mem::take(&mut *self.nodes.lock().unwrap_or_else(|poisoned| poisoned.into_inner()));
+        nodes.iter().for_each(|node| node.1.signal(Signal::KILL));
+        drop(nodes);
+        drop(std::mem::take(&mut self.disk));
+        if std::thread::panicking() {
+            print_logs(&self.dir);
+        }
+        remove_farm(&self.dir);
+    }
+}
+
+/// The program under test, with these arguments.
+pub fn allmend(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_allmend"));
+    command.args(arguments);
+    command
+}
+
+fn next_number() -> usize {
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    NEXT.fetch_add(1, Ordering::Relaxed)
+}
+
+fn scratch() -> PathBuf {
+    std::env::var_os("ALLMEND_TEST_DIR").map_or_else(|| "/dev/shm".into(), PathBuf::from)
+}
+
+/// Kills the nodes unless the result is dropped in time.
+fn kill_after(limit: Duration, nodes: Weak<Incarnations>) -> Sender<()> {
+    let (alive, dropped) = channel();
+    std::thread::spawn(move || {
+        if let (Err(RecvTimeoutError::Timeout), Some(nodes)) = (dropped.recv_timeout(limit), nodes.upgrade())
+        {
+            eprintln!("the test is still running after {limit:?}: killing its nodes");
+            nodes.lock().unwrap().iter().for_each(|node| node.1.signal(Signal::KILL));
+        }
+    });
+    alive
+}
+
+fn print_logs(dir: &Path) {
+    const LINES: usize = 40;
+    let mut logs: Vec<_> =
+        fs::read_dir(dir.join("log")).into_iter().flatten().flatten().map(|log| log.path()).collect();
+    logs.sort();
+    for path in logs {
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        eprintln!("---- {}\n{}", path.display(), lines[lines.len().saturating_sub(LINES)..].join("\n"));
+    }
+}
+
+fn remove_farm(dir: &Path) {
+    for mount in fs::read_dir(dir.join("mnt")).into_iter().flatten().flatten() {
+        while unmount(mount.path(), UnmountFlags::DETACH | UnmountFlags::FORCE).is_ok() {}
+    }
+    let _ = fs::remove_dir_all(dir);
+}
+
+/// Clears up after test programs that were killed.
+fn remove_abandoned_farms() {
+    for entry in fs::read_dir(scratch()).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let owner = name.strip_prefix(PREFIX).and_then(|rest| rest.split('-').next()?.parse::<u32>().ok());
+        if owner.is_some_and(|pid| !Path::new(&format!("/proc/{pid}")).exists()) {
+            remove_farm(&entry.path());
+        }
+    }
+}

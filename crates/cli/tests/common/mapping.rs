@@ -1,0 +1,46 @@
+//! A shared mapping of a file.
+
+use std::fs::File;
+
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
+
+pub struct Mapping {
+    start: *mut u8,
+    len: usize,
+}
+
+// SAFETY: the memory belongs to the whole process, and is only ever accessed as volatile.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    pub fn new(file: &File, len: usize, writable: bool) -> Self {
+        let protection = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
+        // SAFETY: the kernel chooses the address, so nothing is overlaid.
+        let start = unsafe { mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) };
+        Self { start: start.unwrap().cast(), len }
+    }
+
+    pub fn get(&self, offset: usize) -> u8 {
+        assert!(offset < self.len);
+        // SAFETY: within the mapping.
+        unsafe { self.start.add(offset).read_volatile() }
+    }
+
+    pub fn set(&self, offset: usize, byte: u8) {
+        assert!(offset < self.len);
+        // SAFETY: within the mapping.
+        unsafe { self.start.add(offset).write_volatile(byte) }
+    }
+
+    pub fn sync(&self) {
+        // SAFETY: exactly the mapping.
+        unsafe { msync(self.start.cast(), self.len, MsyncFlags::SYNC) }.unwrap();
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: exactly the mapping, to which no reference was ever handed out.
+        unsafe { munmap(self.start.cast(), self.len) }.unwrap();
+    }
+}

@@ -1,0 +1,87 @@
+//! One incarnation of one node: a real `allmend mount`.
+
+use std::fs;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use super::{Process, Signal, wait_for};
+
+pub struct Node {
+    pub(super) process: Process,
+    pub(super) mount: PathBuf,
+    pub(super) failpoints: PathBuf,
+}
+
+impl Deref for Node {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        &self.process
+    }
+}
+
+impl Node {
+    /// Where it is mounted.
+    pub fn root(&self) -> &Path {
+        &self.mount
+    }
+
+    pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.mount.join(path)
+    }
+
+    #[track_caller]
+    pub fn wait_until_mounted(&self) {
+        self.wait_for_log(" mounted ");
+    }
+
+    /// Replaces its failpoints with these lines of `name kill|stop|hold|sleep:MS [skip-count]`.
+    pub fn set_failpoints(&self, table: &str) {
+        let loads = || self.log().matches("failpoints loaded").count();
+        let before = wait_for("the first load of failpoints", || Some(loads()).filter(|&loads| loads > 0));
+        fs::write(&self.failpoints, table).unwrap();
+        self.signal(Signal::USR1);
+        wait_for("failpoints to load", || (loads() > before).then_some(()));
+    }
+
+    #[track_caller]
+    pub fn wait_for_failpoint(&self, name: &str) {
+        self.wait_for_log(&format!("failpoint {name}\n"));
+    }
+
+    /// Its counters. Reading them walks to the mount's root, which may itself cost a call.
+    pub fn stats(&self) -> Value {
+        let mut buffer = vec![0; 64 << 10];
+        let len = rustix::fs::getxattr(&self.mount, allmend_fuse::STATS_ATTRIBUTE, &mut buffer[..]).unwrap();
+        serde_json::from_slice(&buffer[..len]).unwrap()
+    }
+
+    /// One counter, by a path such as `/fuse/calls/lookup`.
+    #[track_caller]
+    pub fn counter(&self, path: &str) -> u64 {
+        let stats = self.stats();
+        stats
+            .pointer(path)
+            .and_then(Value::as_u64)
+            .unwrap_or_else(|| panic!("no counter {path} in {stats:#}"))
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        let usage = rustix::fs::statvfs(&self.mount).unwrap();
+        usage.f_bfree * usage.f_frsize
+    }
+
+    /// Leaves cleanly, by `SIGTERM`.
+    #[track_caller]
+    pub fn leave(&self) {
+        let status = self.terminate();
+        assert!(
+            status.success(),
+            "{} did not leave cleanly ({status}):\n{}",
+            self.mount.display(),
+            self.log()
+        );
+    }
+}

@@ -1,0 +1,143 @@
+//! Child processes that tests can pause, kill and read the logs of, and that never outlive them.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{LazyLock, Mutex};
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process, set_parent_process_death_signal};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use super::wait_for;
+
+/// A running program whose output, of both kinds, goes to a file. Dropping it kills it.
+pub struct Process {
+    child: Mutex<Child>,
+    pid: u32,
+    log: PathBuf,
+    /// Where this process's part of the log begins.
+    log_start: usize,
+}
+
+impl Process {
+    /// Starts `command`, appending its output to `log`.
+    pub fn start(mut command: Command, log: &Path) -> Self {
+        let log_start = fs::metadata(log).map_or(0, |metadata| metadata.len() as usize);
+        let (started, child) = channel();
+        let path = log.to_owned();
+        let launch = move || {
+            let mut spawn = || {
+                let output = File::options().create(true).append(true).open(&path)?;
+                command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
+                // SAFETY: the closure makes one system call and touches no memory.
+                unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+                command.spawn()
+            };
+            let _ = started.send(spawn().map_err(|error| format!("cannot start {command:?}: {error}")));
+        };
+        LAUNCHER.send(Box::new(launch)).unwrap();
+        let child: Child = child.recv().unwrap().unwrap();
+        Self { pid: child.id(), child: Mutex::new(child), log: log.to_owned(), log_start }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// Does nothing if it has exited.
+    pub fn signal(&self, signal: Signal) {
+        let mut child = self.child.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        if let Ok(None) = child.try_wait() {
+            let _ = kill_process(Pid::from_child(&child), signal);
+        }
+    }
+
+    /// `kill -9`, returning once it is really gone.
+    pub fn kill(&self) {
+        self.signal(Signal::KILL);
+        self.wait();
+    }
+
+    /// `SIGSTOP`, returning once it has taken effect.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        self.wait_until_paused();
+    }
+
+    pub fn wait_until_paused(&self) {
+        wait_for("the process to stop", || (self.stat_fields()[0] == "T").then_some(()));
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// `SIGTERM`, returning how it exited.
+    pub fn terminate(&self) -> ExitStatus {
+        self.signal(Signal::TERM);
+        self.wait()
+    }
+
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.child.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).try_wait().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait(&self) -> ExitStatus {
+        wait_for(&format!("the writer of {} to exit", self.log.display()), || self.exit_status())
+    }
+
+    /// All that it has printed.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap()[self.log_start..]).into_owned()
+    }
+
+    /// Waits for a whole line that contains `text`, and returns it. Panics if the process exits without one.
+    #[track_caller]
+    pub fn wait_for_log(&self, text: &str) -> String {
+        wait_for(&format!("`{text}` in {}", self.log.display()), || {
+            let (exited, log) = (self.exit_status(), self.log());
+            let line = log.split_inclusive('\n').find(|line| line.contains(text) && line.ends_with('\n'));
+            assert!(
+                line.is_some() || exited.is_none(),
+                "it ended ({exited:?}) without saying `{text}`:\n{log}"
+            );
+            line.map(|line| line.trim_end().to_owned())
+        })
+    }
+
+    /// The fields of `/proc/PID/stat` from the state on.
+    fn stat_fields(&self) -> Vec<String> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').map(str::to_owned).collect()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        // Bounded, since a process that is stuck in a mount goes only when that mount's node does.
+        for _ in 0..1000 {
+            if self.exit_status().is_some() {
+                break;
+            }
+            std::thread::sleep(super::POLL);
+        }
+    }
+}
+
+/// The thread that starts every process. It has a descriptor table of its own, made before any
+/// mount exists: a child that inherited a file on a paused node would hang closing it, and would
+/// keep open a file that its test has closed.
+static LAUNCHER: LazyLock<Sender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
+    let (sender, launches) = channel::<Box<dyn FnOnce() + Send>>();
+    std::thread::spawn(move || {
+        // SAFETY: this thread uses only descriptors that it opens itself, and hands none out.
+        unsafe { unshare_unsafe(UnshareFlags::FILES) }.unwrap();
+        launches.into_iter().for_each(|launch| launch());
+    });
+    sender
+});

@@ -1,0 +1,178 @@
+//! Making volumes, mounting them and leaving them; and what bad input is told.
+
+mod common;
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use common::{Farm, Process, Setup, Signal, allmend, contents, wait_until};
+use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, unmount};
+
+fn is_mounted(path: &Path) -> bool {
+    fs::read_to_string("/proc/self/mounts").unwrap().contains(&format!(" {} ", path.display()))
+}
+
+fn flip(farm: &Farm, offset: u64, bit: u8) {
+    let disk = farm.dir().join("disk");
+    farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), &offset.to_string(), &bit.to_string()]);
+}
+
+#[track_caller]
+fn expect_mount_refused(farm: &Farm, url: &str, text: &str) {
+    let dir = farm.dir().join("mnt/spare");
+    fs::create_dir_all(&dir).unwrap();
+    farm.run(["mount", url, dir.to_str().unwrap()]).expect_refusal(text);
+    assert!(!is_mounted(&dir));
+}
+
+#[test]
+fn sigterm_and_umount_leave_cleanly_with_everything_written() {
+    let farm = Farm::new(2);
+    let unclosed = File::create(farm.path(0, "unclosed")).unwrap();
+    unclosed.write_all_at(b"data", 0).unwrap();
+    fs::create_dir(farm.path(1, "dir")).unwrap();
+
+    farm.node(0).leave();
+    assert!(unclosed.write_all_at(b"late", 0).is_err());
+    unmount(farm.node(1).root(), UnmountFlags::DETACH).unwrap();
+    assert!(farm.node(1).wait().success());
+    assert!(!is_mounted(farm.node(0).root()));
+
+    let node = farm.mount(0);
+    assert_eq!(fs::read(node.path("unclosed")).unwrap(), b"data");
+    assert!(node.path("dir").is_dir());
+    assert_eq!(node.counter("/cluster/fences"), 0, "a clean exit left something to recover");
+    farm.finish();
+}
+
+#[test]
+fn a_killed_nodes_mount_fails_calls_until_it_is_mounted_over() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "file"), "closed").unwrap();
+    farm.node(0).kill();
+    assert_eq!(rustix::fs::mkdir(farm.path(0, "dir"), 0o777.into()), Err(Errno::NOTCONN));
+    farm.mount(0);
+    assert_eq!(fs::read(farm.path(0, "file")).unwrap(), b"closed");
+    farm.finish();
+    assert!(!is_mounted(farm.node(0).root()), "the dead mount is still underneath");
+}
+
+#[test]
+fn a_fenced_node_fails_every_call_and_exits() {
+    let farm = Farm::new(2);
+    farm.must(["fence", &farm.url(), "node1"]);
+    assert_eq!(farm.node(1).wait().code(), Some(1));
+    farm.node(1).wait_for_log("fenced");
+    assert_eq!(rustix::fs::mkdir(farm.path(1, "dir"), 0o777.into()), Err(Errno::NOTCONN));
+    farm.finish();
+}
+
+/// A direct write waits to drop a page that a read has locked, and the read is never answered.
+#[test]
+fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
+    let farm = Farm::with(1, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
+    let node = farm.node(0);
+    fs::write(node.path("file"), contents(1, 64 << 20)).unwrap();
+    let (reader, writer) =
+        (File::open(node.path("file")).unwrap(), File::options().append(true).open(node.path("file")));
+    reader.read_at(&mut [0], 0).unwrap();
+    let writer = writer.unwrap();
+    writer.write_all_at(b"a last page", 0).unwrap();
+
+    node.set_failpoints("fuse.read.begin hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(reader.read_at(&mut [0], 64 << 20).is_err()));
+        node.wait_for_failpoint("fuse.read.begin");
+        scope.spawn(|| assert!(writer.write_all_at(b"more", 0).is_err()));
+        wait_until("an invalidation to block", || has_blocked_thread(&node));
+        node.kill();
+    });
+}
+
+fn has_blocked_thread(process: &Process) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.pid())).unwrap().flatten();
+    threads
+        .filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
+        .any(|stat| stat.contains("(invalidate) D"))
+}
+
+#[test]
+fn a_wrong_url_or_directory_is_explained() {
+    let farm = Farm::unformatted(Setup::default());
+    expect_mount_refused(&farm, "http://example.org", "iscsi://");
+    expect_mount_refused(&farm, "iscsi://127.0.0.1:1", "127.0.0.1:1");
+    expect_mount_refused(&farm, &farm.url(), "allmend mkfs");
+    farm.run(["mount", &farm.url(), "/no/such/directory"]).expect_refusal("make it first");
+}
+
+#[test]
+fn a_volume_in_use_is_not_formatted_checked_or_oversubscribed() {
+    let farm = Farm::with(2, Setup { slots: 2, ..Setup::default() });
+    fs::write(farm.path(0, "file"), "precious").unwrap();
+    expect_mount_refused(&farm, &farm.url(), "slots");
+    farm.run(["mount", &farm.url(), farm.node(0).root().to_str().unwrap()]).expect_refusal("already");
+    farm.run(["mkfs", &farm.url()]).expect_refusal("--force");
+    farm.run(["mkfs", &farm.url(), "--force"]).expect_refusal("mounted");
+    farm.run(["fsck", &farm.url()]).expect_refusal("mounted");
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), b"precious");
+    farm.finish();
+
+    farm.must(["mkfs", &farm.url(), "--force"]);
+    assert!(!farm.mount(0).path("file").exists());
+    farm.finish();
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    const VERSION_OFFSET: u64 = 8;
+    let farm = Farm::new(0);
+    flip(&farm, VERSION_OFFSET, 6);
+    expect_mount_refused(&farm, &farm.url(), "upgrade");
+    farm.run(["mkfs", &farm.url()]).expect_refusal("--force");
+}
+
+#[test]
+fn a_corrupt_inode_gives_eio_for_its_file_and_a_line_in_the_log() {
+    let farm = Farm::new(1);
+    farm.shell("echo bad > 0/bad; echo good > 0/good");
+    let block = fs::metadata(farm.path(0, "bad")).unwrap().ino();
+    farm.unmount_all();
+    flip(&farm, block * 4096 + 2000, 0);
+
+    let node = farm.mount(0);
+    assert_eq!(fs::read(node.path("bad")).unwrap_err().raw_os_error(), Some(Errno::IO.raw_os_error()));
+    node.wait_for_log(&format!("{block} is corrupt"));
+    assert_eq!(fs::read(node.path("good")).unwrap(), b"good\n");
+    assert_eq!(fs::read_dir(node.root()).unwrap().count(), 2);
+    node.leave();
+    farm.run(["fsck", &farm.url()]).expect_refusal(&block.to_string());
+}
+
+#[test]
+fn up_cleans_up_after_itself_and_finds_the_same_data_again() {
+    let farm = Farm::empty(Setup::default());
+    let dir = farm.dir().to_str().unwrap();
+    let up = || {
+        let up = farm.start(allmend(["up", "--nodes", "3", "--dir", dir]));
+        up.wait_for_log("Ctrl-C");
+        up
+    };
+    let first = up();
+    fs::write(farm.path(0, "greeting"), "hello").unwrap();
+    assert_eq!(farm.shell("kill -9 $(cat ../pid/node0); cat 2/greeting"), "hello");
+    farm.run(["up", "--dir", dir]).expect_refusal("already");
+    first.signal(Signal::INT);
+    assert!(first.wait().success());
+    assert!((0..3).all(|node| !is_mounted(&farm.dir().join(format!("mnt/{node}")))));
+    assert_eq!(fs::read_dir(farm.dir().join("pid")).unwrap().count(), 0);
+
+    let second = up();
+    fs::write(farm.path(1, "farewell"), "bye").unwrap();
+    second.kill();
+
+    let third = up();
+    assert_eq!(farm.shell("cat 0/greeting 0/farewell"), "hellobye");
+    assert!(third.terminate().success());
+}

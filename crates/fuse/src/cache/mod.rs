@@ -1,0 +1,299 @@
+//! What the kernel has been told, and taking it back before a lock goes.
+//!
+//! Every reply that the kernel may cache is made here, in the same turn of the event loop as the
+//! file system's answer, so a recall always knows of it. A recall costs nothing when nothing was
+//! granted, one system call that cannot block when only attributes and names were, and a trip to
+//! another thread only for pages.
+
+mod listing;
+pub mod names;
+pub mod nodes;
+pub mod pages;
+mod recall;
+mod size;
+mod write_back;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, spawn};
+use allmend_format::inode::FileKind;
+use allmend_format::{BLOCK_BYTES, FileId};
+use allmend_fs::Attr;
+use bytes::Bytes;
+
+use self::names::{Belief, LATE_START_MAX};
+use self::nodes::{Access, Directory, Node, Nodes};
+use crate::kernel::abi;
+use crate::kernel::device::{Device, Entry};
+use crate::kernel::notifier::Notifier;
+
+/// The transfer size that `stat` recommends. Every write is a round trip, so bigger than a page.
+const PREFERRED_TRANSFER_BYTES: u32 = 128 << 10;
+
+const QUIET_MIN: Duration = Duration::from_millis(500);
+
+pub struct Cache {
+    pub device: Device,
+    pub notifier: Notifier,
+    pub nodes: RefCell<Nodes>,
+    pub counters: Counters,
+    /// Once the file system is unmounted there is nothing left to take back.
+    pub unmounted: Cell<bool>,
+    /// The directories with names on record.
+    to_sweep: RefCell<Vec<Weak<Node>>>,
+    this: Weak<Self>,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub attributes_expired: Cell<u64>,
+    pub names_checked: Cell<u64>,
+    pub names_dropped: Cell<u64>,
+    pub names_waited_out: Cell<u64>,
+    pub pages_dropped: Cell<u64>,
+}
+
+pub fn count(counter: &Cell<u64>) {
+    counter.update(|count| count + 1);
+}
+
+impl Cache {
+    pub fn new(device: Device, notifier: Notifier, root: FileId) -> Rc<Self> {
+        Rc::new_cyclic(|this| Self {
+            device,
+            notifier,
+            nodes: RefCell::new(Nodes::new(root)),
+            counters: Counters::default(),
+            unmounted: Cell::new(false),
+            to_sweep: RefCell::default(),
+            this: this.clone(),
+        })
+    }
+
+    /// The attributes for a reply that the kernel must not keep.
+    pub fn tell_attributes(&self, node: &Node, attr: &Attr) -> abi::Attr {
+        node.size.tell(attr.size);
+        node.access.set(Some(Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid }));
+        abi::Attr {
+            ino: attr.file.block().0,
+            size: attr.size,
+            blocks: attr.blocks.saturating_mul(BLOCK_BYTES as u64 / 512),
+            atime: attr.accessed.seconds(),
+            mtime: attr.modified.seconds(),
+            ctime: attr.changed.seconds(),
+            atime_ns: attr.accessed.nanos(),
+            mtime_ns: attr.modified.nanos(),
+            ctime_ns: attr.changed.nanos(),
+            mode: attr.kind.mode_bits() | attr.permissions,
+            nlink: attr.links,
+            uid: attr.uid,
+            gid: attr.gid,
+            rdev: attr.device,
+            blksize: PREFERRED_TRANSFER_BYTES,
+            flags: 0,
+        }
+    }
+
+    /// How long the kernel may keep the attributes in a reply to `LOOKUP` or `GETATTR`. In any
+    /// other it keeps none, since it would apply them even after a later invalidation.
+    pub fn grant_attributes(&self, node: &Node, attr: &Attr) -> Instant {
+        let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
+        if gate_closed || node.acl_unguarded.get() || attr.valid_until <= now() {
+            return Instant::ZERO;
+        }
+        node.attributes_live.set(true);
+        attr.valid_until
+    }
+
+    /// The reply to a lookup that found `found`, which must have its attributes.
+    pub fn tell_found(
+        &self,
+        parent: &Rc<Node>,
+        name: Bytes,
+        found: &allmend_fs::Entry,
+        attr: &Attr,
+    ) -> Entry {
+        let (node, mut entry) = self.introduce(parent, &name, found, attr);
+        entry.attributes_until = self.grant_attributes(&node, attr);
+        if let Some(directory) = self.record(parent) {
+            directory.names().looked_up(name, belief(found), if_ahead(entry.name_until));
+        }
+        entry
+    }
+
+    pub fn tell_absent(&self, parent: &Rc<Node>, name: Bytes, until: Instant) -> Entry {
+        let until = while_quiet(parent, until);
+        if let Some(directory) = self.record(parent) {
+            directory.names().looked_up(name, Belief::Absent, if_ahead(until));
+        }
+        Entry {
+            inode: None,
+            name_until: until,
+            attributes: abi::Attr::default(),
+            attributes_until: Instant::ZERO,
+        }
+    }
+
+    /// The reply to a lookup whose file's attributes are not to be had yet. Nothing in it has any
+    /// validity. Failing better knowledge it makes `caller` the owner, with no permissions.
+    pub fn tell_guess(
+        &self,
+        parent: &Rc<Node>,
+        name: Bytes,
+        found: &allmend_fs::Entry,
+        caller: u32,
+    ) -> Entry {
+        let node = self.nodes.borrow_mut().introduce(found.file, found.kind, 0);
+        node.guesses.update(|guesses| guesses.wrapping_add(1));
+        if let Some(directory) = self.record(parent) {
+            directory.names().looked_up(name, belief(found), None);
+        }
+        let access = node.access.get().unwrap_or(Access { permissions: 0, uid: caller, gid: 0 });
+        let attributes = abi::Attr {
+            ino: found.file.block().0,
+            size: node.size.last_told(),
+            mode: found.kind.mode_bits() | access.permissions,
+            nlink: 1,
+            uid: access.uid,
+            gid: access.gid,
+            blksize: PREFERRED_TRANSFER_BYTES,
+            ..Default::default()
+        };
+        Entry {
+            inode: Some(node.inode),
+            name_until: Instant::ZERO,
+            attributes,
+            attributes_until: Instant::ZERO,
+        }
+    }
+
+    /// The reply to a request that made a name.
+    pub fn tell_made(&self, parent: &Rc<Node>, name: Bytes, made: &allmend_fs::Entry) -> (Rc<Node>, Entry) {
+        let attr = made.attr.expect("only a lookup leaves out the attributes");
+        let told = self.introduce(parent, &name, made, &attr);
+        if let Some(directory) = self.record(parent) {
+            directory.names().changed(name, belief(made), if_ahead(told.1.name_until));
+        }
+        told
+    }
+
+    pub fn removed(&self, parent: &Node, name: Bytes) {
+        if let Some(directory) = parent.directory() {
+            directory.names().changed(name, Belief::Absent, None);
+        }
+    }
+
+    /// The kernel moves its entries, timeouts and all. They may not be for the files that really
+    /// moved, if another node got in after the kernel's lookups, so they arrive suspect.
+    pub fn renamed(&self, from: (&Rc<Node>, Bytes), to: (&Rc<Node>, Bytes), exchanged: bool) {
+        let take = |(parent, name): &(&Rc<Node>, Bytes)| parent.directory()?.names().take(name);
+        let (source, target) = (take(&from), take(&to));
+        match (source, target) {
+            (_, Some(target)) if exchanged => self.arrived(from, target),
+            (Some(source), _) if !exchanged => {
+                let absent = names::Told { belief: Belief::Absent, ..source };
+                from.0.directory().inspect(|directory| directory.names().trust(from.1, absent));
+            }
+            _ => {}
+        }
+        if let Some(source) = source {
+            let until = target.map_or(source.until, |target| target.until.max(source.until));
+            self.arrived(to, names::Told { until, ..source });
+        }
+    }
+
+    fn arrived(&self, (parent, name): (&Rc<Node>, Bytes), told: names::Told) {
+        if let Belief::Directory(file) = told.belief
+            && let Some(node) = self.nodes.borrow().find(file)
+        {
+            note_name(&node, parent, &name);
+            // Its `..` may have changed.
+            node.directory().inspect(|directory| _ = directory.listing.recall());
+        }
+        if let Some(directory) = self.record(parent) {
+            directory.names().suspect(name, told);
+        }
+        self.try_expire_attributes(parent);
+    }
+
+    fn introduce(
+        &self,
+        parent: &Node,
+        name: &Bytes,
+        named: &allmend_fs::Entry,
+        attr: &Attr,
+    ) -> (Rc<Node>, Entry) {
+        let node = self.nodes.borrow_mut().introduce(named.file, named.kind, attr.size);
+        note_name(&node, parent, name);
+        let entry = Entry {
+            inode: Some(node.inode),
+            name_until: match named.kind {
+                FileKind::Directory => named.valid_until,
+                _ => while_quiet(parent, named.valid_until),
+            },
+            attributes: self.tell_attributes(&node, attr),
+            attributes_until: Instant::ZERO,
+        };
+        (node, entry)
+    }
+
+    /// A directory whose names are about to be added to, and so will need sweeping.
+    fn record<'a>(&self, parent: &'a Rc<Node>) -> Option<&'a Directory> {
+        let directory = parent.directory()?;
+        if !directory.awaits_sweep.replace(true) {
+            let mut to_sweep = self.to_sweep.borrow_mut();
+            if to_sweep.is_empty() {
+                spawn(Self::sweep(self.this.clone()));
+            }
+            to_sweep.push(Rc::downgrade(parent));
+        }
+        Some(directory)
+    }
+
+    /// Runs only while some name is on record, so an idle node never wakes for it.
+    async fn sweep(this: Weak<Self>) {
+        loop {
+            sleep(LATE_START_MAX).await;
+            let Some(this) = this.upgrade() else { return };
+            let (mut to_sweep, now) = (this.to_sweep.borrow_mut(), now());
+            to_sweep.retain(|node| {
+                let node = node.upgrade();
+                let Some(directory) = node.as_ref().and_then(|node| node.directory()) else { return false };
+                directory.awaits_sweep.set(directory.names().sweep(now));
+                directory.awaits_sweep.get()
+            });
+            if to_sweep.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+/// A name that turns out false can hold up the directory's callers until it times out. So names
+/// last a tenth as long as their directory has been left alone, and in a busy one not at all.
+fn while_quiet(parent: &Node, until: Instant) -> Instant {
+    match parent.directory().and_then(|directory| directory.recalled.get()).map(Instant::elapsed) {
+        None => until,
+        Some(quiet) if quiet < QUIET_MIN => Instant::ZERO,
+        Some(quiet) => until.min(now() + quiet / 10),
+    }
+}
+
+fn note_name(node: &Node, parent: &Node, name: &Bytes) {
+    if let Some(directory) = node.directory() {
+        directory.named.replace(Some((parent.inode, name.clone())));
+    }
+}
+
+pub fn belief(entry: &allmend_fs::Entry) -> Belief {
+    match entry.kind {
+        FileKind::Directory => Belief::Directory(entry.file),
+        _ => Belief::File(entry.file),
+    }
+}
+
+fn if_ahead(until: Instant) -> Option<Instant> {
+    (until > now()).then_some(until)
+}

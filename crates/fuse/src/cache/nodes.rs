@@ -1,0 +1,157 @@
+//! The files that the kernel knows, and what it has been told about each.
+//!
+//! A file has one [`Inode`] number for as long as the kernel remembers it, and numbers are never
+//! reused, so a request can never reach a file that took a deleted one's block.
+
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
+use std::rc::Rc;
+
+use allmend_env::Instant;
+use allmend_format::FileId;
+use allmend_format::inode::FileKind;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::listing::Listing;
+use super::names::Names;
+use super::pages::LockedPages;
+use super::size::Size;
+use super::write_back::WriteBack;
+use crate::kernel::abi::Inode;
+
+pub struct Node {
+    pub inode: Inode,
+    pub file: FileId,
+    pub size: Size,
+    /// As last told, or `None` while the kernel has only seen made-up attributes.
+    pub access: Cell<Option<Access>>,
+    /// How many replies have made attributes up, or repeated old ones.
+    pub guesses: Cell<u32>,
+    pub open_count: Cell<u32>,
+    /// Whether attributes have been given any validity since they were last expired.
+    pub attributes_live: Cell<bool>,
+    /// Whether the kernel may have ACLs that no recall would expire. Only `GETATTR` clears them.
+    pub acl_unguarded: Cell<bool>,
+    /// Whether any page may have been filled since they were last dropped.
+    pub pages_live: Cell<bool>,
+    /// The replies that have named this file, less those that the kernel has forgotten.
+    lookups: Cell<u64>,
+    directory: Option<Box<Directory>>,
+    contents: OnceCell<Box<Contents>>,
+}
+
+/// What the kernel checks permissions against.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Access {
+    pub permissions: u32,
+    pub uid: u32,
+    pub gid: u32,
+}
+
+#[derive(Default)]
+pub struct Directory {
+    names: RefCell<Names>,
+    pub listing: Listing,
+    /// Where the kernel has this directory's own entry.
+    pub named: RefCell<Option<(Inode, Bytes)>>,
+    pub awaits_sweep: Cell<bool>,
+    /// When its lock last left this node.
+    pub recalled: Cell<Option<Instant>>,
+}
+
+/// Kept only for files that have used the page cache.
+#[derive(Default)]
+pub struct Contents {
+    pub locked: LockedPages,
+    pub write_back: WriteBack,
+}
+
+impl Node {
+    pub fn directory(&self) -> Option<&Directory> {
+        self.directory.as_deref()
+    }
+
+    pub fn contents(&self) -> &Contents {
+        self.contents.get_or_init(Box::default)
+    }
+
+    pub fn contents_if_used(&self) -> Option<&Contents> {
+        self.contents.get().map(Box::as_ref)
+    }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.lookups.get() == 0
+    }
+
+    /// Whether the kernel takes the file to have any of these permission bits.
+    pub fn has_permission_bits(&self, bits: u32) -> bool {
+        self.access.get().is_some_and(|access| access.permissions & bits != 0)
+    }
+}
+
+impl Directory {
+    pub fn names(&self) -> RefMut<'_, Names> {
+        self.names.borrow_mut()
+    }
+}
+
+#[derive(Default)]
+pub struct Nodes {
+    by_inode: FxHashMap<Inode, Rc<Node>>,
+    by_file: FxHashMap<FileId, Rc<Node>>,
+    last_inode: u64,
+}
+
+impl Nodes {
+    pub fn new(root: FileId) -> Self {
+        let mut nodes = Self::default();
+        assert_eq!(nodes.introduce(root, FileKind::Directory, 0).inode, Inode::ROOT);
+        nodes
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_inode.len()
+    }
+
+    pub fn get(&self, inode: Inode) -> Option<Rc<Node>> {
+        self.by_inode.get(&inode).cloned()
+    }
+
+    pub fn find(&self, file: FileId) -> Option<Rc<Node>> {
+        self.by_file.get(&file).cloned()
+    }
+
+    /// Counts a reply that names `file`.
+    pub fn introduce(&mut self, file: FileId, kind: FileKind, size: u64) -> Rc<Node> {
+        let node = self.by_file.entry(file).or_insert_with(|| {
+            self.last_inode += 1;
+            let node = Rc::new(Node {
+                inode: Inode(self.last_inode),
+                file,
+                size: Size::new(size),
+                access: Cell::default(),
+                guesses: Cell::default(),
+                open_count: Cell::default(),
+                attributes_live: Cell::default(),
+                acl_unguarded: Cell::default(),
+                pages_live: Cell::default(),
+                lookups: Cell::default(),
+                directory: (kind == FileKind::Directory).then(Box::default),
+                contents: OnceCell::new(),
+            });
+            self.by_inode.insert(node.inode, node.clone());
+            node
+        });
+        node.lookups.update(|lookups| lookups + 1);
+        node.clone()
+    }
+
+    pub fn forget(&mut self, inode: Inode, lookups: u64) {
+        let Some(node) = self.by_inode.get(&inode).filter(|_| inode != Inode::ROOT) else { return };
+        node.lookups.update(|count| count.saturating_sub(lookups));
+        if node.is_forgotten() {
+            self.by_file.remove(&node.file);
+            self.by_inode.remove(&inode);
+        }
+    }
+}

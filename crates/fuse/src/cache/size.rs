@@ -1,0 +1,134 @@
+//! Keeps the kernel's idea of a file's size from giving a wrong answer.
+//!
+//! The kernel discards the size in a reply if anything touched the inode after the request was
+//! sent: another reply, a local write, or one of our own invalidations. The read that asked then
+//! goes on with the old size. If the file has grown, it stops short of what was written before it
+//! began; if the file has shrunk, it returns zeros that were never there.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep_until};
+
+/// How long a request or a reply is taken to be on its way. Nothing bounds it, so against a
+/// shrinking file, unlike a growing one, this narrows the race without closing it.
+const IN_TRANSIT_MAX: Duration = Duration::from_millis(10);
+
+/// Bounds on the kernel's size that hold whichever replies it discarded.
+pub struct Size {
+    told: Cell<u64>,
+    floor: Cell<u64>,
+    ceiling: Cell<u64>,
+    /// Reads that arrive before this cannot lower the kernel's size.
+    deaf_until: Cell<Instant>,
+    /// Until then the kernel may still be acting on a short read, which an invalidation would undo.
+    lowering_until: Cell<Instant>,
+}
+
+impl Size {
+    /// The size that the kernel's inode is created with.
+    pub fn new(bytes: u64) -> Self {
+        Self {
+            told: bytes.into(),
+            floor: bytes.into(),
+            ceiling: bytes.into(),
+            deaf_until: Instant::ZERO.into(),
+            lowering_until: Instant::ZERO.into(),
+        }
+    }
+
+    pub fn last_told(&self) -> u64 {
+        self.told.get()
+    }
+
+    /// Notes a reply that the kernel may discard.
+    pub fn tell(&self, bytes: u64) {
+        self.told.set(bytes);
+        self.floor.update(|floor| floor.min(bytes));
+        self.ceiling.update(|ceiling| ceiling.max(bytes));
+    }
+
+    /// Notes a truncation on this node, which the kernel always follows.
+    pub fn truncated_to(&self, bytes: u64) {
+        [&self.told, &self.floor, &self.ceiling].iter().for_each(|size| size.set(bytes));
+    }
+
+    /// The kernel raises the size by itself when a write ends past it.
+    pub fn written_up_to(&self, end: u64) {
+        [&self.told, &self.floor, &self.ceiling].iter().for_each(|size| size.set(size.get().max(end)));
+    }
+
+    /// Whether the kernel's size is at least `bytes`. If not, the caller raises it by a
+    /// notification, which is never discarded.
+    pub fn is_surely(&self, bytes: u64) -> bool {
+        self.floor.get() >= bytes
+    }
+
+    pub fn raised_to(&self, bytes: u64) {
+        // Less may have been told meanwhile, in a reply that took effect before or after.
+        self.floor.update(|floor| floor.max(bytes.min(self.told.get())));
+        self.ceiling.update(|ceiling| ceiling.max(bytes));
+        self.invalidated();
+    }
+
+    /// Waits until an invalidation is unlikely to keep the kernel from lowering the size.
+    pub async fn settled(&self) {
+        if self.lowering_until.get() > now() {
+            sleep_until(self.lowering_until.get()).await;
+        }
+    }
+
+    pub fn invalidated(&self) {
+        self.deaf_until.set(now() + IN_TRANSIT_MAX);
+    }
+
+    /// A read of `pages` pages has come up short, at `end`. Returns whether it can be answered so:
+    /// the kernel fills the rest with zeros, and must not take them for part of the file.
+    ///
+    /// If not, it is to be failed. It is nearly always a read-ahead, whose failure no caller sees:
+    /// the kernel asks again for the one page that it needs, and that answer does lower the size.
+    pub fn may_end_at(&self, end: u64, pages: usize, arrived: Instant) -> bool {
+        if end >= self.ceiling.get() {
+            return true;
+        }
+        if pages > 1 || arrived < self.deaf_until.get() {
+            self.deaf_until.update(|until| until.min(now()));
+            return false;
+        }
+        self.tell(end.min(self.told.get()));
+        self.ceiling.set(end);
+        // Lowering the size touches the inode too.
+        self.deaf_until.set(now());
+        self.lowering_until.set(now() + IN_TRANSIT_MAX);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_growth_that_the_kernel_did_not_cause_is_forced_on_it() {
+        let size = Size::new(10);
+        size.written_up_to(20);
+        assert!(size.is_surely(20));
+        size.tell(30);
+        assert!(!size.is_surely(30));
+        size.raised_to(30);
+        assert!(size.is_surely(30));
+        size.tell(5);
+        assert!(!size.is_surely(30));
+    }
+
+    #[test]
+    fn a_short_read_that_straddles_an_invalidation_is_refused_but_its_repeat_is_not() {
+        let size = Size::new(100);
+        let arrived = now();
+        size.invalidated();
+        assert!(!size.may_end_at(5, 1, arrived));
+        assert!(!size.may_end_at(5, 8, now()));
+        assert!(size.may_end_at(5, 1, now()));
+        assert!(size.may_end_at(5, 8, arrived), "the kernel knows by now");
+    }
+}

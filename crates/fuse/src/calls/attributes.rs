@@ -1,0 +1,142 @@
+//! Reading and changing attributes. Reading a directory's is also the gate to its cached names.
+
+use std::time::Duration;
+
+use allmend_env::{Instant, now, timeout, wall_clock, yield_now};
+use allmend_format::BLOCK_BYTES;
+use allmend_format::inode::Time;
+use allmend_fs::{Lookup, SetAttr};
+use futures::FutureExt;
+use rustix::io::Errno;
+use zerocopy::IntoBytes;
+
+use super::{Answer, Calls, errno};
+use crate::cache::names::Belief;
+use crate::cache::nodes::{Directory, Node};
+use crate::cache::{belief, count};
+use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
+use crate::kernel::device::Reply;
+use crate::kernel::request::Request;
+
+/// How long a drop is waited for even though the name should have timed out by now.
+const DROP_WAIT_MIN: Duration = Duration::from_millis(20);
+
+const CHECKS_PER_TURN: usize = 256;
+
+impl Calls {
+    pub(super) async fn getattr(&self, node: &Node, request: &mut Request) -> Answer {
+        let GetattrIn { flags, .. } = request.take()?;
+        let (guesses, access) = (node.guesses.get(), node.access.get());
+        if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
+            Box::pin(self.clear_suspects(node, directory)).await;
+        }
+        let attr = self.fs.getattr(node.file).await.map_err(errno)?;
+        let told = self.cache.tell_attributes(node, &attr);
+        if node.guesses.get() != guesses && node.access.get() != access && node.open_count.get() == 0 {
+            // A lookup has answered with a guess meanwhile, so the kernel would discard this reply
+            // and check permissions against the guess.
+            return Err(self.retries.ask_again(request));
+        }
+        if flags & GETATTR_HANDLE != 0 && !node.size.is_surely(attr.size) {
+            self.cache.notifier.raise_size(node.inode, attr.size).await;
+            node.size.raised_to(attr.size);
+            return Ok(Reply::Attributes(told, Instant::ZERO));
+        }
+        node.acl_unguarded.set(false);
+        Ok(Reply::Attributes(told, self.cache.grant_attributes(node, &attr)))
+    }
+
+    /// Returns once the kernel can no longer use any name that was false when this was called.
+    async fn clear_suspects(&self, node: &Node, directory: &Directory) {
+        let counters = &self.cache.counters;
+        let suspects = directory.names().suspects();
+        let mut false_names = Vec::new();
+        for (index, (name, believed)) in suspects.into_iter().enumerate() {
+            count(&counters.names_checked);
+            let (truth, lasts) = self.truth(node, &name, believed).await;
+            let drop = || {
+                count(&counters.names_dropped);
+                self.cache.notifier.drop_name(node.inode, &name).boxed_local()
+            };
+            if let Some((dropping, until)) = directory.names().judge(&name, truth, lasts, drop) {
+                false_names.push((name, dropping, until.max(now() + DROP_WAIT_MIN)));
+            }
+            if (index + 1) % CHECKS_PER_TURN == 0 {
+                yield_now().await;
+            }
+        }
+        for (name, dropping, until) in false_names {
+            // A drop needs the directory's lock in the kernel, which this very caller may hold.
+            match timeout(until.saturating_duration_since(now()), dropping).await {
+                Ok(()) => directory.names().forget_if_dropped(&name),
+                Err(_) => count(&counters.names_waited_out),
+            }
+        }
+    }
+
+    /// What a name stands for, and whether a recall is sure to come before that changes.
+    async fn truth(&self, parent: &Node, name: &[u8], believed: Belief) -> (Belief, bool) {
+        let unknown = (Belief::Either, false);
+        match believed {
+            Belief::Either => unknown,
+            Belief::Directory(_) => match self.fs.lookup(parent.file, name).await {
+                Ok(Lookup::Found(entry)) => (belief(&entry), entry.valid_until > now()),
+                _ => unknown,
+            },
+            Belief::Absent | Belief::File(_) => match self.fs.resolve(parent.file, name).await {
+                Ok((file, _)) => (file.map_or(Belief::Absent, Belief::File), true),
+                Err(_) => unknown,
+            },
+        }
+    }
+
+    /// The kernel lets an owner change attributes without asking who the owner is. If all that it
+    /// has is a guess, this waits for the truth and has the call start again.
+    pub(super) async fn require_true_owner(&self, node: &Node, request: &Request) -> Result<(), Errno> {
+        if node.access.get().is_some() || node.guesses.get() == 0 {
+            return Ok(());
+        }
+        self.fs.getattr(node.file).await.map_err(errno)?;
+        Err(self.retries.ask_again(request))
+    }
+
+    pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {
+        let asked: SetattrIn = request.take()?;
+        self.require_true_owner(node, request).await?;
+        let has = |field| asked.valid & field != 0;
+        let time = |field, to_now, seconds, nanos| {
+            has(field).then(|| if has(to_now) { wall_clock().into() } else { Time::new(seconds, nanos) })
+        };
+        let change = SetAttr {
+            permissions: has(set::MODE).then_some(asked.mode & allmend_format::inode::PERMISSION_BITS),
+            uid: has(set::UID).then_some(asked.uid),
+            gid: has(set::GID).then_some(asked.gid),
+            size: has(set::SIZE).then_some(asked.size),
+            accessed: time(set::ATIME, set::ATIME_NOW, asked.atime, asked.atime_ns),
+            modified: time(set::MTIME, set::MTIME_NOW, asked.mtime, asked.mtime_ns),
+            drop_privileges: has(set::KILL_SUIDGID),
+        };
+        self.settle(node).await;
+        let attr = self.fs.setattr(node.file, change).await.map_err(errno)?;
+        if has(set::SIZE) {
+            node.size.truncated_to(attr.size);
+        }
+        Ok(Reply::Attributes(self.cache.tell_attributes(node, &attr), Instant::ZERO))
+    }
+
+    pub(super) async fn statfs(&self) -> Answer {
+        let usage = self.fs.statfs().await.map_err(errno)?;
+        let reply = StatfsOut {
+            blocks: usage.blocks,
+            blocks_free: usage.free_blocks,
+            blocks_available: usage.free_blocks,
+            files: usage.files + usage.free_blocks,
+            files_free: usage.free_blocks,
+            block_bytes: BLOCK_BYTES as u32,
+            fragment_bytes: BLOCK_BYTES as u32,
+            name_bytes_max: 255,
+            ..Default::default()
+        };
+        Ok(Reply::Data(reply.as_bytes().to_vec().into()))
+    }
+}

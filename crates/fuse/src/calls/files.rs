@@ -1,0 +1,215 @@
+//! Opening, reading, writing and syncing files.
+//!
+//! Readers of quiet files use the page cache, which outlives their descriptors. Writers bypass it
+//! wherever the kernel allows, as do readers of files that another node is changing.
+
+use std::rc::Rc;
+
+use allmend_env::{failpoint, now};
+use allmend_format::inode::FileKind;
+use allmend_fs::{Allocate, Attr, Error, Handle, IfExists, Seek, SetAttr, WriteAt};
+use bytes::Bytes;
+use rustix::io::Errno;
+
+use super::names::new_file;
+use super::{Answer, Calls, Open, errno};
+use crate::cache::nodes::Node;
+use crate::cache::pages::WHOLE_FILE;
+use crate::kernel::abi::{
+    self, CreateIn, FallocateIn, LseekIn, Opcode, OpenIn, OpenOut, SizeOut, TransferIn, feature, opened,
+};
+use crate::kernel::device::Reply;
+use crate::kernel::request::Request;
+
+const PRIVILEGE_BITS: u32 = libc::S_ISUID | libc::S_ISGID;
+
+fn has(flags: u32, flag: libc::c_int) -> bool {
+    flags & flag as u32 != 0
+}
+
+impl Calls {
+    pub(super) async fn open(&self, node: &Node, request: &mut Request) -> Answer {
+        let OpenIn { flags, open_flags } = request.take()?;
+        let (handle, attr) = self.fs.open(node.file).await.map_err(errno)?;
+        if has(flags, libc::O_TRUNC) {
+            Box::pin(self.empty(node, open_flags & abi::OPEN_KILL_SUIDGID != 0)).await?;
+        }
+        self.retries.succeeded(request);
+        Ok(Reply::small(self.opened_file(node, handle, &attr, flags)))
+    }
+
+    async fn empty(&self, node: &Node, drop_privileges: bool) -> Result<(), Errno> {
+        self.settle(node).await;
+        let change = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
+        self.fs.setattr(node.file, change).await.map_err(errno)?;
+        node.size.truncated_to(0);
+        self.after_privileges(node, drop_privileges);
+        Ok(())
+    }
+
+    pub(super) async fn create(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        let CreateIn { flags, mode, umask, .. } = request.take()?;
+        let name = request.take_name()?;
+        let if_exists = match has(flags, libc::O_EXCL) {
+            true => IfExists::Fail,
+            false => IfExists::Open { truncate: has(flags, libc::O_TRUNC) },
+        };
+        let new = new_file(request, FileKind::Regular, mode, umask);
+        let (made, handle) = match self.fs.create(parent.file, &name, new, if_exists).await {
+            Ok(created) => created,
+            // Another node made the name first, and the kernel is to judge who may open that.
+            Err(Error::Stale) if self.fs.resolve(parent.file, &name).await.is_ok() => {
+                return Err(self.retries.ask_again(request));
+            }
+            Err(error) => return Err(errno(error)),
+        };
+        let (node, entry) = self.cache.tell_made(parent, name, &made);
+        let attr = made.attr.expect("only a lookup leaves out the attributes");
+        Ok(Reply::Created(entry, self.opened_file(&node, handle, &attr, flags)))
+    }
+
+    fn opened_file(&self, node: &Node, handle: Handle, attr: &Attr, open_flags: u32) -> OpenOut {
+        let access = open_flags as libc::c_int & libc::O_ACCMODE;
+        let writable = access != libc::O_RDONLY;
+        let direct = match self.features & feature::DIRECT_IO_ALLOW_MMAP != 0 {
+            true => writable || attr.contended,
+            // Older kernels refuse to share a mapping of a file that bypasses the page cache.
+            false => access == libc::O_WRONLY || writable && has(open_flags, libc::O_APPEND),
+        };
+        let mut flags = opened::KEEP_CACHE;
+        flags |= if direct { opened::DIRECT_IO } else { 0 };
+        flags |= if writable || has(open_flags, libc::O_TRUNC) { 0 } else { opened::NOFLUSH };
+        self.opened(node, Open { handle, flags, writable })
+    }
+
+    /// Waits for the pages of mappings that the kernel believes it has written.
+    pub(super) async fn settle(&self, node: &Node) {
+        if let Some(contents) = node.contents_if_used() {
+            contents.write_back.settled().await;
+        }
+    }
+
+    pub(super) async fn read(&self, node: &Node, request: &mut Request) -> Answer {
+        let TransferIn { handle, offset, size, flags, .. } = request.take()?;
+        let (open, arrived) = (self.handle(handle)?, now());
+        let fills_pages = flags & abi::TRANSFER_LOCK_OWNER == 0;
+        let _locked = fills_pages.then(|| node.contents().locked.reading(offset..offset + u64::from(size)));
+        failpoint("fuse.read.begin").await;
+        self.settle(node).await;
+        let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
+        if fills_pages {
+            let (end, pages) =
+                (offset + data.len() as u64, (size as usize).div_ceil(rustix::param::page_size()));
+            if data.len() < size as usize && !node.size.may_end_at(end, pages, arrived) {
+                return Err(Errno::INTR);
+            }
+            node.pages_live.set(true);
+        }
+        Ok(Reply::Data(data))
+    }
+
+    pub(super) async fn write(&self, node: &Node, request: &mut Request) -> Answer {
+        let TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let (open, data) = (self.handle(handle)?, request.take_bytes(size)?);
+        let written = Reply::small(SizeOut { size, ..Default::default() });
+        if flags & abi::WRITE_CACHE != 0 {
+            let answer = |result: Result<(), Errno>| {
+                self.cache.device.reply(request.header.unique, result.map(|()| written));
+            };
+            node.contents().write_back.run(self.write_mapped(node, &open, offset, data), answer).await;
+            return Ok(Reply::None);
+        }
+
+        let end = offset + u64::from(size);
+        let through_pages = flags & abi::TRANSFER_LOCK_OWNER == 0;
+        let _locked = through_pages.then(|| node.contents().locked.writing(offset..end));
+        let at = if has(file_flags, libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
+        let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
+        self.settle(node).await;
+        let start = self.fs.write(&open.handle, at, &data, drop_privileges).await.map_err(errno)?;
+        self.after_privileges(node, drop_privileges);
+
+        if through_pages {
+            node.pages_live.set(true);
+            if start != offset {
+                // `O_APPEND` was set after opening. This cannot be waited for: our caller holds a page.
+                drop(self.cache.notifier.drop_pages(node.inode, WHOLE_FILE));
+            }
+        } else if node.pages_live.get() && size > 0 {
+            // Not every kernel does this itself, and none knows where an append really went.
+            self.cache.notifier.drop_pages(node.inode, start..start + u64::from(size)).await;
+        }
+        if has(file_flags, libc::O_DSYNC) {
+            self.fs.flush(&open.handle).await.map_err(errno)?;
+        }
+        node.size.written_up_to(end);
+        Ok(written)
+    }
+
+    /// A store to a mapping never extends a file, even one that another node has just shortened.
+    async fn write_mapped(
+        &self,
+        node: &Node,
+        open: &Open,
+        offset: u64,
+        mut data: Bytes,
+    ) -> Result<(), Errno> {
+        let size = self.fs.getattr(node.file).await.map_err(errno)?.size;
+        data.truncate(usize::try_from(size.saturating_sub(offset)).unwrap_or(usize::MAX));
+        if !data.is_empty() {
+            self.fs.write(&open.handle, WriteAt::Offset(offset), &data, false).await.map_err(errno)?;
+        }
+        Ok(())
+    }
+
+    /// The kernel leaves it to us to clear the set-ID bits, and does not notice that we have.
+    fn after_privileges(&self, node: &Node, dropped: bool) {
+        if dropped && node.has_permission_bits(PRIVILEGE_BITS) {
+            self.cache.try_expire_attributes(node);
+        }
+    }
+
+    pub(super) async fn flush(&self, opcode: Opcode, node: &Node, request: &mut Request) -> Answer {
+        let open = self.handle(request.take()?)?;
+        // Kernels before 5.16 send these whatever they were told.
+        if opcode == Opcode::Flush && open.flags & opened::NOFLUSH != 0 {
+            return Ok(Reply::Empty);
+        }
+        self.settle(node).await;
+        self.fs.flush(&open.handle).await.map_err(errno)?;
+        let write_back =
+            node.contents_if_used().filter(|_| open.writable).map(|contents| &contents.write_back);
+        write_back.and_then(|write_back| write_back.take_error()).map_or(Ok(Reply::Empty), Err)
+    }
+
+    pub(super) async fn allocate(&self, node: &Node, request: &mut Request) -> Answer {
+        const PUNCH: libc::c_int = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let FallocateIn { handle, offset, length, mode, .. } = request.take()?;
+        let how = match mode {
+            0 | libc::FALLOC_FL_KEEP_SIZE => Allocate::Reserve { keep_size: mode != 0 },
+            PUNCH => Allocate::Punch,
+            _ => return Err(Errno::OPNOTSUPP),
+        };
+        let open = self.handle(handle)?;
+        self.settle(node).await;
+        self.fs.allocate(&open.handle, how, offset, length).await.map_err(errno)?;
+        if mode == 0 {
+            node.size.written_up_to(offset + length);
+        }
+        // The kernel does not expect the count of blocks to have changed unless the size has.
+        self.cache.try_expire_attributes(node);
+        Ok(Reply::Empty)
+    }
+
+    pub(super) async fn seek(&self, node: &Node, request: &mut Request) -> Answer {
+        let LseekIn { handle, offset, whence, .. } = request.take()?;
+        let what = match whence {
+            libc::SEEK_DATA => Seek::Data,
+            libc::SEEK_HOLE => Seek::Hole,
+            _ => return Err(Errno::INVAL),
+        };
+        let open = self.handle(handle)?;
+        self.settle(node).await;
+        self.fs.seek(&open.handle, what, offset).await.map(Reply::small).map_err(errno)
+    }
+}

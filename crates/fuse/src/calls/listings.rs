@@ -1,0 +1,48 @@
+//! Listing directories. An offset is the file system's own cursor, so an open directory holds no state.
+
+use allmend_env::now;
+use allmend_fs::Listed;
+use rustix::io::Errno;
+use zerocopy::IntoBytes;
+
+use super::{Answer, Calls, Open, errno};
+use crate::cache::nodes::Node;
+use crate::kernel::abi::{Dirent, TransferIn};
+use crate::kernel::device::Reply;
+use crate::kernel::request::Request;
+
+const ALIGNMENT: usize = 8;
+
+impl Calls {
+    pub(super) async fn opendir(&self, node: &Node) -> Answer {
+        let directory = node.directory().ok_or(Errno::NOTDIR)?;
+        let (handle, attr) = self.fs.open(node.file).await.map_err(errno)?;
+        let flags = directory.listing.open(!attr.contended && attr.valid_until > now());
+        Ok(Reply::small(self.opened(node, Open { handle, flags, writable: false })))
+    }
+
+    pub(super) async fn readdir(&self, node: &Node, request: &mut Request) -> Answer {
+        let TransferIn { handle, offset, size, .. } = request.take()?;
+        let directory = node.directory().ok_or(Errno::NOTDIR)?;
+        directory.listing.heard_from(self.handle(handle)?.flags);
+        let mut page = Vec::with_capacity(size as usize);
+        let add = |listed: Listed<'_>| {
+            let end = page.len() + (size_of::<Dirent>() + listed.name.len()).next_multiple_of(ALIGNMENT);
+            if end > size as usize {
+                return false;
+            }
+            let dirent = Dirent {
+                ino: listed.file.block().0,
+                next_offset: listed.next,
+                name_len: listed.name.len() as u32,
+                kind: listed.kind.mode_bits() >> 12,
+            };
+            page.extend_from_slice(dirent.as_bytes());
+            page.extend_from_slice(listed.name);
+            page.resize(end, 0);
+            true
+        };
+        self.fs.list(node.file, offset, add).await.map_err(errno)?;
+        Ok(Reply::Data(page.into()))
+    }
+}

@@ -1,0 +1,194 @@
+//! Answers each request from the file system.
+//!
+//! A reply is written in the same turn of the event loop in which the file system fixed its
+//! answer, so no recall can come between the two.
+
+mod attributes;
+mod files;
+mod listings;
+mod names;
+mod retries;
+mod xattrs;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use allmend_fs::{Fs, Handle};
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+use tokio::sync::Notify;
+
+use self::retries::Retries;
+use crate::cache::nodes::Node;
+use crate::cache::{Cache, count};
+use crate::kernel::abi::{ForgetOne, Inode, Opcode, OpenOut, ReleaseIn};
+use crate::kernel::device::Reply;
+use crate::kernel::request::Request;
+
+type Answer = Result<Reply, Errno>;
+
+const OPCODES_MAX: usize = 64;
+
+pub struct Calls {
+    fs: Rc<Fs>,
+    cache: Rc<Cache>,
+    features: u64,
+    open: RefCell<FxHashMap<u64, Rc<Open>>>,
+    last_handle: Cell<u64>,
+    retries: Retries,
+    counts: [Cell<u64>; OPCODES_MAX],
+    unanswered: Cell<usize>,
+    closing: Cell<bool>,
+    all_answered: Notify,
+}
+
+/// An open file or directory.
+struct Open {
+    handle: Handle,
+    /// What the kernel was told about caching it.
+    flags: u32,
+    writable: bool,
+}
+
+fn errno(error: allmend_fs::Error) -> Errno {
+    Errno::from_raw_os_error(error.errno())
+}
+
+impl Calls {
+    pub fn new(fs: Rc<Fs>, cache: Rc<Cache>, features: u64) -> Self {
+        Self {
+            fs,
+            cache,
+            features,
+            open: RefCell::default(),
+            last_handle: Cell::default(),
+            retries: Retries::default(),
+            counts: [const { Cell::new(0) }; OPCODES_MAX],
+            unanswered: Cell::default(),
+            closing: Cell::default(),
+            all_answered: Notify::new(),
+        }
+    }
+
+    pub fn fs(&self) -> &Rc<Fs> {
+        &self.fs
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
+    pub async fn answer(self: Rc<Self>, mut request: Request) {
+        self.unanswered.update(|count| count + 1);
+        let answer = match self.dispatch(&mut request).await {
+            Err(Errno::STALE) => Err(self.retries.report_stale(&request)),
+            answer => answer,
+        };
+        self.cache.device.reply(request.header.unique, answer);
+        self.unanswered.update(|count| count - 1);
+        if self.closing.get() && self.unanswered.get() == 0 {
+            self.all_answered.notify_one();
+        }
+    }
+
+    /// Refuses new requests, finishes those under way, and closes every file.
+    pub async fn close(&self) {
+        self.closing.set(true);
+        while self.unanswered.get() > 0 {
+            self.all_answered.notified().await;
+        }
+        self.open.take();
+        self.retries.clear();
+    }
+
+    async fn dispatch(&self, request: &mut Request) -> Answer {
+        let opcode = Opcode::from_number(request.header.opcode).ok_or(Errno::NOSYS)?;
+        count(&self.counts[opcode as usize]);
+        match opcode {
+            Opcode::Forget | Opcode::BatchForget => {
+                // Not even a malformed one may be answered.
+                let _ = self.forget(opcode, request);
+                return Ok(Reply::None);
+            }
+            // Every call ends by itself, and one that has begun cannot be taken back.
+            Opcode::Interrupt => return Ok(Reply::None),
+            _ if self.closing.get() => return Err(Errno::NOTCONN),
+            _ => {}
+        }
+        let node = &self.node(request.inode())?;
+        match opcode {
+            Opcode::Lookup => self.lookup(node, request).await,
+            Opcode::Getattr => self.getattr(node, request).await,
+            Opcode::Open => self.open(node, request).await,
+            Opcode::Release | Opcode::Releasedir => self.release(node, request),
+            // Boxed apart, so that the common calls above do not pay for the size of these.
+            _ => Box::pin(self.dispatch_others(opcode, node, request)).await,
+        }
+    }
+
+    async fn dispatch_others(&self, opcode: Opcode, node: &Rc<Node>, request: &mut Request) -> Answer {
+        match opcode {
+            Opcode::Setattr => self.setattr(node, request).await,
+            Opcode::Statfs => self.statfs().await,
+            Opcode::Readlink => self.fs.readlink(node.file).await.map(Reply::Data).map_err(errno),
+            Opcode::Mknod | Opcode::Mkdir | Opcode::Symlink => self.make(opcode, node, request).await,
+            Opcode::Link => self.link(node, request).await,
+            Opcode::Unlink | Opcode::Rmdir => self.remove(opcode, node, request).await,
+            Opcode::Rename | Opcode::Rename2 => self.rename(opcode, node, request).await,
+            Opcode::Create => self.create(node, request).await,
+            Opcode::Read => self.read(node, request).await,
+            Opcode::Write => self.write(node, request).await,
+            Opcode::Flush | Opcode::Fsync => self.flush(opcode, node, request).await,
+            Opcode::Fallocate => self.allocate(node, request).await,
+            Opcode::Lseek => self.seek(node, request).await,
+            Opcode::Opendir => self.opendir(node).await,
+            Opcode::Readdir => self.readdir(node, request).await,
+            Opcode::Fsyncdir => self.fs.sync().await.map(|()| Reply::Empty).map_err(errno),
+            Opcode::Getxattr => self.getxattr(node, request).await,
+            Opcode::Setxattr => self.setxattr(node, request).await,
+            Opcode::Listxattr => self.listxattr(node, request).await,
+            Opcode::Removexattr => self.removexattr(node, request).await,
+            _ => Err(Errno::NOSYS),
+        }
+    }
+
+    fn node(&self, inode: Inode) -> Result<Rc<Node>, Errno> {
+        self.cache.nodes.borrow().get(inode).ok_or(Errno::STALE)
+    }
+
+    fn forget(&self, opcode: Opcode, request: &mut Request) -> Result<(), Errno> {
+        let mut nodes = self.cache.nodes.borrow_mut();
+        if opcode == Opcode::Forget {
+            nodes.forget(request.inode(), request.take()?);
+            return Ok(());
+        }
+        let [count, _padding] = request.take::<[u32; 2]>()?;
+        for _ in 0..count {
+            let one: ForgetOne = request.take()?;
+            nodes.forget(Inode(one.node), one.lookups);
+        }
+        Ok(())
+    }
+
+    fn opened(&self, node: &Node, open: Open) -> OpenOut {
+        node.open_count.update(|count| count + 1);
+        self.last_handle.update(|handle| handle + 1);
+        let reply = OpenOut { handle: self.last_handle.get(), flags: open.flags, ..Default::default() };
+        self.open.borrow_mut().insert(reply.handle, Rc::new(open));
+        reply
+    }
+
+    fn handle(&self, handle: u64) -> Result<Rc<Open>, Errno> {
+        self.open.borrow().get(&handle).cloned().ok_or(Errno::BADF)
+    }
+
+    fn release(&self, node: &Node, request: &mut Request) -> Answer {
+        let release: ReleaseIn = request.take()?;
+        let open = self.open.borrow_mut().remove(&release.handle).ok_or(Errno::BADF)?;
+        node.open_count.update(|count| count - 1);
+        if let Some(directory) = node.directory() {
+            directory.listing.close(open.flags);
+        }
+        Ok(Reply::Empty)
+    }
+}

@@ -1,0 +1,138 @@
+//! Looking names up, making them, moving them and removing them.
+
+use std::rc::Rc;
+
+use allmend_format::inode::{FileKind, PERMISSION_BITS};
+use allmend_fs::{Error, Lookup, NewFile, Rename};
+use rustix::io::Errno;
+
+use super::{Answer, Calls, errno};
+use crate::cache::nodes::Node;
+use crate::kernel::abi::{Inode, MkdirIn, MknodIn, Opcode, Rename2In};
+use crate::kernel::device::Reply;
+use crate::kernel::request::Request;
+
+/// A file to be made for the sender of `request`.
+pub(super) fn new_file(request: &Request, kind: FileKind, mode: u32, umask: u32) -> NewFile<'static> {
+    NewFile {
+        umask,
+        uid: request.header.uid,
+        gid: request.header.gid,
+        ..NewFile::of(kind, mode & PERMISSION_BITS)
+    }
+}
+
+impl Calls {
+    pub(super) async fn lookup(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        let name = request.take_name()?;
+        let retrying = self.retries.is_retrying(request);
+        let mut found = match self.fs.lookup(parent.file, &name).await.map_err(errno)? {
+            Lookup::Found(found) => found,
+            Lookup::Absent { valid_until } => {
+                return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
+            }
+        };
+        let to_hold = retrying && found.kind != FileKind::Directory;
+        if found.attr.is_none() && !to_hold && may_guess(parent, found.kind) {
+            return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
+        }
+        if found.attr.is_none() || to_hold {
+            let Some(held) = Box::pin(self.find_and_hold(parent, &name, found, request)).await? else {
+                return Err(Errno::NOENT);
+            };
+            found = held;
+        }
+        let attr = found.attr.expect("a file that is held has its attributes");
+        Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr)))
+    }
+
+    /// Opens what `name` stands for, however long that takes and however often it is replaced.
+    /// The name may have been recalled meanwhile, so the entry has no validity.
+    async fn find_and_hold(
+        &self,
+        parent: &Node,
+        name: &[u8],
+        mut found: allmend_fs::Entry,
+        request: &Request,
+    ) -> Result<Option<allmend_fs::Entry>, Errno> {
+        loop {
+            match self.fs.open(found.file).await {
+                Ok((handle, attr)) => {
+                    self.retries.hold(request, handle);
+                    let valid_until = allmend_env::Instant::ZERO;
+                    return Ok(Some(allmend_fs::Entry { attr: Some(attr), valid_until, ..found }));
+                }
+                Err(Error::Stale) => {}
+                Err(error) => return Err(errno(error)),
+            }
+            match self.fs.lookup(parent.file, name).await.map_err(errno)? {
+                // The name outlives its file only on a damaged volume.
+                Lookup::Found(entry) if entry.file == found.file => return Err(Errno::IO),
+                Lookup::Found(entry) => found = entry,
+                Lookup::Absent { .. } => return Ok(None),
+            }
+        }
+    }
+
+    pub(super) async fn make(&self, opcode: Opcode, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        let new = match opcode {
+            Opcode::Mkdir => {
+                let MkdirIn { mode, umask } = request.take()?;
+                new_file(request, FileKind::Directory, mode, umask)
+            }
+            Opcode::Mknod => {
+                let MknodIn { mode, umask, rdev, .. } = request.take()?;
+                let kind = FileKind::from_mode(mode).ok_or(Errno::INVAL)?;
+                NewFile { device: rdev, ..new_file(request, kind, mode, umask) }
+            }
+            _ => new_file(request, FileKind::Symlink, 0o777, 0),
+        };
+        let name = request.take_name()?;
+        let target = if opcode == Opcode::Symlink { request.take_name()? } else { Default::default() };
+        let made =
+            self.fs.make(parent.file, &name, NewFile { target: &target, ..new }).await.map_err(errno)?;
+        Ok(Reply::Entry(self.cache.tell_made(parent, name, &made).1))
+    }
+
+    pub(super) async fn link(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        let node = self.node(Inode(request.take()?))?;
+        let name = request.take_name()?;
+        self.require_true_owner(&node, request).await?;
+        let made = self.fs.link(node.file, parent.file, &name).await.map_err(errno)?;
+        Ok(Reply::Entry(self.cache.tell_made(parent, name, &made).1))
+    }
+
+    pub(super) async fn remove(&self, opcode: Opcode, parent: &Node, request: &mut Request) -> Answer {
+        let name = request.take_name()?;
+        match opcode {
+            Opcode::Rmdir => self.fs.rmdir(parent.file, &name).await.map_err(errno)?,
+            _ => self.fs.unlink(parent.file, &name).await.map_err(errno)?,
+        }
+        self.cache.removed(parent, name);
+        Ok(Reply::Empty)
+    }
+
+    pub(super) async fn rename(&self, opcode: Opcode, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        let Rename2In { new_directory, flags, .. } = match opcode {
+            Opcode::Rename2 => request.take()?,
+            _ => Rename2In { new_directory: request.take()?, ..Default::default() },
+        };
+        let how = match flags {
+            0 => Rename::Replace,
+            libc::RENAME_NOREPLACE => Rename::NoReplace,
+            libc::RENAME_EXCHANGE => Rename::Exchange,
+            _ => return Err(Errno::INVAL),
+        };
+        let new_parent = self.node(Inode(new_directory))?;
+        let (name, new_name) = (request.take_name()?, request.take_name()?);
+        self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;
+        self.cache.renamed((parent, name), (&new_parent, new_name), how == Rename::Exchange);
+        Ok(Reply::Empty)
+    }
+}
+
+/// Whether the kernel will ask again before it relies on a file's attributes. It does not for a
+/// link's length, a device's number, or the owner of a file in a sticky directory.
+fn may_guess(parent: &Node, kind: FileKind) -> bool {
+    matches!(kind, FileKind::Regular | FileKind::Directory) && !parent.has_permission_bits(libc::S_ISVTX)
+}

@@ -1,0 +1,90 @@
+//! Sees to it that the kernel's one retry after `ESTALE` is enough.
+//!
+//! To the kernel, `open` and `stat` are a lookup and then a request on the file found. If another
+//! node replaces the file in between, the answer is `ESTALE`, and the kernel walks the path again,
+//! but only once. So what the retrying thread finds next is held open for a moment, and cannot
+//! vanish a second time. Threads that never lose the race pay nothing.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep_until, spawn};
+use allmend_fs::Handle;
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+
+use crate::kernel::abi::Inode;
+use crate::kernel::request::Request;
+
+/// How long after `ESTALE` a thread counts as retrying.
+const RETRY_MAX: Duration = Duration::from_secs(2);
+
+/// A rename needs two files at once, and each may be looked up twice.
+const HELD_MAX: usize = 4;
+
+#[derive(Default)]
+pub struct Retries(Rc<RefCell<FxHashMap<u32, Retry>>>);
+
+struct Retry {
+    stale: Option<Inode>,
+    until: Instant,
+    held: VecDeque<Handle>,
+}
+
+impl Retries {
+    /// The error for a request on a file that no longer exists. If the walk has led to the same
+    /// one again, then it began there: in a working directory that has been removed.
+    pub fn report_stale(&self, request: &Request) -> Errno {
+        let thread = request.header.thread;
+        let mut retries = self.0.borrow_mut();
+        let retry = retries.entry(thread).or_insert_with(|| {
+            spawn(expire(self.0.clone(), thread));
+            Retry { stale: None, until: Instant::ZERO, held: VecDeque::new() }
+        });
+        retry.until = now() + RETRY_MAX;
+        let again = retry.stale.replace(request.inode()) == Some(request.inode());
+        if again { Errno::NOENT } else { Errno::STALE }
+    }
+
+    /// Has the request's thread hold what it finds next, though the request's own file is sound.
+    pub fn ask_again(&self, request: &Request) -> Errno {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            retry.stale = None;
+        }
+        Errno::STALE
+    }
+
+    pub fn is_retrying(&self, request: &Request) -> bool {
+        self.0.borrow().contains_key(&request.header.thread)
+    }
+
+    pub fn hold(&self, request: &Request, handle: Handle) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            if retry.held.len() == HELD_MAX {
+                retry.held.pop_front();
+            }
+            retry.held.push_back(handle);
+        }
+    }
+
+    /// The thread has got what it wanted, and needs nothing held for it.
+    pub fn succeeded(&self, request: &Request) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            retry.held.clear();
+        }
+    }
+
+    pub fn clear(&self) {
+        self.0.take();
+    }
+}
+
+async fn expire(retries: Rc<RefCell<FxHashMap<u32, Retry>>>, thread: u32) {
+    let until = || retries.borrow().get(&thread).map(|retry| retry.until);
+    while let Some(until) = until().filter(|&until| until > now()) {
+        sleep_until(until).await;
+    }
+    retries.borrow_mut().remove(&thread);
+}

@@ -1,0 +1,154 @@
+//! The part of the FUSE protocol that we speak, in the machine's byte order.
+//!
+//! Every layout here is the same from protocol 7.33 (Linux 5.11) on, given the features that we
+//! ask for. Newer kernels' additions are negotiated by flag.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub const MAJOR: u32 = 7;
+pub const MINOR: u32 = 39;
+pub const MINOR_OLDEST: u32 = 33;
+
+/// The largest read or write that the kernel sends in one request.
+pub const TRANSFER_BYTES_MAX: usize = 1 << 20;
+
+/// The kernel's name for a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Inode(pub u64);
+
+impl Inode {
+    pub const ROOT: Self = Self(1);
+}
+
+macro_rules! opcodes {
+    ($($name:ident = $number:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Opcode { $($name = $number,)* }
+
+        impl Opcode {
+            pub fn from_number(number: u32) -> Option<Self> {
+                match number {
+                    $($number => Some(Self::$name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+opcodes! {
+    Lookup = 1, Forget = 2, Getattr = 3, Setattr = 4, Readlink = 5, Symlink = 6,
+    Mknod = 8, Mkdir = 9, Unlink = 10, Rmdir = 11, Rename = 12, Link = 13,
+    Open = 14, Read = 15, Write = 16, Statfs = 17, Release = 18, Fsync = 20,
+    Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
+    Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30,
+    Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
+    Rename2 = 45, Lseek = 46,
+}
+
+/// Features agreed at `INIT`.
+pub mod feature {
+    pub const ASYNC_READ: u64 = 1 << 0;
+    pub const ATOMIC_O_TRUNC: u64 = 1 << 3;
+    pub const BIG_WRITES: u64 = 1 << 5;
+    pub const DONT_MASK: u64 = 1 << 6;
+    pub const AUTO_INVAL_DATA: u64 = 1 << 12;
+    pub const ASYNC_DIO: u64 = 1 << 15;
+    pub const PARALLEL_DIROPS: u64 = 1 << 18;
+    pub const POSIX_ACL: u64 = 1 << 20;
+    pub const MAX_PAGES: u64 = 1 << 22;
+    pub const CACHE_SYMLINKS: u64 = 1 << 23;
+    pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
+    pub const SETXATTR_EXT: u64 = 1 << 29;
+    pub const INIT_EXT: u64 = 1 << 30;
+    pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
+}
+
+/// How the kernel is to treat an open file.
+pub mod opened {
+    pub const DIRECT_IO: u32 = 1 << 0;
+    pub const KEEP_CACHE: u32 = 1 << 1;
+    pub const CACHE_DIR: u32 = 1 << 3;
+    pub const NOFLUSH: u32 = 1 << 5;
+}
+
+/// Which fields of a [`SetattrIn`] count.
+pub mod set {
+    pub const MODE: u32 = 1 << 0;
+    pub const UID: u32 = 1 << 1;
+    pub const GID: u32 = 1 << 2;
+    pub const SIZE: u32 = 1 << 3;
+    pub const ATIME: u32 = 1 << 4;
+    pub const MTIME: u32 = 1 << 5;
+    pub const ATIME_NOW: u32 = 1 << 7;
+    pub const MTIME_NOW: u32 = 1 << 8;
+    pub const KILL_SUIDGID: u32 = 1 << 11;
+}
+
+/// The attributes are wanted for a read or a seek on an open file.
+pub const GETATTR_HANDLE: u32 = 1 << 0;
+/// The write is the write-back of a page dirtied through a mapping.
+pub const WRITE_CACHE: u32 = 1 << 0;
+/// Set on just those reads and writes that bypass the page cache.
+pub const TRANSFER_LOCK_OWNER: u32 = 1 << 1;
+pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
+pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
+pub const SETXATTR_KILL_SGID: u32 = 1 << 0;
+
+pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
+pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
+pub const NOTIFY_STORE: i32 = 4;
+
+macro_rules! layouts {
+    ($($name:ident { $($field:ident: $type:ty),* $(,)? })*) => {$(
+        #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+        #[repr(C)]
+        pub struct $name { $(pub $field: $type),* }
+    )*};
+}
+
+layouts! {
+    InHeader {
+        len: u32, opcode: u32, unique: u64, node: u64, uid: u32, gid: u32, thread: u32, _padding: u32,
+    }
+    OutHeader { len: u32, error: i32, unique: u64 }
+    InitIn { major: u32, minor: u32, max_readahead: u32, flags: u32 }
+    InitOut {
+        major: u32, minor: u32, max_readahead: u32, flags: u32, max_background: u16,
+        congestion_threshold: u16, max_write: u32, time_granularity_ns: u32, max_pages: u16,
+        map_alignment: u16, flags_high: u32, _unused: [u32; 7],
+    }
+    Attr {
+        ino: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,
+        ctime_ns: u32, mode: u32, nlink: u32, uid: u32, gid: u32, rdev: u32, blksize: u32, flags: u32,
+    }
+    ForgetOne { node: u64, lookups: u64 }
+    GetattrIn { flags: u32, _padding: u32, handle: u64 }
+    SetattrIn {
+        valid: u32, _padding: u32, handle: u64, size: u64, lock_owner: u64, atime: i64, mtime: i64,
+        ctime: i64, atime_ns: u32, mtime_ns: u32, ctime_ns: u32, mode: u32, _unused: u32, uid: u32,
+        gid: u32, _reserved: u32,
+    }
+    MknodIn { mode: u32, rdev: u32, umask: u32, _padding: u32 }
+    MkdirIn { mode: u32, umask: u32 }
+    Rename2In { new_directory: u64, flags: u32, _padding: u32 }
+    OpenIn { flags: u32, open_flags: u32 }
+    CreateIn { flags: u32, mode: u32, umask: u32, open_flags: u32 }
+    OpenOut { handle: u64, flags: u32, _padding: u32 }
+    TransferIn {
+        handle: u64, offset: u64, size: u32, flags: u32, lock_owner: u64, file_flags: u32, _padding: u32,
+    }
+    SizeOut { size: u32, _padding: u32 }
+    ReleaseIn { handle: u64, file_flags: u32, flags: u32, lock_owner: u64 }
+    XattrIn { size: u32, flags: u32 }
+    FallocateIn { handle: u64, offset: u64, length: u64, mode: i32, _padding: u32 }
+    LseekIn { handle: u64, offset: u64, whence: i32, _padding: u32 }
+    StatfsOut {
+        blocks: u64, blocks_free: u64, blocks_available: u64, files: u64, files_free: u64, block_bytes: u32,
+        name_bytes_max: u32, fragment_bytes: u32, _spare: [u32; 7],
+    }
+    Dirent { ino: u64, next_offset: u64, name_len: u32, kind: u32 }
+    InvalidateInodeOut { node: u64, offset: i64, len: i64 }
+    InvalidateEntryOut { directory: u64, name_len: u32, flags: u32 }
+    StoreOut { node: u64, offset: u64, size: u32, _padding: u32 }
+}

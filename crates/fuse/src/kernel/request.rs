@@ -1,0 +1,67 @@
+//! A request as the kernel sent it, and a cursor over its arguments.
+//!
+//! A request too short for its opcode gives `EINVAL`, never a panic.
+
+use bytes::{Buf, Bytes};
+use rustix::io::Errno;
+use zerocopy::FromBytes;
+
+use super::abi::{InHeader, Inode};
+
+pub struct Request {
+    pub header: InHeader,
+    arguments: Bytes,
+}
+
+impl Request {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
+        Some(Self { header, arguments: Bytes::copy_from_slice(arguments) })
+    }
+
+    pub fn inode(&self) -> Inode {
+        Inode(self.header.node)
+    }
+
+    /// Takes the next fixed-size argument.
+    pub fn take<T: FromBytes>(&mut self) -> Result<T, Errno> {
+        let (value, _) = T::read_from_prefix(&self.arguments).map_err(|_| Errno::INVAL)?;
+        self.arguments.advance(size_of::<T>());
+        Ok(value)
+    }
+
+    /// Takes the next string, without its terminator.
+    pub fn take_name(&mut self) -> Result<Bytes, Errno> {
+        let len = self.arguments.iter().position(|&byte| byte == 0).ok_or(Errno::INVAL)?;
+        let name = self.arguments.split_to(len);
+        self.arguments.advance(1);
+        Ok(name)
+    }
+
+    pub fn take_bytes(&mut self, len: u32) -> Result<Bytes, Errno> {
+        if len as usize > self.arguments.len() {
+            return Err(Errno::INVAL);
+        }
+        Ok(self.arguments.split_to(len as usize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::IntoBytes;
+
+    use super::*;
+
+    #[test]
+    fn arguments_come_out_in_order_and_a_short_request_is_an_error() {
+        let bytes = [InHeader::default().as_bytes(), 7u32.as_bytes(), b"name\0tail"].concat();
+        let mut request = Request::parse(&bytes).unwrap();
+        assert_eq!(request.take::<u32>(), Ok(7));
+        assert_eq!(request.take_name().unwrap(), "name");
+        assert_eq!(request.take_name(), Err(Errno::INVAL));
+        assert_eq!(request.take::<u64>(), Err(Errno::INVAL));
+        assert_eq!(request.take_bytes(5), Err(Errno::INVAL));
+        assert_eq!(request.take_bytes(4).unwrap(), "tail");
+        assert!(Request::parse(&bytes[..39]).is_none());
+    }
+}
