@@ -15,7 +15,8 @@ pub struct Key {
     /// Tells apart the things that have had the same `id`.
     pub serial: u32,
     /// The node that [created](crate::Locks::create) the key, and held it from the start without
-    /// telling anyone. Such a key is created once, and nobody may ask for it before that.
+    /// telling anyone. Such a key is created once. Other nodes must learn of it under a lock or from a
+    /// message, so that they cannot ask before it exists, or in a view that lacks its creator.
     pub born: Option<NodeId>,
 }
 

@@ -40,7 +40,7 @@ pub(crate) enum Message {
     ToHolder(Key, Epoch, ToHolder),
     /// From each keeper to the next.
     Change(Key, Epoch, Change),
-    /// To the first keeper: the sender's copy from that epoch is sealed or missing.
+    /// To the first keeper: the sender has no more use for that epoch, or has a sealed copy of it.
     Outdated(Partition, Epoch),
     /// The disk records that epoch, so earlier copies can go.
     Retire(Partition, Epoch),

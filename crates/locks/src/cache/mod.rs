@@ -193,8 +193,11 @@ impl Cache {
 
     pub(crate) fn receive(&mut self, post: &mut Post, key: Key, epoch: Epoch, news: ToHolder) {
         let is_grant = matches!(news, ToHolder::Grant(..));
-        if is_grant && epoch < self.shards[post.placement.partition_of(key).index()].floor {
-            return reached("a grant from before a rebuild was refused");
+        let partition = post.placement.partition_of(key);
+        if is_grant && epoch < self.shards[partition.index()].floor {
+            reached("a grant from before a rebuild was refused");
+            // That rebuild may have lost to the very epoch that we now refuse, which must then be renewed.
+            return post.send_to_keeper(partition, Pace::Urgent, Message::Outdated(partition, epoch));
         }
         self.update(post, key, |lock| lock.receive(epoch, news));
         if is_grant {

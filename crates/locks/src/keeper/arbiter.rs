@@ -142,8 +142,14 @@ impl Lock<'_> {
         }
         if self.holdings().is_empty()
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
+            && self.post.placement.is_member(creator)
         {
             self.replica.apply(self.post, self.key, Change::Set(creator, Ticket::BIRTH, Level::Exclusive));
+            if !self.post.placement.is_responsive(creator) {
+                // No recall may follow, and a creator that was never asked would never correct this.
+                let news = ToHolder::Audit(Ticket::BIRTH, Level::Exclusive);
+                self.replica.tell(self.post, creator, self.key, news);
+            }
         }
         let waiter = Waiter { node, request, stalled: false };
         match self.queue.waiters.iter().position(|waiter| waiter.node == node) {

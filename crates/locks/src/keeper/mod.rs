@@ -169,7 +169,7 @@ impl Keeper {
             Message::Outdated(_, epoch) if epoch < replica.epoch => {
                 post.send(from, Pace::Urgent, Message::Retire(partition, replica.epoch));
             }
-            Message::Outdated(..) => {
+            Message::Outdated(_, epoch) if epoch.0 < post.placement.view_number => {
                 reached("a first keeper had missed a view that replaced it");
                 replica.sealed = true;
                 self.review(post, partition);

@@ -1,0 +1,7 @@
+//! The locks on the real cluster and the real disk, in the simulator.
+
+mod campaign;
+mod failures;
+mod farm;
+mod sharing;
+mod truth;
