@@ -1,0 +1,34 @@
+# Checking what clients saw
+
+**The problem.** The promises are about what callers see while nodes die, so the check has to stand where the callers
+do. It has to judge an hour at 40,000 calls a second (144 million calls), raise no false alarm when a crash loses what it
+may lose, and explain a failure in a few lines. It was written from the documents, by someone who had not read the file system.
+
+**Options.**
+
+1. *Check as it runs, against the latest completed version*, as the benchmark does. Cheap, but it needs one writer at a time,
+   so it cannot judge races. It also cannot know yet whether a writer is about to die, which decides what may be lost.
+2. *Registers with unique values, compared by zones* (Gibbons and Korach). It needs no search and explains itself in four
+   calls, but "absent" is not a unique value and a rename touches two names. Names would have needed a second checker.
+3. *A search for a linearization, one object at a time, after the run.* Chosen. One search serves words, growing files and
+   groups of names; each needs only a few lines of model.
+
+The first two were set aside on paper. The third is exponential in the number of racing changes, so the load lets only three
+race on one object, and reads, which may be any number, never branch. On a local directory with 64 nodes' clients, 10.4 million
+calls took 17.7 bytes each on disk and 0.73 s to check on 8 threads.
+
+**Crashes.** The obvious model, "an unclosed write of a node that later died is optional", is too weak: it excuses every stale
+read of such a write in the seconds before the death. A write that will be lost goes instead to a shadow of the object, and until
+its node is struck the others must be consistent both with the shadow and without it.
+
+**Wrong guesses.**
+
+- *The limit of three racers is enough.* A toy file system that crashes every 40 steps drove the search past 200,000 worlds on
+  its 17th seed, all on appends that no read had ordered. Giving all appends that nobody read one stamp changes no verdict.
+  With that, and the toy held to the load's three racers, 2 of about 9,000 seeds took over 0.1 s.
+- *An append is atomic on any Linux file system.* On tmpfs the size grows a page at a time, and the first rehearsal said so
+  within 0.1 s. Allmend does promise a whole size, so `stat` stays strict; a read that overlaps an append may end short.
+- *Threads can share descriptors.* Starting a process closes a copy of each, and on FUSE every close is a flush. That would
+  commit what a client meant to leave open and block on a stopped node. Each client thread has its own table.
+- *Steady load finds stale kernel caches.* A worker on a stopped node blocks at its first miss and asks nothing more. So each fault
+  is surrounded by an ambush: read on the victim, fault, change on a witness, read on the victim again.
