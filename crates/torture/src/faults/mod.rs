@@ -58,15 +58,26 @@ impl Fault {
     /// The promises that only a fault can put to the test, and this one does.
     pub(crate) fn tests(self) -> Vec<Promise> {
         use Promise::*;
-        let crash = [Durable, SeenSurvives, Atomic, Recovered, FreshWhenCutOff, FencedStops, Bystanders];
-        match self {
+        let crash = [
+            Durable,
+            SeenSurvives,
+            Atomic,
+            Recovered,
+            RecoveredOnce,
+            FreshWhenCutOff,
+            FencedStops,
+            Bystanders,
+        ];
+        let mut tested = match self {
             Self::Kill => crash.into(),
             Self::Remount | Self::DoubleKill | Self::Storm | Self::Blackout => vec![Durable, Recovered],
             Self::Pause | Self::Unplug => [&crash[..], &[FencedCannotWrite]].concat(),
             Self::Partition => vec![LargestSide],
             Self::Full => vec![HonestEnospc, Recovered],
             Self::Restart | Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
-        }
+        };
+        tested.push(NoNeedlessDeath);
+        tested
     }
 
     fn name(self) -> String {

@@ -24,9 +24,7 @@ struct Session {
 
 #[derive(Deserialize)]
 struct Counters {
-    writes: u64,
-    compare_and_writes: u64,
-    unmapped_bytes: u64,
+    admitted: u64,
 }
 
 fn address() -> SocketAddr {
@@ -58,8 +56,7 @@ impl Rig {
         self.disk.iter_mut().for_each(|disk| disk.signal(signal));
     }
 
-    /// What the disk has accepted from each of `node`'s sessions that ever wrote, by ISID. The figure means
-    /// nothing by itself, but grows with every command that changes the medium.
+    /// How many changes of the medium the disk has accepted in each of `node`'s sessions that made any, by ISID.
     pub fn accepted_writes(&mut self, node: usize) -> Result<BTreeMap<u64, u64>> {
         let mut command = self.allmend();
         command.args(["disk", "stats", "--json", "--dir"]).arg(self.dir.join("disk"));
@@ -68,9 +65,9 @@ impl Rig {
             serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
         let sessions =
             stats.initiators.into_iter().filter(|session| session.address.ip() == network::address(node));
-        let accepted = |Session { isid, counters, .. }| {
-            (isid, counters.writes + counters.compare_and_writes + counters.unmapped_bytes)
-        };
-        Ok(sessions.map(accepted).filter(|(_, writes)| *writes > 0).collect())
+        Ok(sessions
+            .map(|session| (session.isid, session.counters.admitted))
+            .filter(|(_, writes)| *writes > 0)
+            .collect())
     }
 }

@@ -265,9 +265,11 @@ impl Rig {
             let mount = mount.context(what)?;
             let seat = self.seat_of(self.timeline.life(life), &slots);
             self.timeline.life_mut(life).seat = seat;
-            self.remark(Promise::RecoveredOnce, seat.is_some(), |timeline| {
-                format!("{} is mounted, but has no slot of a generation of its own", timeline.name(life))
-            });
+            if seat.is_none() {
+                self.remark(Promise::RecoveredOnce, false, |timeline| {
+                    format!("{} is mounted, but has no slot of a generation of its own", timeline.name(life))
+                });
+            }
             self.load.set_mount(mount.node, Some(mount));
         }
         Ok(())
