@@ -33,7 +33,8 @@ struct Member(Child, Arc<Mutex<Report>>);
 impl Member {
     fn start(url: &str) -> Self {
         let program = std::env::current_exe().unwrap();
-        let mut child = Command::new(program).arg(url).stdout(Stdio::piped()).spawn().unwrap();
+        let mut child =
+            Command::new(program).arg(url).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (lines, report) = (BufReader::new(child.stdout.take().unwrap()).lines(), Arc::default());
         let latest: Arc<Mutex<Report>> = Arc::clone(&report);
         std::thread::spawn(move || {
@@ -121,9 +122,13 @@ fn measure(nodes: usize, victims: usize, busy_seconds: u64) {
 }
 
 fn until(members: &[Member], began: Instant, condition: impl Fn(Report) -> bool) -> Duration {
-    let patience = Instant::now() + Duration::from_secs(60);
+    let patience = Instant::now() + Duration::from_secs(20);
     while !members.iter().all(|member| condition(member.report())) {
-        assert!(Instant::now() < patience, "{:?}", members.iter().map(Member::report).collect::<Vec<_>>());
+        assert!(
+            Instant::now() < patience,
+            "the cluster does not settle; one member reports {:?}",
+            members[0].report()
+        );
         std::thread::sleep(Duration::from_millis(1));
     }
     began.elapsed()
@@ -131,6 +136,10 @@ fn until(members: &[Member], began: Instant, condition: impl Fn(Report) -> bool)
 
 /// Reports every view. SIGUSR2 starts the calls, and ends them.
 async fn be_a_member(url: &str) {
+    std::thread::spawn(|| {
+        let _ = std::io::stdin().read_line(&mut String::new());
+        std::process::exit(1); // The parent has died.
+    });
     let mut switch = signal(SignalKind::user_defined2()).unwrap();
     let disk = Disk::connect(&url.parse().unwrap(), Options::default()).await.unwrap();
     let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await.unwrap()).unwrap();

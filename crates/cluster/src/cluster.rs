@@ -1,7 +1,6 @@
 //! The handle through which the layers above are a member of the cluster.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
@@ -14,6 +13,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::watch;
 
+use crate::duty::Duties;
 use crate::peers::Peers;
 use crate::registrant::{Registrant, Running};
 use crate::{Channel, Config, Error, Gone, Replay, Result, Stats, Stopped, View, join, partition, strays};
@@ -31,27 +31,8 @@ pub(crate) struct Node {
     pub is_leaving: Cell<bool>,
     /// It is on the smaller side of a partition, and stays a suspect until the verdict.
     pub is_isolated: Cell<bool>,
+    pub duties: Duties,
     disk: Disk,
-    /// The nodes that it is recovering. `None` once it takes on no more.
-    duties: watch::Sender<Option<BTreeSet<NodeId>>>,
-}
-
-/// This node's task of recovering another. It does not leave while it has one, since it may hold
-/// that node's slot lock and have writes in flight under it.
-pub(crate) struct Duty(Rc<Node>, NodeId);
-
-impl Node {
-    /// `None` if that recovery is already under way here, or if this node is on its way out.
-    pub fn take_duty(self: &Rc<Self>, dead: NodeId) -> Option<Duty> {
-        let is_new = self.duties.send_if_modified(|duties| duties.as_mut().is_some_and(|it| it.insert(dead)));
-        is_new.then(|| Duty(self.clone(), dead))
-    }
-}
-
-impl Drop for Duty {
-    fn drop(&mut self) {
-        self.0.duties.send_if_modified(|duties| duties.as_mut().is_some_and(|it| it.remove(&self.1)));
-    }
 }
 
 impl Cluster {
@@ -89,7 +70,7 @@ impl Cluster {
             is_leaving: Cell::new(false),
             is_isolated: Cell::new(false),
             disk,
-            duties: watch::Sender::new(Some(BTreeSet::new())),
+            duties: Duties::default(),
         });
         node.me.spawn(node.clone(), crate::watch::keep_watch);
         node.me.spawn(node.clone(), partition::take_part_in_surveys);
@@ -182,9 +163,7 @@ impl Cluster {
     pub async fn leave(&self) {
         let Node { me, id, duties, .. } = &*self.0;
         let leave = async {
-            let is_idle = |duties: &Option<BTreeSet<_>>| duties.as_ref().is_none_or(BTreeSet::is_empty);
-            let _ = duties.subscribe().wait_for(is_idle).await;
-            duties.send_replace(None);
+            duties.close().await;
             join::leave(me).await
         };
         match me.unless_stopped(leave).await {

@@ -3,8 +3,6 @@
 //! The holder's key is written in the view's head, which a node must also write to join, so the
 //! two exclude each other. The holder beats in the lobby; if it dies, the next comer fences it.
 
-use std::time::Duration;
-
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Writer};
 use allmend_format::view::Roster;
@@ -73,9 +71,7 @@ impl Exclusive {
 
     /// Recovers those nodes, as a mount would.
     pub async fn recover(&mut self, replay: Replay) -> Result<()> {
-        let one = |(node, silence): &(NodeId, Silence)| {
-            recover(&self.me, *node, silence.clone(), &replay, Duration::MAX)
-        };
+        let one = |(node, silence): &(NodeId, Silence)| recover(&self.me, *node, silence.clone(), &replay);
         // Every replay runs to its end, so that no write is in flight when this returns.
         let outcomes = self.me.unless_stopped(join_all(self.dead.iter().map(one))).await?;
         let mut failed = outcomes.iter().map(Result::is_err);

@@ -133,7 +133,7 @@ impl Claim<'_> {
         while !tenants.is_empty() {
             let (dead, writer) = tenants.swap_remove(random() as usize % tenants.len());
             let Some(silence) = find_dead(self.me, writer, Some(self.address)).await? else { continue };
-            match recover(self.me, dead, silence, self.replay, self.me.timing.fence_after * 2).await? {
+            match recover(self.me, dead, silence, self.replay).await? {
                 Recovered::Here => reached("remount won the race"),
                 Recovered::Elsewhere => reached("remount lost the race"),
                 Recovered::NotYet => reached("remount gave up on its old slot"),

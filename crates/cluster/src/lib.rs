@@ -10,6 +10,7 @@
 mod clock;
 mod cluster;
 mod config;
+mod duty;
 mod error;
 mod exclusive;
 mod fence;

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use allmend_env::{Instant, failpoint, now, reached, sleep, wall_clock};
+use allmend_env::{Instant, failpoint, now, wall_clock};
 use allmend_format::NodeId;
 use allmend_format::slot::Recovery;
 use allmend_format::view::State;
@@ -27,16 +27,16 @@ pub type Replay = Rc<dyn Fn(Fenced) -> LocalBoxFuture<'static, Result<(), String
 pub(crate) enum Recovered {
     Here,
     Elsewhere,
-    /// Another recoverer is still at it after all the caller's patience.
+    /// Another recoverer lives and is taking its time.
     NotYet,
 }
 
+/// Recovers `dead`, whose heartbeat the caller has watched stand still.
 pub(crate) async fn recover(
     me: &Registrant,
     dead: NodeId,
     silence: Silence,
     replay: &Replay,
-    patience: Duration,
 ) -> Result<Recovered> {
     let mut story = Story::begin(me, dead, &silence);
 
@@ -47,7 +47,7 @@ pub(crate) async fn recover(
 
     // 2. Take the slot lock, by comparing against the dead incarnation's generation.
     failpoint("cluster.recover.before_lock").await;
-    let lock = match slot_lock::take(me, &fenced, patience).await? {
+    let lock = match slot_lock::take(me, &fenced).await? {
         Taking::Taken(lock) => lock,
         Taking::Done => return dismiss(me, dead, Recovered::Elsewhere).await,
         Taking::Busy => return Ok(Recovered::NotYet),
@@ -74,19 +74,6 @@ pub(crate) async fn recover(
 
     // 5. Its orphans and pending frees stay on disk. The file system, seeing it gone from the view,
     //    works them off in ordinary transactions.
-}
-
-/// Recovers `dead` however long it takes. Giving up is not open to one who may hold the slot lock
-/// and goes on living, since nobody would take it over.
-pub(crate) async fn recover_at_all_costs(me: &Registrant, dead: NodeId, silence: Silence, replay: &Replay) {
-    let mut pause = me.timing.beat;
-    while let Err(error) = recover(me, dead, silence.clone(), replay, Duration::MAX).await {
-        reached("a recovery failed and was tried again");
-        sleep(pause).await;
-        // Only now: if this node was fenced, it has said so and stopped by this time.
-        tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}; trying again");
-        pause = (pause * 2).min(Duration::from_secs(5));
-    }
 }
 
 /// Waits out the lease, and says so in the view.

@@ -4,8 +4,6 @@
 //! for, once the recovery is over: a node that lives in the slot holds no lock on it. It passes
 //! from one recoverer to the next only after the first has been fenced, so two never write at once.
 
-use std::time::Duration;
-
 use allmend_env::{failpoint, reached};
 use allmend_format::NodeId;
 use allmend_format::slot::{Control, Recovery, Writer};
@@ -29,12 +27,13 @@ pub(crate) enum Taking<'a> {
     Taken(SlotLock<'a>),
     /// The generation has risen: someone else has done the work.
     Done,
-    /// A live recoverer has the lock, and the caller's patience has run out.
+    /// A live recoverer has the lock, and has kept it for so long that the caller may want to
+    /// do something else.
     Busy,
 }
 
 /// Takes the slot lock, from a dead recoverer if need be. A live one is left to its work.
-pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced, patience: Duration) -> Result<Taking<'a>> {
+pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taking<'a>> {
     let (dead, began) = (fenced.node(), me.clock.now());
     let mut displaced = None;
     loop {
@@ -68,7 +67,7 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced, patience: Dura
             }
             failpoint("cluster.recover.before_takeover").await;
             displaced = Some(holder);
-        } else if me.clock.since(began) >= patience {
+        } else if me.clock.since(began) >= me.timing.fence_after * 2 {
             return Ok(Taking::Busy);
         }
     }

@@ -15,7 +15,7 @@ use futures::future::join_all;
 
 use crate::Result;
 use crate::cluster::Node;
-use crate::recovery::recover_at_all_costs;
+use crate::duty::Duty;
 use crate::registrant::{Registrant, our_keys};
 use crate::silence::find_dead;
 
@@ -47,15 +47,14 @@ async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
         let tenant = NodeId { slot, generation: control.generation };
         if let Some(key) = control.tenant.map(|tenant| tenant.key)
             && me.views.roster().state(tenant) == Some(State::Absent)
-            && let Some(duty) = node.take_duty(tenant)
+            && let Some(duty) = Duty::take(node, tenant)
         {
-            me.spawn(node.clone(), async move |node| {
-                if let Ok(Some(silence)) = find_dead(&node.me, Writer { key, node: Some(tenant) }, None).await
-                {
+            me.spawn(duty, async move |duty| {
+                let writer = Writer { key, node: Some(tenant) };
+                if let Ok(Some(silence)) = find_dead(&duty.node.me, writer, None).await {
                     reached("a stray slot was recovered");
-                    recover_at_all_costs(&node.me, tenant, silence, &node.replay).await;
+                    duty.fulfil(silence).await;
                 }
-                drop(duty);
             });
         }
     }

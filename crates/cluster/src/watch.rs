@@ -21,7 +21,7 @@ use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
 use crate::cluster::Node;
-use crate::recovery::recover_at_all_costs;
+use crate::duty::Duty;
 use crate::ring::Ring;
 use crate::silence::Silence;
 use crate::{Result, Stopped};
@@ -206,12 +206,8 @@ impl Watch {
             Some(State::Evicted | State::Expired) => true,
             _ => false,
         };
-        if is_dead && let Some(duty) = self.node.take_duty(ward) {
-            let silence = silence.clone();
-            me.spawn(self.node.clone(), async move |node| {
-                recover_at_all_costs(&node.me, ward, silence, &node.replay).await;
-                drop(duty);
-            });
+        if is_dead && let Some(duty) = Duty::take(&self.node, ward) {
+            me.spawn((duty, silence.clone()), async |(duty, silence)| duty.fulfil(silence).await);
         }
     }
 }

@@ -43,6 +43,16 @@ backends!(Acceptor, TcpListener, socket::Listener);
 backends!(Reader, OwnedReadHalf, socket::Reader);
 backends!(Writer, OwnedWriteHalf, socket::Writer);
 
+fn calling_socket(to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpSocket> {
+    let socket = new_socket(to)?;
+    if let Some(ip) = from {
+        // Otherwise binding takes a port for itself, and one address has only 28,000 for all its nodes.
+        nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(ip, 0))?;
+    }
+    Ok(socket)
+}
+
 fn new_socket(addr: SocketAddr) -> io::Result<TcpSocket> {
     if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
@@ -103,10 +113,7 @@ pub async fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<Stream>
     if crate::sim::is_running() {
         return socket::connect(to).await.map(Stream::simulated);
     }
-    let socket = new_socket(to)?;
-    if let Some(ip) = from {
-        socket.bind(SocketAddr::new(ip, 0))?;
-    }
+    let socket = calling_socket(to, from)?;
     let stream = Stream::real(socket.connect(to).await?, to)?;
     // Retrying a closed local port can end in TCP connecting a socket to itself.
     if stream.local == to {
@@ -222,5 +229,16 @@ impl AsyncWrite for Stream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled<()> {
         Pin::new(&mut self.write).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn choosing_a_source_address_uses_up_no_port() {
+        let to = SocketAddr::from(([127, 0, 0, 1], 9));
+        assert_eq!(calling_socket(to, Some(to.ip())).unwrap().local_addr().unwrap().port(), 0);
     }
 }

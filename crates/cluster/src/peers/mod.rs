@@ -38,6 +38,9 @@ use crate::view_store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
 
+/// In a larger cluster, connecting to everyone with bad news is load enough to cause more of it.
+const EVERYONE_MAX: usize = 128;
+
 /// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are
 /// the lock manager's, and the rest are the file system's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -224,11 +227,11 @@ impl Peers {
                     continue;
                 }
                 self.deliver(peer, &link);
-                if audience == Audience::Connected {
+                if audience != Audience::Nobody {
                     link.borrow_mut().nudge();
                 }
             }
-            if audience == Audience::Everyone {
+            if audience == Audience::Everyone && roster.members().count() <= EVERYONE_MAX {
                 roster.members().for_each(|(peer, _)| self.reach(peer, Link::nudge));
             }
         }

@@ -69,6 +69,7 @@ pub struct Farm {
     /// Each replay that began: whose journal, and on which machine.
     pub replays: RefCell<Vec<(NodeId, Host)>>,
     pub replay_time: Cell<Duration>,
+    pub replays_fail: Cell<bool>,
     /// How long a node rests between messages. `None` for an idle farm.
     pub chatter: Cell<Option<Duration>>,
 }
@@ -87,6 +88,7 @@ impl Farm {
             views: RefCell::default(),
             replays: RefCell::default(),
             replay_time: Cell::new(ms(20)),
+            replays_fail: Cell::default(),
             chatter: Cell::new(Some(ms(20))),
         });
         format_disk(&farm.connect().await, &farm.superblock).await.unwrap();

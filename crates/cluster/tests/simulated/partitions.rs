@@ -9,7 +9,7 @@ use crate::farm::{Farm, ms, pick, simulate, until};
 
 /// A farm, busy or idle, with the wire from `a` to `b` cut wherever `is_cut(a, b)`.
 async fn cut(nodes: usize, is_cut: impl Fn(usize, usize) -> bool) -> Rc<Farm> {
-    let farm = Farm::start(8, nodes).await;
+    let farm = Farm::start(nodes as u16 + 1, nodes).await;
     farm.chatter.set(pick(&[None, Some(ms(20))]));
     sleep(ms(500)).await;
     for (a, b) in
@@ -43,6 +43,14 @@ fn the_largest_of_three_sides_goes_on_without_a_majority() {
     simulate(8, async || {
         let farm = cut(7, |a, b| a.min(4) / 2 != b.min(4) / 2).await;
         assert_eq!(survivors(&farm, 3).await, [4, 5, 6]);
+    });
+}
+
+#[test]
+fn a_narrow_majority_of_a_whole_farm_goes_on() {
+    simulate(1, async || {
+        let farm = cut(64, |a, b| (a < 31) != (b < 31)).await;
+        assert_eq!(survivors(&farm, 33).await, (31..64).collect::<Vec<_>>());
     });
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use allmend_cluster::Standing::{Expired, Suspect};
-use allmend_cluster::Stopped;
+use allmend_cluster::{Error, Stopped};
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{Bug, random, sleep};
 use allmend_format::NodeId;
@@ -168,6 +168,26 @@ fn a_recoverer_may_die_or_pause_at_any_step() {
             assert!(farm.members().len() >= if fault == Fault::PauseFor(ms(1500)) { 4 } else { 3 });
         });
     }
+}
+
+#[test]
+fn a_journal_that_cannot_be_replayed_keeps_its_locks_but_nobody_from_unmounting() {
+    simulate(6, async || {
+        let farm = Farm::start(4, 3).await;
+        farm.replays_fail.set(true);
+        let dead = farm.node(1).me();
+        farm.host(1).kill();
+        until("it has been tried again", || farm.replays_of(dead).len() > 3).await;
+        assert!(farm.all_see(dead, Some(Expired)));
+        farm.latest(0).unmount().await;
+        farm.latest(2).unmount().await;
+        assert!(matches!(farm.refusal(1).await, Error::Replay { node, .. } if node == dead));
+
+        farm.replays_fail.set(false);
+        farm.mount_all(0..3).await;
+        farm.check_nothing_leaks().await;
+        assert_recovered_once(&farm, dead);
+    });
 }
 
 #[test]

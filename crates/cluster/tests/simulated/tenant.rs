@@ -110,6 +110,9 @@ pub fn replayer(farm: Weak<Farm>, disk: allmend_iscsi::Disk) -> Replay {
         farm.replays.borrow_mut().push((fenced.node(), Host::current()));
         let replay = async move {
             sleep(farm.replay_time.get()).await;
+            if farm.replays_fail.get() {
+                return Err("it is damaged".to_owned());
+            }
             let journal = farm.superblock.journal_area(fenced.node().slot).start;
             disk.write(journal, vec![0; SECTOR_BYTES].into()).await.map_err(|error| error.to_string())
         };

@@ -1,0 +1,74 @@
+//! A member's task of recovering another node.
+//!
+//! A member that may hold a slot lock must not simply give up: while it lives, nobody takes the
+//! lock over. So it tries until it succeeds or unmounts, and it unmounts only between attempts,
+//! when it has no write in flight.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{reached, sleep};
+use allmend_format::NodeId;
+use tokio::sync::watch;
+
+use crate::cluster::Node;
+use crate::recovery::{Recovered, recover};
+use crate::silence::Silence;
+
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// The recoveries that this member has taken on.
+#[derive(Default)]
+pub(crate) struct Duties {
+    dead: watch::Sender<BTreeSet<NodeId>>,
+    is_closed: Cell<bool>,
+}
+
+impl Duties {
+    /// Takes on no more, and waits for the attempts that are under way.
+    pub async fn close(&self) {
+        self.is_closed.set(true);
+        let _ = self.dead.subscribe().wait_for(BTreeSet::is_empty).await;
+    }
+}
+
+/// One of them.
+pub(crate) struct Duty {
+    pub node: Rc<Node>,
+    dead: NodeId,
+}
+
+impl Duty {
+    /// `None` if that recovery is already under way here, or if this member is on its way out.
+    pub fn take(node: &Rc<Node>, dead: NodeId) -> Option<Self> {
+        let is_new =
+            !node.duties.is_closed.get() && node.duties.dead.send_if_modified(|all| all.insert(dead));
+        is_new.then(|| Self { node: node.clone(), dead })
+    }
+
+    pub async fn fulfil(self, silence: Silence) {
+        let (Node { me, replay, duties, .. }, dead) = (&*self.node, self.dead);
+        let mut pause = me.timing.beat;
+        while !duties.is_closed.get() {
+            match recover(me, dead, silence.clone(), replay).await {
+                Ok(Recovered::Here | Recovered::Elsewhere) => return,
+                Ok(Recovered::NotYet) => {}
+                Err(error) => {
+                    reached("a recovery failed and was tried again");
+                    sleep(pause).await;
+                    // Only now: if this node was fenced, it has said so and stopped by this time.
+                    tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}");
+                    pause = (pause * 2).min(RETRY_PAUSE_MAX);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Duty {
+    fn drop(&mut self) {
+        self.node.duties.dead.send_if_modified(|all| all.remove(&self.dead));
+    }
+}
