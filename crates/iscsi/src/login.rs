@@ -76,12 +76,11 @@ impl Portal {
 
     async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
         let (mut present, mut keys) = (stage::SECURITY, self.introduction());
-        // With a secret to prove, there is no leaving the first stage until the target has had its say.
-        let mut ready = self.options.chap.is_none();
         for _ in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
-            let request = request.with_stages(present, ready.then_some(next));
+            // We always ask to move on. A target that wants CHAP first declines.
+            let request = request.with_stages(present, Some(next));
             let (header, answer) = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await?;
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
@@ -91,11 +90,11 @@ impl Portal {
                 return Err(io::Error::other("the target insists on digests; let it accept None"));
             }
             if !header.has(flag::FINAL) {
-                (keys, ready) = self.authenticate(&answer)?;
+                keys = self.authenticate(&answer)?;
             } else if header.stages().1 == stage::FULL_FEATURE {
                 return Ok(Outcome::LoggedIn);
             } else {
-                (present, keys, ready) = (stage::OPERATIONAL, self.proposal(), true);
+                (present, keys) = (stage::OPERATIONAL, self.proposal());
             }
         }
         Err(violation("the login does not end"))
@@ -108,17 +107,17 @@ impl Portal {
             Some(target) => keys.push("SessionType", "Normal").push("TargetName", target),
             None => keys.push("SessionType", "Discovery"),
         };
-        keys.push("AuthMethod", if self.options.chap.is_some() { "CHAP,None" } else { "None" });
+        // None first: LIO takes the first that it knows, even for discovery, where it may have no secret.
+        keys.push("AuthMethod", if self.options.chap.is_some() { "None,CHAP" } else { "None" });
         keys
     }
 
-    /// The next step of CHAP, if `answer` calls for one, and whether we are then ready to move on.
-    fn authenticate(&self, answer: &Keys) -> io::Result<(Keys, bool)> {
+    /// The next step of CHAP, if `answer` calls for one.
+    fn authenticate(&self, answer: &Keys) -> io::Result<Keys> {
         let mut keys = Keys::default();
-        let Some(user) = &self.options.chap else { return Ok((keys, true)) };
+        let Some(user) = &self.options.chap else { return Ok(keys) };
         if answer.get("AuthMethod") == Some("CHAP") {
             keys.push("CHAP_A", chap::MD5);
-            return Ok((keys, false));
         }
         if let Some(challenge) = answer.get("CHAP_C") {
             let (id, challenge) = (answer.number("CHAP_I").zip(chap::decode_binary(challenge)))
@@ -126,7 +125,7 @@ impl Portal {
             keys.push("CHAP_N", &user.user);
             keys.push("CHAP_R", chap::encode_binary(&user.respond(id as u8, &challenge)));
         }
-        Ok((keys, true))
+        Ok(keys)
     }
 
     fn proposal(&self) -> Keys {
