@@ -14,10 +14,10 @@ pub struct DiskArgs {
     /// A file with the disk's CHAP secret, as USER:SECRET.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
     chap_file: Option<PathBuf>,
-    /// The name that the disk's access list knows this machine by.
+    /// The name that the disk's access list knows this machine by. By default each session makes up its
+    /// own, which Linux's LIO needs if it is to fence.
     #[arg(long, value_name = "IQN", env = "ALLMEND_INITIATOR_NAME")]
-    #[arg(default_value_t = Options::default().initiator_name)]
-    initiator_name: String,
+    initiator_name: Option<String>,
 }
 
 impl DiskArgs {
@@ -26,7 +26,8 @@ impl DiskArgs {
         let read =
             |file: &PathBuf| Chap::from_file(file).with_context(|| format!("cannot use {}", file.display()));
         let chap = self.chap_file.as_ref().map(read).transpose()?;
-        Ok(Options { initiator_name: self.initiator_name.clone(), chap, source: None })
+        let initiator_name = self.initiator_name.clone().unwrap_or(Options::default().initiator_name);
+        Ok(Options { initiator_name, chap, source: None })
     }
 
     /// Opens a new session.

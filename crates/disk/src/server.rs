@@ -174,14 +174,14 @@ fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHand
     thread::Builder::new().name(name.to_owned()).spawn(run)
 }
 
-/// Gives a connection its thread. Each thread holds a receiver of `stop`, which is how they are counted.
+/// Gives a connection its thread. Each thread holds two receivers of `stop`, which is how they are counted.
 fn admit(
     target: &Arc<Target>,
     (stream, peer): (TcpStream, SocketAddr),
     stop: &watch::Sender<()>,
     connections_max: u64,
 ) -> io::Result<()> {
-    if stop.receiver_count() as u64 >= connections_max {
+    if stop.receiver_count() as u64 / 2 >= connections_max {
         return Err(io::Error::other(format!("{connections_max} are open already; see `ulimit -Hn`")));
     }
     stream.set_nonblocking(true)?;
@@ -192,7 +192,9 @@ fn admit(
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
     let addresses = Addresses { local: stream.local_addr()?, peer };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (target, mut stop) = (target.clone(), stop.subscribe());
+    let (target, counted, mut stop) = (target.clone(), stop.subscribe(), stop.subscribe());
+    // In a task of its own, since each poll takes a lock that all the threads share.
+    let stopped = runtime.spawn(async move { stop.changed().await });
     let serve = move || {
         runtime.block_on(async {
             let Ok(stream) = tokio::net::TcpStream::from_std(stream) else { return };
@@ -200,10 +202,10 @@ fn admit(
             tokio::select! {
                 biased;
                 () = connection::serve(target, addresses, reader, writer) => {}
-                _ = stop.changed() => {}
+                _ = stopped => {}
             }
         });
-        drop(runtime);
+        drop((runtime, counted));
     };
     spawn("disk-initiator", serve).map(drop)
 }

@@ -33,8 +33,8 @@ fn data_of_every_size_comes_back_with_hundreds_of_commands_waiting() {
         join_all((0..14).map(|power| round_trip(512 + (512 << power), 512 << power))).await;
         join_all((0..600).map(|index| round_trip(index * 4096, 4096))).await;
         disk.flush().await.and(disk.unmap(0, 1 << 20).await).unwrap();
-        // Long enough for a target that pings to give up on an initiator that does not answer.
-        allmend_env::sleep(Duration::from_secs(8)).await;
+        // LIO pings after 15 s, and gives up 30 s later on an initiator that does not answer.
+        allmend_env::sleep(Duration::from_secs(50)).await;
         round_trip(0, 512).await;
         assert_eq!(disk.stats().reconnects, 0);
     });
@@ -48,7 +48,8 @@ fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
         let can = fencer.capabilities().await.unwrap();
         assert!(can.compare_and_write && can.all_registrants && can.aptpl, "{can:?}");
         fencer.register(1).await.and(fencer.reserve().await).unwrap();
-        victim.register(2).await.and(victim.reserve().await).unwrap();
+        victim.register(2).await.unwrap();
+        victim.reserve().await.unwrap();
         assert!(fencer.capabilities().await.unwrap().aptpl_active);
         assert!(victim.read_reservation().await.unwrap().unwrap().is_fence());
 

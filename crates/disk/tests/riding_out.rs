@@ -161,3 +161,18 @@ fn closing_fails_the_commands_that_wait_for_a_dead_disk() {
         assert!(matches!(refused, Err(Error::Connect(_))));
     });
 }
+
+#[test]
+fn another_disk_at_the_same_address_gets_none_of_our_writes() {
+    simulate(5, async || {
+        let server = new_disk(Faults::default());
+        let disk = connect(&server).await;
+        server.crash();
+        let impostor = allmend_disk::simulated::SimDisk::start(server.host(), 1 << 40);
+        let write = spawn(async move { disk.write(0, filled(1, 512)).await });
+        sleep(Duration::from_secs(10)).await;
+        assert!(impostor.counters().logins > 0 && impostor.counters().admitted == 0 && !write.is_finished());
+        server.restart();
+        write.await.unwrap();
+    });
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::login::Portal;
-use crate::probe::Unit;
+use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
 use crate::session::{Session, Stats};
 use crate::wire::put_number;
@@ -19,12 +19,14 @@ use crate::wire::scsi::{Cdb, FUA, Sense, op, sense_key};
 use crate::{Chap, Error, Result, SECTOR_BYTES, Url};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How to present ourselves to the target.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The name that the target's access list knows. Nodes may share it: the random ISID tells them apart.
+    /// A new random one by default. SCSI tells sessions of one name apart by their ISIDs, but Linux's LIO
+    /// goes by the name when it checks a write: there, a name shared with a live session defeats the fence.
     pub initiator_name: String,
     /// The secret, if the target asks for one.
     pub chap: Option<Chap>,
@@ -34,7 +36,8 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { initiator_name: "iqn.2026-01.org.allmend:node".to_owned(), chap: None, source: None }
+        let initiator_name = format!("{FRESH_NAME_PREFIX}{:016x}", allmend_env::random());
+        Options { initiator_name, chap: None, source: None }
     }
 }
 
@@ -76,6 +79,7 @@ impl Disk {
     /// Logs in under a new random ISID. This first login fails fast; later ones are tried for ever.
     pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
+        let name_is_fresh = options.initiator_name.starts_with(FRESH_NAME_PREFIX);
         let portal = Portal::find(url, options).await.map_err(failed)?;
         let link = portal.log_in().await.map_err(failed)?;
         let local_ip = link.stream.local_addr().ip();
@@ -86,6 +90,12 @@ impl Disk {
             .await
             .map_err(|_| Error::Connect(format!("{url}: it accepts a login but answers no command")))?
             .map_err(|error| Error::Connect(format!("{url}: {error}")))?;
+        if unit.fences_by_name && !name_is_fresh {
+            tracing::warn!(
+                "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
+                 registers; never use a name twice, or leave out --initiator-name"
+            );
+        }
         Ok(Disk { shared: Rc::new(Shared { session, unit, local_ip, key: Cell::new(None) }), urgent: false })
     }
 
@@ -156,12 +166,19 @@ impl Disk {
                 stats.writes += 1;
                 stats.written_bytes += bytes;
             });
-            let cdb = Cdb::on_sectors(op::WRITE_16, FUA, (offset + start as u64) / SECTOR, bytes / SECTOR);
+            let cdb =
+                Cdb::on_sectors(op::WRITE_16, self.force(), (offset + start as u64) / SECTOR, bytes / SECTOR);
             self.submit(Request::writing(cdb, data))
         };
-        match data.len() {
-            1.. if data.len() <= step => part(0).await.result.map(drop),
-            len => all((0..len).step_by(step).map(part)).await.map(drop),
+        loop {
+            let session = self.session();
+            match data.len() {
+                1.. if data.len() <= step => drop(part(0).await.result?),
+                len => drop(all((0..len).step_by(step).map(part)).await?),
+            }
+            if self.settle(session).await? {
+                return Ok(());
+            }
         }
     }
 
@@ -199,19 +216,37 @@ impl Disk {
     ) -> Result<Swap> {
         self.check_range(offset, SECTOR)?;
         self.count(|stats| stats.compare_and_writes += 1);
-        let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, FUA, offset / SECTOR, 1);
-        let reply = self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await;
-        match reply.result {
-            Ok(_) => Ok(Swap::Done),
-            Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => {
-                // The first attempt may be readable and not durable, and the caller is about to trust it.
-                if reply.reissued {
-                    self.flush().await?;
+        let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, self.force(), offset / SECTOR, 1);
+        let mut repeated = false;
+        loop {
+            let session = self.session();
+            let reply = self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await;
+            match reply.result {
+                Ok(_) if self.settle(session).await? => return Ok(Swap::Done),
+                Ok(_) => repeated = true,
+                Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => {
+                    // An earlier attempt may be readable and not durable, and the caller is about to trust it.
+                    if reply.reissued || repeated {
+                        self.flush().await?;
+                    }
+                    return Ok(Swap::Miscompare);
                 }
-                Ok(Swap::Miscompare)
+                Err(error) => return Err(error),
             }
-            Err(error) => Err(error),
         }
+    }
+
+    fn force(&self) -> u8 {
+        if self.shared.unit.durability == Durability::Fua { FUA } else { 0 }
+    }
+
+    /// Makes durable a change that was acknowledged since `session`. False if it may have been lost first.
+    async fn settle(&self, session: u64) -> Result<bool> {
+        if self.shared.unit.durability != Durability::Flush {
+            return Ok(true);
+        }
+        self.flush().await?;
+        Ok(self.session() == session)
     }
 
     pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Reply> + use<> {

@@ -10,11 +10,12 @@ use std::time::Duration;
 use allmend_env::net::{self, Stream};
 use bytes::Bytes;
 
+use crate::queue::Request;
 use crate::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
-use crate::wire::pdu::{Header, NO_TAG, flag, opcode, stage};
+use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
 use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
-use crate::{Options, Url};
+use crate::{Options, Url, probe};
 
 /// TCP would wait ever longer between its own attempts, and so be late when the disk comes back.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -209,6 +210,34 @@ impl Link {
             (request, data) = (request.with_transfer_tag(answer.header.transfer_tag()), Bytes::new());
         }
         Err(violation("the target's answer does not end"))
+    }
+
+    /// The unit's serial number, asked for before any other command may use the link.
+    pub async fn serial(&mut self, lun: u64) -> io::Result<Bytes> {
+        let Request { cdb, data_in_bytes, .. } = probe::serial_request();
+        let request = Header::new(opcode::COMMAND).with_flags(flag::FINAL | flag::READ | flag::SIMPLE);
+        let request = request.with_lun(lun).with_expected_bytes(data_in_bytes).with_cdb(cdb);
+        let mut outbox = Outbox::default();
+        outbox.push(request.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
+        self.cmd_sn = self.cmd_sn.wrapping_add(1);
+        let round_trip = async {
+            outbox.send_all(&mut self.stream).await?;
+            let mut serial = Bytes::new();
+            loop {
+                let Pdu { header, data } = self.inbox.receive(&mut self.stream).await?;
+                let is_data = header.opcode() == opcode::DATA_IN;
+                if is_data {
+                    serial = data;
+                }
+                if header.opcode() == opcode::RESPONSE || (is_data && header.has(flag::STATUS)) {
+                    (self.exp_stat_sn, self.max_cmd_sn) =
+                        (header.stat_sn().wrapping_add(1), header.max_cmd_sn());
+                    return Ok(serial);
+                }
+            }
+        };
+        let answer = allmend_env::timeout(ANSWER_TIMEOUT, round_trip).await;
+        answer.map_err(|_| io::Error::other("the target accepts a login but answers no command"))?
     }
 
     async fn only_target(mut self) -> io::Result<String> {

@@ -20,10 +20,32 @@ pub(crate) struct Unit {
     /// Zero if it cannot unmap.
     pub unmap_bytes_max: u64,
     pub compares_and_writes: bool,
+    pub durability: Durability,
+    /// It does not tell sessions of one name apart when it checks a write.
+    pub fences_by_name: bool,
+}
+
+/// What it takes to make a write durable.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Durability {
+    Fua,
+    /// It has no volatile cache. LIO then rejects FUA.
+    Nothing,
+    /// It has a cache and no FUA.
+    Flush,
 }
 
 async fn ask(session: &Session, lun: u64, cdb: Cdb, bytes: usize) -> Result<Bytes> {
     session.submit(lun, Lane::Urgent, Request::reading(cdb, bytes)).await.result
+}
+
+async fn inquire(session: &Session, lun: u64) -> Result<Bytes> {
+    ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await
+}
+
+pub(crate) fn serial_request() -> Request {
+    const SERIAL_PAGE: u64 = 0x80;
+    Request::reading(Cdb::new(op::INQUIRY, 1).with(2, 1, SERIAL_PAGE).with(3, 2, 255), 255)
 }
 
 impl Unit {
@@ -47,6 +69,10 @@ impl Unit {
             Err(Error::Rejected(_)) => Bytes::new(),
             other => other?,
         };
+        match session.submit(lun, Lane::Urgent, serial_request()).await.result {
+            Err(Error::Rejected(_)) => {}
+            serial => drop(session.identity.set((lun, serial?))),
+        }
         Ok(Unit {
             lun,
             capacity_bytes: number(&capacity, 0, 8).saturating_add(1).saturating_mul(sector_bytes),
@@ -56,8 +82,31 @@ impl Unit {
             },
             unmap_bytes_max: UNMAP_BYTES_MAX.min(number(&limits, 20, 4) * sector_bytes),
             compares_and_writes: number(&limits, 5, 1) > 0,
+            durability: durability(session, lun).await?,
+            fences_by_name: inquire(session, lun).await?.get(8..15) == Some(b"LIO-ORG"),
         })
     }
+}
+
+async fn durability(session: &Session, lun: u64) -> Result<Durability> {
+    const CACHING_PAGE: u64 = 0x08;
+    const HAS_FUA: u64 = 0x10;
+    const CACHES_WRITES: u64 = 0x04;
+    let cdb = Cdb::new(op::MODE_SENSE_6, 0).with(2, 1, CACHING_PAGE).with(4, 1, 255);
+    let modes = match ask(session, lun, cdb, 255).await {
+        // It will not say. A flush is right whatever the answer.
+        Err(Error::Rejected(_) | Error::Fenced) => return Ok(Durability::Flush),
+        other => other?,
+    };
+    let page = modes.get(4 + number(&modes, 3, 1) as usize..).unwrap_or_default();
+    let is_caching_page = page.len() > 2 && number(page, 0, 1) & 0x3f == CACHING_PAGE;
+    Ok(if number(&modes, 2, 1) & HAS_FUA != 0 {
+        Durability::Fua
+    } else if is_caching_page && number(page, 2, 1) & CACHES_WRITES == 0 {
+        Durability::Nothing
+    } else {
+        Durability::Flush
+    })
 }
 
 async fn only_disk(session: &Session) -> Result<u64> {
@@ -68,7 +117,7 @@ async fn only_disk(session: &Session) -> Result<u64> {
     for entry in list.chunks_exact(8).skip(1).take(number(&list, 0, 4) as usize / 8) {
         let lun = number(entry, 0, 8);
         // Some targets list their controller as a LUN. A connected disk's device type is zero.
-        if ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await?.first() == Some(&0) {
+        if inquire(session, lun).await?.first() == Some(&0) {
             disks.push(lun);
         }
     }

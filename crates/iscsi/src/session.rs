@@ -3,7 +3,8 @@
 //! A command is reissued only after its last attempt has been answered, or after a new login has made the
 //! target drop it. So once a caller has its answer, no copy of the command is left anywhere.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub(crate) struct Session {
     pub closed: Cell<bool>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
+    /// The LUN and its serial number, if it has one.
+    pub identity: OnceCell<(u64, Bytes)>,
     pub stats: RefCell<Stats>,
 }
 
@@ -142,6 +145,17 @@ impl Session {
         }
     }
 
+    /// Another disk at the same address has no fence against us, and must not get our writes.
+    async fn log_in_again(&self, portal: &Portal) -> io::Result<Link> {
+        let mut link = portal.log_in().await?;
+        match self.identity.get() {
+            Some((lun, serial)) if link.serial(*lun).await? != serial => {
+                Err(io::Error::other("what is served there now is not the same disk; bring that one back"))
+            }
+            _ => Ok(link),
+        }
+    }
+
     async fn reconnect(&self, portal: &Portal) -> Option<Link> {
         let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
         loop {
@@ -150,7 +164,7 @@ impl Session {
             if self.closed.get() {
                 return None;
             }
-            match portal.log_in().await.map_err(|error| error.to_string()) {
+            match self.log_in_again(portal).await.map_err(|error| error.to_string()) {
                 Ok(link) => return Some(link),
                 Err(error) if error == reported => {}
                 Err(error) => {
