@@ -170,7 +170,8 @@ pub(crate) fn verify(block: &Block) -> Result<(), Damage> {
     if inode.size.get() > if inode.has(Flag::Inline) { crate::BLOCK_BYTES as u64 } else { SIZE_MAX } {
         return Err(Damage::Malformed("its size is impossible"));
     }
-    if block.owner().as_file().block() != block.addr() {
+    let file = block.owner().as_file();
+    if file.block() != block.addr() || (file.creator().is_none() && file != FileId::offline(file.block())) {
         return Err(Damage::Misplaced);
     }
     node::verify(block.node())

@@ -128,7 +128,7 @@ impl Census {
             if number == FileNumber::ROOT || volume.superblock.group_of(addr.into()).is_some() {
                 wave.push((addr, number));
             } else {
-                self.missing.insert(number, Damage::Malformed("no inode can be there").into());
+                self.missing.insert(number, Damage::Misplaced.into());
             }
         }
         self.unread = self.files.len();

@@ -4,7 +4,8 @@
 //! a cell is not damage, and its owner drops it when it next looks.
 
 use allmend_format::ledger::Entry;
-use allmend_format::{Block, BlockKind, Slot};
+use allmend_format::{Block, BlockKind, FileId, Slot};
+use rustc_hash::FxHashSet;
 
 use crate::census::Census;
 use crate::claims::{Claim, Claimant};
@@ -24,7 +25,7 @@ pub(crate) async fn read_all(volume: &Volume, census: &mut Census) -> Result<Tot
     let heads = volume.fetch(superblock.all_slots().map(|slot| superblock.ledger_page(slot, 0))).await?;
     let mut totals = Totals::default();
     for (slot, head) in superblock.all_slots().zip(heads) {
-        let mut ledger = Ledger { volume, census, slot, entries: 0 };
+        let mut ledger = Ledger { volume, census, slot, entries: 0, orphans: FxHashSet::default() };
         let Some(head) = ledger.add_page(0, head) else { continue };
         let summary = head.ledger().summary;
         totals.used_blocks = totals.used_blocks.wrapping_add(summary.used_blocks.get());
@@ -51,6 +52,7 @@ struct Ledger<'a> {
     census: &'a mut Census,
     slot: Slot,
     entries: u32,
+    orphans: FxHashSet<FileId>,
 }
 
 impl Ledger<'_> {
@@ -65,6 +67,9 @@ impl Ledger<'_> {
             match entry {
                 Entry::Space(extent) if superblock.group_of(extent).is_some() => {
                     self.census.claims.push(Claim::new(extent, Claimant::Pool(self.slot)));
+                }
+                Entry::Orphan(file) if !self.orphans.insert(file) => {
+                    self.flaw(Problem::Ledger, format_args!("its ledger lists inode {file} twice"));
                 }
                 Entry::Orphan(file) if superblock.group_of(file.block().into()).is_some() => {
                     let number = self.census.enrol(file);

@@ -10,6 +10,7 @@ mod bitmaps;
 mod census;
 mod claims;
 mod contents;
+mod exclusive;
 mod finding;
 mod inspect;
 mod journals;
@@ -25,7 +26,6 @@ mod volume;
 
 use std::rc::Rc;
 
-use allmend_cluster::{Error as ClusterError, Exclusive};
 use allmend_format::{BlockAddr, SuperblockError};
 use allmend_iscsi::Disk;
 pub use finding::{Finding, Findings, Problem, Subject};
@@ -116,19 +116,12 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         return Ok(report);
     }
     let volume = Rc::new(Volume { disk: disk.clone(), superblock });
-    let taken = match options.repair {
-        true => Exclusive::take_and_mend(disk, &volume.superblock).await,
-        false => Exclusive::take(disk, &volume.superblock).await,
+    let Some(mut exclusive) = exclusive::take(&volume, options.repair, &mut report.found).await? else {
+        return Ok(report);
     };
-    let mut exclusive = match taken {
-        Err(damage @ (ClusterError::DamagedView | ClusterError::DamagedControl(_))) => {
-            report.found.note(Problem::Slot, Subject::Volume, damage);
-            return Ok(report);
-        }
-        taken => taken?,
-    };
-    exclusive.mended().iter().for_each(|what| report.found.note(Problem::Slot, Subject::Volume, what));
     let outcome = async {
+        // The last writes of whoever was just fenced can be read, and the disk could still lose them.
+        disk.flush().await?;
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), volume.superblock.encode()).await?;
         }
@@ -154,5 +147,6 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
         report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
     }
     report.usage = survey.usage;
+    report.walked = true;
     Ok(())
 }

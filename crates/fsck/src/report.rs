@@ -16,6 +16,8 @@ pub struct Report {
     pub found: Findings,
     /// The damage that it has now, if a repair was tried.
     pub remaining: Option<Findings>,
+    /// False if the damage is such that no file can be looked at before a repair.
+    pub walked: bool,
     /// What the volume holds now.
     pub usage: Usage,
 }
@@ -56,8 +58,12 @@ impl fmt::Display for Report {
         }
         write!(f, "{}", self.found)?;
         let Usage { files, directories, orphans, used_blocks, pooled_blocks, space_blocks } = self.usage;
-        writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
-        writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
+        if self.walked {
+            writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
+            writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
+        } else {
+            writeln!(f, "the files cannot be checked before that is mended")?;
+        }
         match (self.found.total(), &self.remaining) {
             (0, _) => write!(f, "the volume is clean"),
             (found, None) => write!(f, "problems found: {found}; run again with --repair to mend them"),

@@ -74,7 +74,9 @@ fn work(state: &mut State) {
         }
     }
     while let Some(partition) = state.keeper.begin_takeover() {
-        while let Some(plan) = state.keeper.plan(&state.post, partition) {
+        // A real takeover that does not succeed waits for the next view.
+        for _ in 0..2 {
+            let Some(plan) = state.keeper.plan(&state.post, partition) else { break };
             state.answer(NODES[0], Call::Install(partition, plan.epoch, plan.keepers, Default::default()));
             state.keeper.recorded(&mut state.post, partition, plan.epoch);
         }

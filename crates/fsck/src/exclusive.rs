@@ -1,0 +1,54 @@
+//! Getting the volume to ourselves, even if the sectors that say who has it are damaged.
+
+use allmend_cluster::{Error as ClusterError, Exclusive};
+use allmend_format::slot::Control;
+use allmend_format::{InSector, SECTOR_BYTES, Slot};
+
+use crate::volume::Volume;
+use crate::{Findings, Problem, Result, Subject};
+
+/// Takes the volume. Without `repair`, `None` if damage hides whether a node has it mounted.
+pub(crate) async fn take(
+    volume: &Volume,
+    repair: bool,
+    findings: &mut Findings,
+) -> Result<Option<Exclusive>> {
+    let Volume { disk, superblock } = volume;
+    if repair {
+        let exclusive = Exclusive::take_and_mend(disk, superblock).await?;
+        exclusive.mended().iter().for_each(|what| findings.note(Problem::Slot, Subject::Volume, what));
+        return Ok(Some(exclusive));
+    }
+    let damaged = damaged_controls(volume).await?;
+    for slot in &damaged {
+        findings.note(Problem::Slot, Subject::Slot(*slot), "its control sector is damaged");
+    }
+    if !damaged.is_empty() {
+        return Ok(None);
+    }
+    match Exclusive::take(disk, superblock).await {
+        Err(ClusterError::DamagedView) => {
+            findings.note(Problem::Slot, Subject::Volume, "the list of members is damaged");
+            Ok(None)
+        }
+        exclusive => Ok(Some(exclusive?)),
+    }
+}
+
+/// The volume may be mounted, and a read that overlaps a write may see a mix. Damage stays.
+async fn damaged_controls(Volume { disk, superblock }: &Volume) -> Result<Vec<Slot>> {
+    let mut suspects: Vec<_> = superblock.all_slots().collect();
+    for _ in 0..5 {
+        let table = disk
+            .read(superblock.control_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES)
+            .await?;
+        let sectors = table.as_chunks().0;
+        suspects.retain(|slot| {
+            Control::decode(&sectors[usize::from(slot.0)], superblock.volume, slot.0).is_none()
+        });
+        if suspects.is_empty() {
+            break;
+        }
+    }
+    Ok(suspects)
+}

@@ -1,0 +1,64 @@
+//! Damage to the superblock, the slots and the journals.
+
+use allmend_format::record::Head;
+use allmend_fsck::Error;
+use allmend_fsck::Problem::{Slot as SlotProblem, Superblock};
+
+use crate::*;
+
+#[test]
+fn the_superblock_and_its_copy_restore_each_other() {
+    assert_unchanged(&mended(&[Superblock], |s| s.flip_bit(100)));
+    assert_unchanged(&mended(&[Superblock], |s| s.disk.poke(0, &[0; 4096])));
+    assert_unchanged(&mended(&[Superblock], |s| s.flip_bit(s.superblock().copy_addr().offset())));
+}
+
+#[test]
+fn a_disk_that_may_have_another_use_by_now_is_not_written_to() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.disk.poke(0, b"some other file system");
+        let before = specimen.disk.peek(0, 4 << 20);
+        assert!(!specimen.check().await.unwrap().walked);
+        assert!(specimen.disk.peek(0, 4 << 20) == before);
+
+        specimen.flip_bit(specimen.superblock().copy_addr().offset());
+        assert!(matches!(specimen.repair().await, Err(Error::Superblock(_))));
+    });
+}
+
+#[test]
+fn a_damaged_view_or_control_sector_is_rebuilt() {
+    assert_unchanged(&mended(&[SlotProblem], |s| s.flip_bit(s.superblock().view_area().start + 30)));
+    assert_unchanged(&mended(&[SlotProblem], |s| s.flip_bit(s.superblock().control_offset(Slot(0)) + 30)));
+}
+
+#[test]
+fn a_journal_is_replayed_although_its_control_sector_is_damaged() {
+    let tree = mended_from(Image::crashed(), &[SlotProblem], |s| {
+        s.flip_bit(s.superblock().control_offset(open_journal(s).0) + 30);
+    });
+    assert!(tree == Image::crashed().tree);
+}
+
+#[test]
+fn a_damaged_head_of_an_unused_journal_is_rebuilt() {
+    assert_unchanged(&mended(&[SlotProblem], |s| s.flip_bit(s.superblock().journal_head_offset(Slot(2)))));
+}
+
+#[test]
+fn a_journal_that_cannot_be_replayed_costs_only_what_it_held() {
+    assert_unchanged(&mended_from(Image::crashed(), &[SlotProblem], |s| {
+        let (slot, tail) = open_journal(s);
+        s.flip_bit(s.superblock().journal_area(slot).start + tail + 70);
+    }));
+}
+
+/// The dead node's slot, and the position of its oldest commit.
+fn open_journal(specimen: &Specimen) -> (Slot, u64) {
+    let superblock = specimen.superblock();
+    let open = |slot| {
+        let sector = specimen.disk.peek(superblock.journal_head_offset(slot), 512);
+        Some((slot, Head::decode(&sector, superblock.volume, slot)?.tail?))
+    };
+    superblock.all_slots().find_map(open).unwrap()
+}

@@ -1,0 +1,149 @@
+//! Damage to the account of who has which block.
+
+use allmend_format::item::Mapping;
+use allmend_format::ledger::Entry;
+use allmend_format::{Extent, GroupId, Slot};
+use allmend_fsck::Problem::*;
+
+use crate::*;
+
+fn first_mapping(specimen: &Specimen, path: &str) -> Mapping {
+    let block = specimen.block(specimen.inode(path));
+    let (key, value) = block.node().item(0);
+    Mapping::decode(key, value, specimen.superblock()).unwrap()
+}
+
+/// Makes the first mapping of `path` begin at `start`.
+pub fn remap(specimen: &Specimen, path: &str, start: BlockAddr) {
+    let mut mapping = first_mapping(specimen, path);
+    mapping.extent.start = start;
+    specimen
+        .edit(specimen.inode(path), |block| block.node_mut().value_mut(0).copy_from_slice(&mapping.encode()));
+}
+
+pub fn data_of(specimen: &Specimen, path: &str) -> BlockAddr {
+    first_mapping(specimen, path).extent.start
+}
+
+fn group_of(specimen: &Specimen, addr: BlockAddr) -> GroupId {
+    specimen.superblock().group_of(addr.into()).unwrap()
+}
+
+/// Changes a bit, and the header's count with it.
+fn mark(specimen: &Specimen, addr: BlockAddr, taken: bool) {
+    let (superblock, group) = (specimen.superblock(), group_of(specimen, addr));
+    let bit = addr.0 - superblock.group_space(group).start.0;
+    specimen.edit(superblock.bitmap(group, 0), |bitmap| {
+        assert_eq!(bitmap.bit_runs(bit..bit + 1, taken).count(), 0);
+        bitmap.set_bits(bit..bit + 1, taken);
+    });
+    specimen.edit(superblock.group_header(group), |header| {
+        let count = &mut header.group_mut().taken[0];
+        count.set(if taken { count.get() + 1 } else { count.get() - 1 });
+    });
+}
+
+fn add_to_pool(specimen: &Specimen, extent: Extent) {
+    specimen.edit_ledger(2, |page| {
+        page.ledger_mut().cells[0].set(Some(Entry::Space(extent)));
+        page.ledger_mut().summary.entries += 1;
+    });
+}
+
+#[test]
+fn a_leaked_block_is_freed() {
+    assert_unchanged(&mended(&[Leaked], |s| {
+        let space = s.superblock().group_space(group_of(s, s.inode("/docs")));
+        mark(s, space.start + (space.blocks - 1), true);
+    }));
+}
+
+#[test]
+fn a_block_in_use_and_marked_free_is_marked_taken() {
+    assert_unchanged(&mended(&[MarkedFree], |s| mark(s, data_of(s, "/frames/second") + 1, false)));
+    assert_unchanged(&mended(&[MarkedFree], |s| mark(s, s.inode("/docs"), false)));
+}
+
+#[test]
+fn two_files_that_share_blocks_each_get_their_own() {
+    let tree = mended(&[OwnedTwice, Leaked], |s| remap(s, "/frames/first", data_of(s, "/frames/second") + 1));
+    assert_eq!(changes(&tree), ["/frames/first"]);
+    let shared = &original()["/frames/second"].bytes[4096..];
+    assert_eq!(tree["/frames/first"].bytes, shared[..original()["/frames/first"].bytes.len()]);
+}
+
+#[test]
+fn a_file_that_maps_an_inode_gets_a_hole_there() {
+    let tree = mended(&[OwnedTwice, Leaked], |s| {
+        let (inode, extent) = (s.inode("/docs").into(), first_mapping(s, "/frames/second").extent);
+        assert_eq!(extent.blocks, 5);
+        s.edit(s.inode("/frames/second"), |block| {
+            block.node_mut().reset(0);
+            block.node_mut().push(0, &Mapping { index: 0, extent: inode, written: true }.encode());
+            let rest = Extent::between(extent.start + 1, extent.end());
+            block.node_mut().push(4, &Mapping { index: 1, extent: rest, written: true }.encode());
+        });
+    });
+    assert_eq!(changes(&tree), ["/frames/second"]);
+    assert_eq!(
+        tree["/frames/second"].bytes,
+        [&[0; 4096], &original()["/frames/second"].bytes[4096..]].concat()
+    );
+}
+
+#[test]
+fn a_pool_gives_way_to_a_file() {
+    assert_unchanged(&mended(&[OwnedTwice], |s| add_to_pool(s, data_of(s, "/frames/first").into())));
+}
+
+#[test]
+fn a_pool_may_not_hold_what_a_group_still_has() {
+    assert_unchanged(&mended(&[MarkedFree], |s| {
+        let untouched =
+            |group: &GroupId| s.block(s.superblock().group_header(*group)).group().taken_blocks() == 0;
+        add_to_pool(s, s.superblock().group_space(s.superblock().all_groups().find(untouched).unwrap()));
+    }));
+}
+
+#[test]
+fn ledgers_that_contradict_themselves_are_made_anew() {
+    assert_unchanged(&mended(&[Ledger], |s| add_to_pool(s, BlockAddr(1).into())));
+    assert_unchanged(&mended(&[Ledger], |s| s.edit_ledger(2, |page| page.ledger_mut().summary.entries += 1)));
+    let endless = |page: &mut Block| page.ledger_mut().summary.further_pages.set(u32::MAX);
+    assert_unchanged(&mended(&[Ledger], |s| s.edit_ledger(2, endless)));
+}
+
+#[test]
+fn wrong_totals_are_put_right() {
+    assert_unchanged(&mended(&[Totals], |s| s.edit_ledger(2, |page| page.ledger_mut().summary.files += 1)));
+    assert_unchanged(&mended(&[Totals], |s| {
+        s.edit_ledger(1, |page| page.ledger_mut().summary.used_blocks -= 1)
+    }));
+}
+
+#[test]
+fn a_miscounted_group_is_put_right() {
+    for (index, count) in [(0, 0), (0, 1), (5, 1)] {
+        assert_unchanged(&mended(&[GroupCount], |s| {
+            let header = s.superblock().group_header(group_of(s, s.inode("/docs")));
+            s.edit(header, |header| header.group_mut().taken[index].set(count));
+        }));
+    }
+}
+
+#[test]
+fn bad_bitmaps_group_headers_and_ledgers_cost_no_file() {
+    let group = |s: &Specimen| group_of(s, s.inode("/docs"));
+    assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().bitmap(group(s), 0).offset())));
+    assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().group_header(group(s)).offset())));
+    assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().ledger_page(Slot(2), 0).offset())));
+}
+
+#[test]
+fn a_lost_file_is_found_under_a_bad_bitmap() {
+    let tree = mended(&[BadBlock, Unreachable], |s| {
+        s.remove_entry("/frames", "first");
+        s.flip_bit(s.superblock().bitmap(group_of(s, s.inode("/frames/first")), 0).offset());
+    });
+    assert_eq!(tree[&in_lost_found("/frames/first")], original()["/frames/first"]);
+}

@@ -1,0 +1,97 @@
+//! A small volume with one of everything, on a simulated disk, for tests and fuzzers to damage.
+//!
+//! The real file system writes it once in each process. Every use then starts from a copy.
+
+mod image;
+mod populate;
+mod visit;
+
+use std::rc::Rc;
+
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{Host, Sim};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
+use allmend_fs::{Fs, VolumeError};
+use allmend_fsck::{Options, Report};
+use allmend_iscsi::Disk;
+pub use image::Image;
+pub use populate::write_file;
+pub use visit::{Tree, exercise, read_tree};
+
+const DISK_BYTES: u64 = 256 << 20;
+
+/// One copy of an [`Image`].
+#[derive(Clone)]
+pub struct Specimen {
+    /// Where it lies.
+    pub disk: SimDisk,
+    /// What it began as.
+    pub image: &'static Image,
+}
+
+impl Specimen {
+    /// Runs `test` on a new copy of `image`, in a simulation of its own.
+    pub fn with<T>(image: &'static Image, seed: u64, test: impl AsyncFnOnce(&Self) -> T) -> T {
+        Sim::new(seed).block_on(async {
+            let disk = blank_disk();
+            image.restore(&disk).await;
+            test(&Self { disk, image }).await
+        })
+    }
+
+    /// The geometry.
+    pub fn superblock(&self) -> &'static Superblock {
+        &self.image.superblock
+    }
+
+    /// The file that the image has at `path`.
+    pub fn file(&self, path: &str) -> FileId {
+        self.image.tree[path].file
+    }
+
+    /// The metadata block at `addr`, which must be sound.
+    pub fn block(&self, addr: BlockAddr) -> Block {
+        let bytes = self.disk.peek(addr.offset(), BLOCK_BYTES);
+        Block::verify(&bytes, self.superblock().volume, addr).expect("the block is sound")
+    }
+
+    /// Changes the metadata block at `addr`, and gives it the right checksum.
+    pub fn edit<T>(&self, addr: BlockAddr, change: impl FnOnce(&mut Block) -> T) -> T {
+        let mut block = self.block(addr);
+        let result = change(&mut block);
+        self.disk.poke(addr.offset(), &block.sealed());
+        result
+    }
+
+    /// Opens a new session.
+    pub async fn connect(&self) -> Disk {
+        connect(&self.disk).await
+    }
+
+    /// Runs `fsck`.
+    pub async fn check(&self) -> allmend_fsck::Result<Report> {
+        allmend_fsck::check(&self.connect().await, Options::default()).await
+    }
+
+    /// Runs `fsck --repair`.
+    pub async fn repair(&self) -> allmend_fsck::Result<Report> {
+        allmend_fsck::check(&self.connect().await, Options { repair: true, progress: None }).await
+    }
+
+    /// Mounts it on the caller's host.
+    pub async fn mount(&self) -> Result<Rc<Fs>, VolumeError> {
+        mount(&self.disk).await
+    }
+}
+
+fn blank_disk() -> SimDisk {
+    SimDisk::start(Host::new("disk", [10, 9, 0, 1].into()), DISK_BYTES)
+}
+
+async fn connect(disk: &SimDisk) -> Disk {
+    Disk::connect(&disk.url(), Default::default()).await.expect("the disk is up")
+}
+
+async fn mount(disk: &SimDisk) -> Result<Rc<Fs>, VolumeError> {
+    Fs::mount(connect(disk).await, Default::default()).await
+}
