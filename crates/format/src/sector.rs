@@ -40,7 +40,10 @@ pub trait InSector: Serialize + DeserializeOwned {
         if sum != checksum(checked).to_le_bytes() {
             return None;
         }
-        postcard::from_bytes(body).ok().filter(Self::is_sound)
+        // A compare-and-write expects the value's encoding, so it could never replace other bytes.
+        postcard::from_bytes(body)
+            .ok()
+            .filter(|value: &Self| value.is_sound() && value.encode(volume, index) == *sector)
     }
 }
 
