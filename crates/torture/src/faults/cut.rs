@@ -60,11 +60,11 @@ impl Nemesis<'_> {
     pub(super) fn unplug(&mut self) -> Result<()> {
         let victim = self.mounts[0].clone();
         self.announce("cut off from the disk", &[victim.life]);
-        let (node, disk) = ([network::address(victim.node)], [network::DISK]);
+        let path = [network::disk_path(victim.node)];
         let ambush = self.ambush();
         self.rig.threaten(victim.life, Some(Threat::Fenceable));
         let fenced = self.rig.during(Condition::Stopped(victim.life), |rig| {
-            rig.network.cut(&[(&node, &disk), (&disk, &node)])?;
+            rig.network.cut(&[(&path, &path)])?;
             await_fence(rig, victim.life, &ambush)?;
             let fenced = Fenced::count(rig, &victim)?;
             rig.network.heal().map(|()| fenced)

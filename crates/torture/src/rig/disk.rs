@@ -27,12 +27,16 @@ struct Counters {
     admitted: u64,
 }
 
-fn address() -> SocketAddr {
-    (network::DISK, 3260).into()
+const PORT: u16 = 3260;
+
+/// The disk as an administrator reaches it.
+pub fn url() -> String {
+    format!("iscsi://127.0.0.1:{PORT}")
 }
 
-pub fn url() -> String {
-    format!("iscsi://{}", address())
+/// The disk as `node` reaches it.
+pub fn url_for(node: usize) -> String {
+    format!("iscsi://{}:{PORT}", network::disk_path(node))
 }
 
 impl Rig {
@@ -40,11 +44,19 @@ impl Rig {
     pub fn start_disk(&mut self) -> Result<()> {
         let mut command = self.allmend();
         command.args(["disk", "serve", "--dir"]).arg(self.dir.join("disk"));
-        command.args(["--size", &self.options.size_bytes().to_string(), "--listen", &address().to_string()]);
+        command.args([
+            "--size",
+            &self.options.size_bytes().to_string(),
+            "--listen",
+            &format!("0.0.0.0:{PORT}"),
+        ]);
         let seed = self.options.seed.wrapping_add(self.timeline.faults.len() as u64);
         command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
         self.disk = Some(Process::start(command.args(&self.options.disk_args), &self.log("disk"))?);
-        ensure!(self.wait(PATIENCE, |_| TcpStream::connect(address()).is_ok())?, "the disk does not listen");
+        ensure!(
+            self.wait(PATIENCE, |_| TcpStream::connect(("127.0.0.1", PORT)).is_ok())?,
+            "the disk does not listen"
+        );
         Ok(())
     }
 
@@ -64,7 +76,7 @@ impl Rig {
         let stats: Stats =
             serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
         let sessions =
-            stats.initiators.into_iter().filter(|session| session.address.ip() == network::address(node));
+            stats.initiators.into_iter().filter(|session| session.address.ip() == network::disk_path(node));
         Ok(sessions
             .map(|session| (session.isid, session.counters.admitted))
             .filter(|(_, writes)| *writes > 0)

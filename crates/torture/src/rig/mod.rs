@@ -221,7 +221,7 @@ impl Rig {
         let dir = places.into_iter().find(is_free).context("a node has three lives at once")?;
         let _may_exist = fs::create_dir(&dir);
         let mut command = self.allmend();
-        command.args(["mount", &disk::url()]).arg(&dir).args(["--name", &format!("node{node}")]);
+        command.args(["mount", &disk::url_for(node)]).arg(&dir).args(["--name", &format!("node{node}")]);
         command
             .args(["--listen", &format!("{}:{port}", network::address(node))])
             .args(&self.options.mount_args);

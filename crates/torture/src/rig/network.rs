@@ -10,10 +10,16 @@ use anyhow::{Context, Result, ensure};
 
 use crate::sys;
 
-/// Where the disk listens.
-pub const DISK: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 1);
+/// With no preferred source on this route, a connection to one of these addresses also comes from it.
+const SETUP: [&str; 2] = ["link set lo up", "route add local 127.1.0.0/16 dev lo table local"];
 
-/// Where a node listens, and where its connections come from.
+/// Both ends of a node's own path to the disk, which tells its sessions from the others'.
+pub fn disk_path(node: usize) -> Ipv4Addr {
+    let [_, _, high, low] = address(node).octets();
+    Ipv4Addr::new(127, 1, high, low)
+}
+
+/// Where a node listens, and where its connections to other nodes come from.
 pub fn address(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(127, 0, 1 + (node / 250) as u8, 1 + (node % 250) as u8)
 }
@@ -25,11 +31,10 @@ impl Network {
     /// Moves this thread, and all that it starts from now on, into the new network.
     pub fn enter() -> Result<Self> {
         sys::leave_shared_network().context("cannot make a network namespace; run this as root")?;
-        let up = Command::new("ip").args(["link", "set", "lo", "up"]).status();
-        ensure!(
-            up.context("cannot run ip; install iproute2")?.success(),
-            "cannot bring up the loopback interface"
-        );
+        for step in SETUP {
+            let status = Command::new("ip").args(step.split(' ')).status();
+            ensure!(status.context("cannot run ip; install iproute2")?.success(), "`ip {step}` failed");
+        }
         Ok(Self(()))
     }
 
