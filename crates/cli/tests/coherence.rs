@@ -10,6 +10,7 @@ use std::io::{ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
@@ -287,6 +288,39 @@ fn a_name_being_replaced_is_never_missing_or_old() {
             assert!(seen >= version, "read {seen} after {version} was confirmed");
         },
     );
+    farm.finish();
+}
+
+#[test]
+fn a_withheld_file_holds_up_only_its_own_callers_and_gets_no_made_up_answer() {
+    let farm = Farm::new(3);
+    farm.shell(
+        "mkdir 0/dir; echo other > 0/dir/other; echo old > 0/dir/held; chmod 604 0/dir/held; ls 1/dir",
+    );
+    let held = File::options().append(true).open(farm.path(2, "dir/held")).unwrap();
+    (&held).write_all(b"and new\n").unwrap();
+    farm.node(2).set_failpoints("fs.handoff.before_write_back hold");
+
+    let as_guest = |script: &str| {
+        let mut command = Command::new("setpriv");
+        command.args(["--reuid=7000", "--regid=7000", "--clear-groups", "sh", "-c", script]);
+        command.current_dir(farm.dir());
+        farm.start(command)
+    };
+    let asked = farm.node(1).counter("/fuse/calls/lookup");
+    let scripts = ["cat mnt/1/dir/held", "stat -c '%s %a %u' mnt/1/dir/held", "chmod 666 mnt/1/dir/held"];
+    let [cat, stat, chmod] = scripts.map(as_guest);
+    wait_until("all to be past their lookups", || {
+        let node = farm.node(1);
+        node.counter("/fuse/calls/lookup") >= asked + 3 && node.counter("/fuse/unanswered") == 3
+    });
+    // Making a name takes the directory's lock in the kernel, which a waiting lookup would hold.
+    fs::write(farm.path(1, "dir/made"), fs::read(farm.path(1, "dir/other")).unwrap()).unwrap();
+
+    farm.node(2).set_failpoints("");
+    assert!(cat.wait().success() && stat.wait().success() && !chmod.wait().success());
+    assert_eq!((cat.log().as_str(), stat.log().as_str()), ("old\nand new\n", "12 604 0\n"));
+    drop(held);
     farm.finish();
 }
 

@@ -69,26 +69,25 @@ fn a_fenced_node_fails_every_call_and_exits() {
     farm.finish();
 }
 
-/// A direct write waits to drop a page that a read has locked, and the read is never answered.
+/// A recall waits to drop a page that a read has locked, and the read is never answered.
 #[test]
 fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
-    let farm = Farm::with(1, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
-    let node = farm.node(0);
-    fs::write(node.path("file"), contents(1, 64 << 20)).unwrap();
-    let (reader, writer) =
-        (File::open(node.path("file")).unwrap(), File::options().append(true).open(node.path("file")));
+    // With only the oldest kernel's features, a reader uses the page cache however busy the file is.
+    let farm = Farm::with(2, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
+    let node = farm.node(1);
+    fs::write(farm.path(0, "file"), contents(1, 32 << 20)).unwrap();
+    let reader = File::open(node.path("file")).unwrap();
     reader.read_at(&mut [0], 0).unwrap();
-    let writer = writer.unwrap();
-    writer.write_all_at(b"a last page", 0).unwrap();
 
     node.set_failpoints("fuse.read.begin hold");
     std::thread::scope(|scope| {
-        scope.spawn(|| assert!(reader.read_at(&mut [0], 64 << 20).is_err()));
+        scope.spawn(|| assert!(reader.read_at(&mut [0], 30 << 20).is_err()));
         node.wait_for_failpoint("fuse.read.begin");
-        scope.spawn(|| assert!(writer.write_all_at(b"more", 0).is_err()));
+        scope.spawn(|| fs::write(farm.path(0, "file"), "new").unwrap());
         wait_until("an invalidation to block", || has_blocked_thread(&node));
         node.kill();
     });
+    farm.finish();
 }
 
 fn has_blocked_thread(process: &Process) -> bool {

@@ -92,9 +92,9 @@ impl Calls {
     pub(super) async fn read(&self, node: &Node, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, flags, .. } = request.take()?;
         let (open, arrived) = (self.handle(handle)?, now());
+        failpoint("fuse.read.begin").await;
         let fills_pages = flags & abi::TRANSFER_LOCK_OWNER == 0;
         let _locked = fills_pages.then(|| node.contents().locked.reading(offset..offset + u64::from(size)));
-        failpoint("fuse.read.begin").await;
         self.settle(node).await;
         let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
         if fills_pages {
