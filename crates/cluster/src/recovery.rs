@@ -115,10 +115,7 @@ impl Story {
     fn locked(&mut self, name: &str) {
         self.told.lock_ms = self.lap();
         name.clone_into(&mut self.told.dead);
-        let (dead, silence_ms) = (self.dead, self.told.silence_ms);
-        tracing::info!(
-            "node {dead} ({name}) is fenced after {silence_ms} ms of silence; replaying its journal"
-        );
+        tracing::info!("node {} ({name}) is fenced; replaying its journal", self.dead);
     }
 
     fn end(&mut self) -> &Recovery {
@@ -130,9 +127,9 @@ impl Story {
 
     fn log(&self, me: &Registrant) {
         me.count(|stats| stats.recoveries += 1);
-        let Recovery { dead: name, fence_ms, lock_ms, replay_ms, lease_ms, .. } = &self.told;
+        let Recovery { dead: name, silence_ms, fence_ms, lock_ms, replay_ms, lease_ms, .. } = &self.told;
         tracing::info!(
-            "node {} ({name}) is recovered: fence {fence_ms} ms, slot lock {lock_ms} ms, \
+            "node {} ({name}) is recovered: silence {silence_ms} ms, fence {fence_ms} ms, slot lock {lock_ms} ms, \
              replay {replay_ms} ms, rest of its lease {lease_ms} ms",
             self.dead
         );

@@ -40,6 +40,38 @@ fn a_restarted_disk_gets_nobody_fenced_or_even_suspected() {
 }
 
 #[test]
+fn nodes_that_are_slow_to_reconnect_after_an_outage_are_not_blamed() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 6).await;
+        let view = farm.node(0).view().number;
+        farm.disk.crash();
+        sleep(ms(5000)).await;
+        (1..6).for_each(|index| sim::cut(farm.host(index), farm.disk.host()));
+        farm.disk.restart();
+        for index in 1..6 {
+            sleep(ms(400)).await;
+            sim::mend(farm.host(index), farm.disk.host());
+        }
+        assert_nobody_was_blamed(&farm, view).await;
+    });
+}
+
+#[test]
+fn a_stall_of_the_disk_does_not_count_against_a_suspect() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 6).await;
+        farm.host(0).pause();
+        sleep(ms(1000)).await;
+        farm.disk.stall(ms(60_000));
+        sleep(ms(61_000)).await;
+        farm.host(0).resume();
+        sleep(ms(5000)).await;
+        farm.settle().await;
+        assert_eq!(farm.members().len(), 6);
+    });
+}
+
+#[test]
 fn a_disk_that_loses_power_gets_nobody_fenced() {
     simulate(16, async || {
         let farm = Farm::start(8, 6).await;
