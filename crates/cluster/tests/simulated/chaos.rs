@@ -62,8 +62,12 @@ async fn storm() {
     (0..nodes).for_each(|index| farm.host(index).resume());
     // Those who were fenced, or told to leave, have yet to end. After that, everyone gets in.
     sleep(ms(10_000)).await;
+    mount_everywhere(&farm, nodes).await;
+}
+
+async fn mount_everywhere(farm: &Rc<Farm>, nodes: usize) {
     until("all have mounted again", || {
-        restart_the_ended(&farm, nodes, 1);
+        restart_the_ended(farm, nodes, 1);
         (0..nodes).all(|index| farm.latest(index).is_member() && !farm.latest(index).is_told_to_leave())
     })
     .await;
@@ -89,6 +93,29 @@ fn every_storm_of_faults_ends_in_a_whole_cluster() {
     ] {
         assert!(reached.contains_key(path), "no seed reached: {path}");
     }
+}
+
+/// More slots change than the view's head can hold, so its pages are rewritten amid the faults.
+#[test]
+fn a_crowd_agrees_on_the_view_through_torn_reads_and_restarts_of_the_disk() {
+    let reached = simulate(6, async || {
+        let (farm, nodes) = (Farm::format(200).await, 70);
+        farm.chatter.set(None);
+        farm.disk.set_faults(Faults { torn_read_rate: 0.2, lost_answer_rate: 0.002, ..Faults::nasty() });
+        (0..nodes).for_each(|index| drop(farm.mount(index)));
+        for _ in 0..40 {
+            sleep(ms(random() % 100)).await;
+            match random() % 10 {
+                0 => farm.disk.restart(),
+                1..=3 => farm.host(random() as usize % nodes).kill(),
+                _ => (0..8).for_each(|_| farm.latest(random() as usize % nodes).begin_unmount()),
+            }
+            restart_the_ended(&farm, nodes, 2);
+        }
+        farm.disk.set_faults(Faults::default());
+        mount_everywhere(&farm, nodes).await;
+    });
+    assert!(reached.contains_key("the view's pages were brought up to date"));
 }
 
 #[test]

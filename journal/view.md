@@ -1,0 +1,26 @@
+# A view of 1,024 members behind a one-sector compare-and-write
+
+**Problem.** Every node must see the same members under the same number. A member takes up to 6 bytes, a sector has 512,
+and the disk compares and writes one sector at a time.
+
+**Options,** the first three rejected on paper:
+
+- *Three bits a slot in the sector, generations from the control sectors.* It fits. But a node that skips a view cannot tell
+  whether a slot has changed hands, and must read all control sectors again: 512 KiB for each node and change.
+- *Write a whole new view elsewhere, then swing a pointer.* A paused writer's late write can land on a copy that is in use.
+  Giving each slot its own copies takes 12 MiB.
+- *Send changes from node to node.* It saves a read, but a node that skipped Active, Suspect, Active sends the wrong
+  difference to one that saw the middle.
+- **A head with the last 48 changes, over pages.** A change is one compare-and-write. When the head is full the pages are
+  brought up to date, also by compare-and-write, which changes nothing that a reader sees. A whole view is one read of at
+  most 8.5 KiB. Chosen.
+
+**Joining,** with real processes on a shared, busy machine of 32 cores (`examples/members.rs`), until all know each other:
+64 nodes 0.33 s; 256 nodes 0.40 and 0.83 s; 512 nodes 1.2 and 3.0 s. Losers of a race back off at random, and a node that
+loses the lowest free slot picks its next at random.
+
+**What failed: telling everyone.** At first whoever wrote bad news connected to every member to say so. At 256 nodes, 32
+stopped ones took 1.0 s to be suspected by all. At 512, killing 32 brought the machine down to a load of 400: each suspicion
+cost 511 connections, the load caused more suspicions, and the machine ran out of ports (see `bugs.md`). Now a cluster of
+more than 128 tells only those already connected, and the rest see it at their next heartbeat. With both fixed, the same
+runs took 0.45 s and 0.12 s. The two fixes were not measured apart.
