@@ -40,11 +40,13 @@ pub struct Inode {
     pub changed: Time,
     /// When the file was made.
     pub born: Time,
-    /// A directory's parent. The root is its own.
+    /// A directory's parent; the root is its own. For a file with a name in doubt, where that name is.
     pub parent: FileId,
     /// The block's version at the last change of a file's contents. Unlike a time, nobody can set it.
     pub content_version: U64,
-    reserved: [u8; 16],
+    /// The first key that the name in doubt may have.
+    pub doubted_key: U64,
+    reserved: [u8; 8],
 }
 
 /// A fact about a file.
@@ -57,6 +59,9 @@ pub enum Flag {
     /// It was shortened and blocks past its size are still mapped, with old contents. A ledger
     /// lists it, and it is trimmed before it grows again.
     Trimming = 4,
+    /// Its links count a name that another node was asked to make or to remove, and that may or may
+    /// not exist. A ledger lists it, and the directory has the answer.
+    InDoubt = 8,
 }
 
 impl Inode {

@@ -106,8 +106,12 @@ impl<'a> DirEntry<'a> {
     /// An entry keeps its key for life, so a listing that goes by keys misses none and repeats none.
     /// The lowest keys are left for a listing's `.` and `..`.
     pub fn keys(name: &[u8], superblock: &Superblock) -> RangeInclusive<u64> {
-        let first = (hash(name, superblock) >> 10).max(1) << 8;
-        first..=first + 0xff
+        Self::keys_around((hash(name, superblock) >> 10).max(1) << 8)
+    }
+
+    /// The keys that have the same hash as `key`.
+    pub fn keys_around(key: u64) -> RangeInclusive<u64> {
+        key & !0xff..=key | 0xff
     }
 
     /// Whether an entry may be called `name`.

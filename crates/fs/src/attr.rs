@@ -1,16 +1,47 @@
 //! Reading and setting a file's attributes. Who may do so is for the kernel to say.
 
+use allmend_cluster::Channel;
 use allmend_format::FileId;
-use allmend_format::inode::PERMISSION_BITS;
+use allmend_format::inode::{FileKind, Inode, PERMISSION_BITS};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, IntoBytes};
 
-use crate::inode::now;
+use crate::inode::{Shared, fleeting_attr, now};
+use crate::names::{Consulted, Question};
 use crate::txn::Edit;
-use crate::{Attr, Fs, Result, SetAttr};
+use crate::{Attr, Fs, Result, SetAttr, peers};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stat;
+
+impl Question for Stat {
+    const CHANNEL: Channel = peers::STAT;
+    /// The inode's fields.
+    type Answer = bytes::Bytes;
+
+    async fn answer(&self, _: &Fs, dir: &Shared) -> Result<Self::Answer> {
+        Ok(bytes::Bytes::copy_from_slice(dir.fields().as_bytes()))
+    }
+}
 
 impl Fs {
     /// The attributes of `file`.
     pub async fn getattr(&self, file: FileId) -> Result<Attr> {
-        Ok(self.attr(&*self.shared(file).await?))
+        self.stat(file).await.map(|(attr, _)| attr)
+    }
+
+    /// The attributes of `file`, and its lock unless they came from a directory's holder.
+    pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
+        let locked = match self.consult(file, &Stat).await? {
+            Consulted::Here(locked) => locked,
+            Consulted::There(bytes) => match Inode::ref_from_bytes(&bytes) {
+                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => {
+                    return Ok((fleeting_attr(file, fields), None));
+                }
+                _ => Box::pin(self.shared(file)).await?,
+            },
+        };
+        Ok((self.attr(&locked), Some(locked)))
     }
 
     /// Changes the attributes of `file`, and returns them.

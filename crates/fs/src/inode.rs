@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
-use allmend_format::inode::{self, FileKind, PERMISSION_BITS, Time};
+use allmend_format::inode::{self, FileKind, Flag, PERMISSION_BITS, Time};
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId};
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
@@ -35,6 +35,8 @@ pub(crate) struct Inode {
     buffer_gate: OnceCell<Arc<RwLock<()>>>,
     /// The tree nodes changed last, which the next holder is likely to want.
     pub recent_nodes: RefCell<Vec<Block>>,
+    /// The last transaction that changed it on this node.
+    pub last_change: Cell<Lsn>,
     /// The last transaction that shortened the file.
     pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
@@ -52,6 +54,7 @@ impl Inode {
             writing_back: Cell::new(false),
             buffer_gate: OnceCell::new(),
             recent_nodes: RefCell::default(),
+            last_change: Cell::default(),
             shortened: Cell::default(),
             contended_until,
             evicted: Cell::new(false),
@@ -88,6 +91,15 @@ impl Inode {
 
     pub fn buffer_gate(&self) -> Arc<RwLock<()>> {
         self.buffer_gate.get_or_init(Arc::default).clone()
+    }
+
+    /// By the wall clock, which may differ from the one that stamped the change. Good for guesses only.
+    pub fn unchanged_for(&self) -> Duration {
+        age(self.fields().changed)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.block.borrow().inode().has(Flag::InDoubt)
     }
 
     /// Fails unless this is a directory that has not been removed.
@@ -138,6 +150,10 @@ impl Deref for Shared {
 pub(crate) struct Exclusive(Shared);
 
 impl Exclusive {
+    pub fn into_guard(self) -> Guard {
+        self.0.guard.expect("only a handoff goes without a guard, and it asks for none")
+    }
+
     /// For the handoff of an exclusive lock, during which the lock cache admits no other writer.
     pub fn during_handoff(inode: Rc<Inode>) -> Self {
         Self(Shared { inode, _reading_buffer: None, guard: None })
@@ -160,8 +176,19 @@ impl Deref for Exclusive {
 
 impl Fs {
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
-        let mut locked =
-            self.load(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
+        loop {
+            let locked =
+                self.load_shared(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
+            if !locked.is_in_doubt() {
+                return Ok(locked);
+            }
+            drop(locked);
+            Box::pin(self.exclusive(file)).await?;
+        }
+    }
+
+    pub(crate) async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let mut locked = self.load(file, guard).await?;
         if locked.has_unwritten() {
             locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
         }
@@ -170,26 +197,36 @@ impl Fs {
 
     /// [`Fs::shared`], if that needs no waiting.
     pub(crate) fn shared_at_once(&self, file: FileId) -> Option<Shared> {
-        let inode = self.inodes.borrow().get(&file).filter(|inode| !inode.has_unwritten())?.clone();
+        let inode = self
+            .inodes
+            .borrow()
+            .get(&file)
+            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt())?
+            .clone();
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }
 
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
-        self.load_exclusive(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
+        let locked = self
+            .load_exclusive(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?)
+            .await?;
+        self.settle_doubt(&locked).await?;
+        Ok(locked)
     }
 
+    /// The file may have a name in doubt, which the caller must see settled before it relies on the links.
     pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
         self.load(file, guard).await.map(Exclusive)
     }
 
     /// Takes up the lock of a file that this node has just created, which it holds by birth.
-    pub(crate) fn newborn(&self, file: FileId) -> Shared {
+    pub(crate) fn newborn(&self, file: FileId) -> Exclusive {
         let inode = self.inodes.borrow()[&file].clone();
         if inode.kind() == FileKind::Directory {
             drop(self.locks.create(Lock::Name(file).key()));
         }
-        Shared::new(inode, self.locks.create(Lock::File(file).key()))
+        Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
     }
 
     /// Finds the inode in the table, in what came with the lock, or on the disk.
@@ -202,9 +239,8 @@ impl Fs {
             Some(block) => block,
             None => Box::pin(self.read_inode(file)).await?,
         };
-        let age = Time::from(env::wall_clock()).seconds().saturating_sub(block.inode().changed.seconds());
-        let contended_until =
-            if age <= CONTENDED.as_secs() as i64 { env::now() + CONTENDED } else { Instant::ZERO };
+        let is_contended = age(block.inode().changed) < CONTENDED;
+        let contended_until = if is_contended { env::now() + CONTENDED } else { Instant::ZERO };
         let mut inodes = self.inodes.borrow_mut();
         let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
         Ok(Shared::new(inode, guard))
@@ -247,35 +283,51 @@ impl Fs {
     }
 
     pub(crate) fn attr(&self, inode: &Inode) -> Attr {
-        let fields = inode.fields();
         let mut attr = Attr {
-            file: inode.id,
-            kind: fields.kind(),
-            permissions: fields.mode.get() & PERMISSION_BITS,
-            uid: fields.uid.get(),
-            gid: fields.gid.get(),
-            links: fields.links.get(),
-            device: fields.device.get(),
-            size: fields.size.get(),
-            // The inode's own block is counted once it holds data, or `cp` and `tar` would take
-            // an inline file for one big hole.
-            blocks: fields.blocks.get().max((fields.has(inode::Flag::Inline) && fields.size != 0).into()),
-            accessed: fields.accessed,
-            modified: fields.modified,
-            changed: fields.changed,
-            born: fields.born,
             contended: inode.contended_until != Instant::ZERO && env::now() < inode.contended_until,
             valid_until: self.valid_until(inode),
+            ..fleeting_attr(inode.id, &inode.fields())
         };
-        if attr.kind == FileKind::Directory {
-            attr.size = attr.blocks.saturating_add(1).saturating_mul(BLOCK_BYTES as u64);
-        }
         if let Some(buffer) = &*inode.buffer.borrow() {
             (attr.size, attr.modified, attr.changed) = (buffer.size, buffer.modified, buffer.modified);
             attr.blocks = attr.blocks.saturating_add(buffer.new_blocks);
         }
         attr
     }
+}
+
+/// The attributes that `fields` give, to be used once.
+pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
+    let (size, blocks) = match (fields.kind(), fields.size.get(), fields.blocks.get()) {
+        (FileKind::Directory, _, blocks) => {
+            (blocks.saturating_add(1).saturating_mul(BLOCK_BYTES as u64), blocks)
+        }
+        // The inode's own block counts once it holds data, or `cp` and `tar` would see one big hole.
+        (_, size @ 1.., 0) if fields.has(Flag::Inline) => (size, 1),
+        (_, size, blocks) => (size, blocks),
+    };
+    Attr {
+        file,
+        kind: fields.kind(),
+        permissions: fields.mode.get() & PERMISSION_BITS,
+        uid: fields.uid.get(),
+        gid: fields.gid.get(),
+        links: fields.links.get(),
+        device: fields.device.get(),
+        size,
+        blocks,
+        accessed: fields.accessed,
+        modified: fields.modified,
+        changed: fields.changed,
+        born: fields.born,
+        contended: true,
+        valid_until: Instant::ZERO,
+    }
+}
+
+fn age(time: Time) -> Duration {
+    let since_epoch = |time: Time| Duration::new(time.seconds().max(0) as u64, time.nanos());
+    since_epoch(now()).saturating_sub(since_epoch(time))
 }
 
 /// The time to stamp on a change.

@@ -29,6 +29,11 @@ pub enum Lock {
 }
 
 impl Lock {
+    /// Whether `file` is a directory, going by its id.
+    pub(crate) fn is_directory(file: FileId) -> bool {
+        file.serial().is_multiple_of(2)
+    }
+
     /// The blocks that the lock covers, if it covers any.
     pub(crate) fn owner(self) -> Option<Owner> {
         match self {
@@ -67,8 +72,8 @@ impl Lock {
         match self {
             Self::Moves => plain(0, 0),
             Self::Name(dir) => born(1, dir),
-            Self::File(file) if file.serial() % 2 == 1 => born(2, file),
-            Self::File(dir) => born(3, dir),
+            Self::File(dir) if Self::is_directory(dir) => born(3, dir),
+            Self::File(file) => born(2, file),
             Self::Ledger(slot) => plain(4, slot.0.into()),
             Self::Shortage => plain(5, 0),
             Self::Group(group) => plain(6, group.0.into()),

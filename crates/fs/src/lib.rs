@@ -66,6 +66,7 @@ pub struct Fs {
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
     hints: names::Hints,
+    holders: names::Holders,
     /// For the next file's id.
     serial: Cell<u32>,
 

@@ -96,6 +96,7 @@ impl Fs {
             open_files: RefCell::default(),
             buffered: Default::default(),
             hints: Default::default(),
+            holders: Default::default(),
             serial: Cell::new(0),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),
             pool: Pool::new(pool_blocks, home_group),
@@ -111,6 +112,7 @@ impl Fs {
 
     async fn start(self: &Rc<Self>) -> Result<()> {
         self.serve_totals();
+        self.serve_directories();
         let guard = self.locks.lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;

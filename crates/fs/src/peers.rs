@@ -16,6 +16,27 @@ pub const CALL_IN: Channel = Channel(16);
 /// How much have you used?
 pub const TOTALS: Channel = Channel(17);
 
+/// For a directory's holder: what does this name stand for?
+pub const FIND: Channel = Channel(18);
+
+/// For a directory's holder: what are its attributes?
+pub const STAT: Channel = Channel(19);
+
+/// For a directory's holder: which names follow?
+pub const LIST: Channel = Channel(20);
+
+/// For a directory's holder: what is this extended attribute?
+pub const XATTR: Channel = Channel(21);
+
+/// For a directory's holder: what does a new file inherit?
+pub const INHERIT: Channel = Channel(22);
+
+/// For a directory's holder: does this name in doubt exist?
+pub const NAMES: Channel = Channel(23);
+
+/// For a directory's holder: change these entries.
+pub const SWAP: Channel = Channel(24);
+
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(

@@ -13,6 +13,10 @@ pub(crate) struct Counters {
     pub trades: Cell<u64>,
     /// Times that every node was asked for its spare space.
     pub call_ins: Cell<u64>,
+    /// Times that this node became a directory's holder, and what it did for others as one.
+    pub holderships: Cell<u64>,
+    pub questions_answered: Cell<u64>,
+    pub swaps_served: Cell<u64>,
 }
 
 /// The counters of every layer of a node.

@@ -4,8 +4,10 @@
 //! [`Exclusive`] inode. Dropping it undoes nothing, because nothing has happened yet. In
 //! [`Fs::commit`] everything happens without a yield: journal, ledger and cache change as one.
 
+use std::rc::Rc;
+
 use allmend_env::{Instant, failpoint};
-use allmend_format::inode::{self, Time};
+use allmend_format::inode::{self, Flag, Time};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
 
@@ -169,15 +171,16 @@ impl Fs {
         let room = self.journal.room().await?;
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         let mut changes = Vec::with_capacity(8);
-        for edit in edits {
-            self.apply(edit, &mut changes);
-        }
+        let inodes: Vec<_> = edits.into_iter().filter_map(|edit| self.apply(edit, &mut changes)).collect();
         self.ledger.borrow_mut().drain_changes(&mut changes);
         self.counters.transactions.update(|count| count + 1);
-        Ok(self.journal.append(room, changes))
+        let lsn = self.journal.append(room, changes);
+        inodes.iter().for_each(|inode| inode.last_change.set(lsn));
+        Ok(lsn)
     }
 
-    fn apply(&self, edit: Edit<'_>, changes: &mut Vec<Change>) {
+    /// Returns the file's inode, unless it was deleted.
+    fn apply(&self, edit: Edit<'_>, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
         let file = edit.file();
         let Tree { root, changed, .. } = edit.tree;
         let mut ledger = self.ledger.borrow_mut();
@@ -191,13 +194,16 @@ impl Fs {
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
         match edit.fate {
             Fate::Unchanged => {}
+            // The call that raised the doubt will end it.
+            Fate::Listed if root.inode().has(Flag::InDoubt) => ledger.list(file),
             Fate::Listed => self.orphans.list(&mut ledger, file, root.inode().links == 0),
             Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
         }
         if edit.fate == Fate::Deleted {
             ledger.add_files(-1);
             ledger.regain(file.block().into());
-            return changes.push(self.bury(file));
+            changes.push(self.bury(file));
+            return None;
         }
         let inode = match edit.locked {
             Some(locked) => {
@@ -222,6 +228,8 @@ impl Fs {
             let created = edit.created_nodes.contains(&node.addr());
             changes.push(if created { Change::Create(node) } else { Change::Write(node) });
         }
+        drop(recent);
+        Some(inode)
     }
 
     /// Frees an inode's block so that nobody who still has the file's id finds a file there.

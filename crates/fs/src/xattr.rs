@@ -1,21 +1,36 @@
 //! Extended attributes, which live in the file's tree beside its contents.
 
+use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 
+use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS, xattr_keys};
 
-use crate::acl;
-use crate::inode::now;
+use serde::{Deserialize, Serialize};
+
+use crate::inode::{Shared, now};
+use crate::names::Question;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Error, Fs, Result, SetXattr};
+use crate::{Error, Fs, Result, SetXattr, acl, peers};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetXattr<'a>(Cow<'a, [u8]>);
+
+impl Question for GetXattr<'_> {
+    const CHANNEL: Channel = peers::XATTR;
+    type Answer = Option<Vec<u8>>;
+
+    async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
+        Tree::of(fs, file).xattr(&self.0).await
+    }
+}
 
 impl Fs {
     /// The value of the attribute `name` of `file`.
     pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
-        let locked = self.shared(file).await?;
-        Tree::of(self, &locked).xattr(name).await?.ok_or(Error::NoAttribute)
+        self.answer(file, &GetXattr(name.into())).await?.0.ok_or(Error::NoAttribute)
     }
 
     /// The names of the attributes of `file`.

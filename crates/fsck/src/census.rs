@@ -46,6 +46,8 @@ pub(crate) struct File {
 #[derive(Clone, Copy)]
 pub(crate) struct Name {
     pub directory: FileNumber,
+    /// Enough of its hash to tell it from the file's other names in that directory.
+    pub hash: u32,
     pub file: FileNumber,
     pub kind: FileKind,
 }
@@ -61,6 +63,8 @@ pub(crate) struct Census {
     pub claims: Vec<Claim>,
     /// What each directory takes for its parent.
     pub parents: FxHashMap<FileNumber, FileId>,
+    /// For each file with a name in doubt, where that name would be: its directory and its hash.
+    pub doubts: FxHashMap<FileNumber, (FileId, u32)>,
     /// Why the files that do not exist do not.
     pub missing: FxHashMap<FileNumber, Fault>,
     /// The files that a repair must rewrite.
@@ -148,6 +152,10 @@ impl Census {
         file.trimming = inode.has(Flag::Trimming);
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
+        } else if inode.has(Flag::InDoubt) {
+            self.doubts.insert(number, (inode.parent, hash_in(inode.doubted_key.get())));
+            // A repair may move names, so it ends every doubt.
+            self.flawed.insert(number);
         }
         if !is_root {
             self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
@@ -159,13 +167,23 @@ impl Census {
         match item {
             Item::Node(addr) => self.claims.push(Claim::new(addr.into(), Claimant::Metadata(owner))),
             Item::Mapping(mapping) => self.claims.push(Claim::new(mapping.extent, Claimant::Data(owner))),
-            Item::Entry(entry, _) => {
+            Item::Entry(entry, key) => {
                 let file = self.enrol(entry.file);
-                self.names.push(Name { directory: owner, file, kind: entry.kind });
+                self.names.push(Name {
+                    directory: owner,
+                    hash: key.map_or(0, hash_in),
+                    file,
+                    kind: entry.kind,
+                });
             }
             Item::Bytes(..) => {}
         }
     }
+}
+
+/// The part of an entry's key that [`Name`] keeps.
+fn hash_in(key: u64) -> u32 {
+    (key >> 8) as u32
 }
 
 async fn examine(

@@ -4,6 +4,8 @@
 //! or if it would close a loop, and names that agree with the directory's own idea of its parent are
 //! tried first. Every tree of that forest but the root's is lost.
 
+use std::collections::BTreeMap;
+
 use allmend_format::Damage;
 use allmend_format::inode::FileKind;
 
@@ -28,6 +30,7 @@ impl Namespace {
         if let Some(&fault) = census.missing.get(&FileNumber::ROOT) {
             census.blame(FileNumber::ROOT, Problem::BadBlock, format_args!("the root directory: {fault}"));
         }
+        settle_doubts(census);
         let mut of_directories = Vec::new();
         for name in std::mem::take(&mut census.names) {
             match check_name(census, name) {
@@ -163,5 +166,25 @@ impl Tops {
         }
         self.0[top.index()] = at as u32;
         at != top.index()
+    }
+}
+
+/// A file's links count its name in doubt. Takes that link off where the name does not exist, as the
+/// next mount to touch the file would.
+fn settle_doubts(census: &mut Census) {
+    let mut doubts: BTreeMap<_, _> = std::mem::take(&mut census.doubts).into_iter().collect();
+    for number in doubts.keys().copied() {
+        if !census[number].listed {
+            let detail = "it has a name in doubt, and no ledger lists it";
+            census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
+        }
+    }
+    for name in &census.names {
+        if doubts.get(&name.file) == Some(&(census[name.directory].id, name.hash)) {
+            doubts.remove(&name.file);
+        }
+    }
+    for number in doubts.into_keys() {
+        census[number].links = census[number].links.saturating_sub(1);
     }
 }

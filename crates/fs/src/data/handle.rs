@@ -32,7 +32,9 @@ impl Drop for OpenFile {
 
 /// An open file. Dropping it closes the file, without the promises of [`Fs::flush`].
 pub struct Handle {
-    open: Rc<OpenFile>,
+    file: FileId,
+    /// `None` for a directory that another node holds. It has no contents to keep alive.
+    open: Option<Rc<OpenFile>>,
     /// The failures that this handle has reported, or that came before it.
     failures_seen: Cell<u32>,
 }
@@ -40,15 +42,16 @@ pub struct Handle {
 impl Handle {
     /// The file that is open.
     pub fn file(&self) -> FileId {
-        self.open.file
+        self.file
     }
 }
 
 impl Fs {
     /// Opens `file`, which from now on survives its last unlink on any node.
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
-        let locked = self.shared(file).await?;
-        Ok((self.handle(&locked), self.attr(&locked)))
+        let (attr, locked) = self.stat(file).await?;
+        let unpinned = || Handle { file, open: None, failures_seen: Cell::new(0) };
+        Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
 
     /// What `close` and `fsync` do: returns once the file's contents and attributes, and the names
@@ -61,7 +64,8 @@ impl Fs {
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
         self.journal.durable(self.journal.last()).await?;
-        let (count, reason) = &*handle.open.failures.borrow();
+        let Some(open) = &handle.open else { return Ok(()) };
+        let (count, reason) = &*open.failures.borrow();
         match reason {
             Some(reason) if handle.failures_seen.replace(*count) != *count => Err(reason.clone()),
             _ => Ok(()),
@@ -80,7 +84,7 @@ impl Fs {
             open
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
-        Handle { open, failures_seen }
+        Handle { file: locked.id, open: Some(open), failures_seen }
     }
 
     pub(crate) fn is_open(&self, file: FileId) -> bool {

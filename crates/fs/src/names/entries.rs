@@ -6,12 +6,14 @@ use allmend_format::inode::{FileKind, Time};
 use allmend_format::item::{DirEntry, NAME_BYTES_MAX};
 use allmend_format::{Damage, FileId};
 
+use serde::{Deserialize, Serialize};
+
 use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{Error, Result};
 
 /// What a name stands for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub file: FileId,
     pub kind: FileKind,

@@ -1,16 +1,49 @@
 //! Giving a file a name: making a new one, or linking one that exists.
 
+use allmend_cluster::Channel;
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Flag, PERMISSION_BITS};
 use allmend_format::{BLOCK_BYTES, FileId};
 use allmend_locks::Mode;
 
+use serde::{Deserialize, Serialize};
+
+use super::afar::RACES_MAX;
 use super::entries::{Target, check_name};
+use super::holder::{Question, Reach};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Attr, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Result, SetAttr, acl};
+use crate::{Attr, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Result, SetAttr, acl, peers};
+
+/// What a directory hands down to a file that is made in it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Heritage {
+    /// Its group, if it is set-group-id.
+    gid: Option<u32>,
+    default_acl: Option<Vec<u8>>,
+}
+
+impl Heritage {
+    pub async fn of(fs: &Fs, dir: &Shared) -> Result<Self> {
+        dir.expect_directory()?;
+        let gid = (dir.fields().mode.get() & libc::S_ISGID != 0).then(|| dir.fields().gid.get());
+        Ok(Self { gid, default_acl: Tree::of(fs, dir).xattr(acl::DEFAULT).await? })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Inherit;
+
+impl Question for Inherit {
+    const CHANNEL: Channel = peers::INHERIT;
+    type Answer = Heritage;
+
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Heritage> {
+        Heritage::of(fs, dir).await
+    }
+}
 
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
@@ -43,11 +76,7 @@ impl Fs {
             return Err(Error::NotPermitted);
         }
         self.with_space(async |space| {
-            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
-            let [child, parent] =
-                <[_; 2]>::try_from(self.locks.lock_all(&keys).await?).expect("one for each key");
-            let (child, parent) =
-                (self.load_exclusive(file, child).await?, self.load_exclusive(dir, parent).await?);
+            let (child, parent) = self.lock_pair(file, dir).await?;
             self.expect_vacant(&parent, name).await?;
             match child.kind() {
                 FileKind::Directory => return Err(Error::NotPermitted),
@@ -64,7 +93,21 @@ impl Fs {
         .await
     }
 
-    /// Makes the file, and calls `answer` while both locks are still held.
+    async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
+        loop {
+            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
+            let [child, parent] =
+                <[_; 2]>::try_from(self.locks.lock_all(&keys).await?).expect("one for each key");
+            let child = self.load_exclusive(file, child).await?;
+            if !child.is_in_doubt() {
+                return Ok((child, self.load_exclusive(dir, parent).await?));
+            }
+            drop(parent);
+            self.settle_doubt(&child).await?;
+        }
+    }
+
+    /// Makes the file, and calls `answer` while it is still locked.
     async fn make_then<T>(
         &self,
         dir: FileId,
@@ -77,9 +120,21 @@ impl Fs {
             return Err(Error::NameTooLong);
         }
         self.with_space(async |space| {
-            let parent = self.exclusive(dir).await?;
+            let mut races = if new.kind == FileKind::Directory { RACES_MAX } else { 0 };
+            let parent = loop {
+                if races == RACES_MAX {
+                    break self.exclusive(dir).await?;
+                }
+                if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, 0).await? {
+                    break self.load_exclusive(dir, guard).await?;
+                }
+                if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {
+                    return Ok(answer(entry, &child));
+                }
+                races += 1;
+            };
             self.expect_vacant(&parent, name).await?;
-            let mut child = self.new_inode(&parent, new, space).await?;
+            let mut child = self.new_inode(dir, &Heritage::of(self, &parent).await?, new, space).await?;
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
@@ -98,23 +153,19 @@ impl Fs {
         Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
     }
 
-    async fn new_inode<'a>(
+    pub(super) async fn new_inode<'a>(
         &'a self,
-        parent: &Exclusive,
+        dir: FileId,
+        heritage: &Heritage,
         new: NewFile<'_>,
         space: &'a Reservation,
     ) -> Result<Edit<'a>> {
         let is_directory = new.kind == FileKind::Directory;
-        let default_acl = match new.kind {
-            FileKind::Symlink => None,
-            _ => Tree::of(self, parent).xattr(acl::DEFAULT).await?,
-        };
+        let default_acl = heritage.default_acl.as_ref().filter(|_| new.kind != FileKind::Symlink);
         let umask = if default_acl.is_some() || new.kind == FileKind::Symlink { 0 } else { new.umask };
-        let (mut permissions, mut gid) = (new.permissions & PERMISSION_BITS & !umask, new.gid);
-        if parent.fields().mode.get() & libc::S_ISGID != 0 {
-            gid = parent.fields().gid.get();
-            permissions |= if is_directory { libc::S_ISGID } else { 0 };
-        }
+        let set_gid = if is_directory && heritage.gid.is_some() { libc::S_ISGID } else { 0 };
+        let (permissions, gid) =
+            (new.permissions & PERMISSION_BITS & !umask | set_gid, heritage.gid.unwrap_or(new.gid));
 
         let claim = space.claim_block()?;
         let serial = self.serial.replace(self.serial.get().wrapping_add(2)) | u32::from(!is_directory);
@@ -125,14 +176,14 @@ impl Fs {
         (fields.born, fields.accessed, fields.links) = (time, time, (1 + u32::from(is_directory)).into());
         fields.set(Flag::Inline, matches!(new.kind, FileKind::Regular | FileKind::Symlink));
         if is_directory {
-            fields.parent = parent.id;
+            fields.parent = dir;
         }
         edit.touch(time);
         if new.kind == FileKind::Symlink {
             Box::pin(edit.set_inline_bytes(new.target)).await?;
         }
         if let Some(default_acl) = default_acl {
-            Box::pin(edit.inherit_acl(&default_acl)).await?;
+            Box::pin(edit.inherit_acl(default_acl)).await?;
         }
         Ok(edit)
     }

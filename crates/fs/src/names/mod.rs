@@ -1,13 +1,31 @@
 //! Directories, and the calls that read and change their names.
 //!
-//! Each change is one transaction over every inode that it touches. The checks that the kernel has
-//! made are made again here under the locks, since another node may have been quicker.
+//! Each change is one transaction over every inode that it touches, unless the directory is so hot
+//! that it has a `holder`. The checks that the kernel has made are made again here under the locks,
+//! since another node may have been quicker.
 
+mod afar;
 mod entries;
+mod holder;
+mod list;
 mod lookup;
 mod make;
 mod remove;
 mod rename;
 mod scope;
+mod swap;
 
+pub(crate) use holder::{Consulted, Holders, Question};
 pub(crate) use scope::Hints;
+
+impl crate::Fs {
+    /// Answers other nodes about the directories that this one holds.
+    pub(crate) fn serve_directories(&self) {
+        self.serve_question::<crate::attr::Stat>();
+        self.serve_question::<crate::xattr::GetXattr>();
+        self.serve_question::<lookup::Find>();
+        self.serve_question::<list::List>();
+        self.serve_question::<make::Inherit>();
+        self.serve_swaps();
+    }
+}

@@ -22,10 +22,16 @@ impl Fs {
 
     async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
         self.room_to_unlink().await?;
+        let space = Reservation::empty(&self.pool);
+        if !is_directory
+            && self.try_afar(dir, &[name], async || self.unlink_afar(dir, name, &space).await).await?
+        {
+            return Ok(());
+        }
         let scope = self.lock_names([(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         expect_removable(child, is_directory)?;
-        let (time, space) = (now(), Reservation::empty(&self.pool));
+        let time = now();
         let mut edits = [Edit::new(self, scope.inode(dir), &space), Edit::new(self, child, &space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;

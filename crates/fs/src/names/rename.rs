@@ -35,6 +35,13 @@ impl Fs {
         let names = [(from_dir, from), (to_dir, to)];
         self.room_to_unlink().await?;
         self.with_space(async |space| {
+            let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
+            if from_dir == to_dir
+                && rule != Rename::Exchange
+                && self.try_afar(from_dir, &[from, to], afar).await?
+            {
+                return Ok(());
+            }
             let mut scope = self.lock_names(names).await?;
             let mut _moves = None;
             if from_dir != to_dir && scope.targets.iter().flatten().any(|target| target.is_directory()) {

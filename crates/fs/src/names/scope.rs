@@ -34,7 +34,7 @@ impl Hints {
         self.0[hash as usize % self.0.len()].set(target.map(|target| (hash, target)));
     }
 
-    fn guess(&self, dir: FileId, name: &[u8]) -> Option<Target> {
+    pub(super) fn guess(&self, dir: FileId, name: &[u8]) -> Option<Target> {
         let hash = FxBuildHasher.hash_one((dir, name));
         self.0[hash as usize % self.0.len()]
             .get()
@@ -84,10 +84,16 @@ impl Fs {
                 scope.inode(dir).expect_directory()?;
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
-            if self.complete(&mut scope).await? {
+            let is_complete = self.complete(&mut scope).await?;
+            let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
+            if is_complete && doubted.is_none() {
                 return Ok(scope);
             }
             guesses = scope.targets;
+            drop(scope);
+            if let Some(file) = doubted {
+                Box::pin(self.exclusive(file)).await?;
+            }
         }
     }
 

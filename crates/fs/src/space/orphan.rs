@@ -1,4 +1,4 @@
-//! Orphans: files that are still to be deleted, or to be trimmed to their size.
+//! Orphans: files that are still to be deleted or trimmed to their size, or that have a name in doubt.
 //!
 //! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
@@ -50,7 +50,7 @@ impl Orphans {
         self.schedule(file, if unlinked { GRACE } else { ROUND });
     }
 
-    pub(super) fn schedule(&self, file: FileId, wait: Duration) {
+    pub fn schedule(&self, file: FileId, wait: Duration) {
         let (key, mut queue) = ((env::now() + wait, file), self.queue.borrow_mut());
         if queue.first_key_value().is_none_or(|(first, _)| key < *first) {
             self.listed.notify_one();
@@ -152,6 +152,7 @@ impl Fs {
     }
 
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
+        self.settle_doubt(locked).await?;
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);

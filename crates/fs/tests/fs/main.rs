@@ -1,6 +1,7 @@
 //! What the file system does, shown on small simulated clusters. Every test ends with a clean fsck.
 
 mod contents;
+mod holders;
 mod names;
 mod rig;
 mod space;

@@ -196,6 +196,8 @@ impl<'a> Draft<'a> {
             Layout::Mappings => self.fit_size(inode),
         }
         .into();
+        inode.set(Flag::InDoubt, false);
+        inode.links = census[self.number].links.into();
         let holder =
             if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
         if let Some(holder) = holder {

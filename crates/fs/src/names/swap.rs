@@ -1,0 +1,218 @@
+//! Changing a name in a directory that another node holds.
+//!
+//! The file's lock stays with the asker and the directory's with the holder, so the change lies in
+//! two journals. The holder's commit decides it:
+//!
+//! 1. The asker locks the files, and sees that the names stand for them. From then on nobody else
+//!    can give those files a name or take one away.
+//! 2. It makes durable that the name which a file gains or loses is *in doubt*.
+//! 3. The holder swaps the entries if they are as expected, and answers once that is durable.
+//! 4. The asker ends the doubt.
+//!
+//! If the holder dies, the asker waits for the directory and looks: by step 1, an entry that changed
+//! was changed by this request, so it happens once. If the asker dies, the next node to lock the file
+//! looks instead; by then no holder accepts the dead node's request any more.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use allmend_cluster::{Channel, Standing};
+use allmend_env::{self as env, failpoint};
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::item::DirEntry;
+use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
+use allmend_locks::Mode;
+use serde::{Deserialize, Serialize};
+
+use super::entries::Target;
+use super::holder::{Question, Reach};
+use super::make::Heritage;
+use crate::inode::{Exclusive, Shared, now};
+use crate::space::Reservation;
+use crate::tree::Tree;
+use crate::txn::{Edit, Fate};
+use crate::{Error, Fs, Lock, Result, peers};
+
+/// Entries of one directory to change as one, provided that all are as expected.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Swap<'a> {
+    /// The first gives a name to, or takes one from, a file that the asker has locked.
+    pub steps: Vec<Step<'a>>,
+    /// For a new file: what it was made with.
+    pub heritage: Option<Cow<'a, Heritage>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Step<'a> {
+    pub name: Cow<'a, [u8]>,
+    pub expected: Option<Target>,
+    pub new: Option<Target>,
+}
+
+/// Whether an entry with one of some keys stands for `file`.
+#[derive(Serialize, Deserialize)]
+struct Names {
+    key: u64,
+    file: FileId,
+}
+
+impl Question for Names {
+    const CHANNEL: Channel = peers::NAMES;
+    type Answer = bool;
+
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<bool> {
+        dir.expect_directory()?;
+        let visit = |_, value: &[u8]| match DirEntry::decode(value)?.file == self.file {
+            true => Ok(ControlFlow::Break(())),
+            false => Ok(ControlFlow::Continue(())),
+        };
+        Ok(Tree::of(fs, dir).scan(DirEntry::keys_around(self.key), visit).await?.is_some())
+    }
+}
+
+impl Edit<'_> {
+    /// Puts in doubt the name `name` in `dir`, which the file's links already count.
+    pub(super) fn doubt(&mut self, dir: FileId, name: &[u8]) {
+        let key = *DirEntry::keys(name, &self.tree.fs.superblock).start();
+        let fields = self.fields();
+        (fields.parent, fields.doubted_key) = (dir, key.into());
+        fields.set(Flag::InDoubt, true);
+        self.fate = Fate::Listed;
+    }
+}
+
+impl Fs {
+    /// Step 3, wherever the lock of `dir` is by now. False if the entries were not as expected.
+    pub(super) async fn swap(&self, dir: FileId, swap: &Swap<'_>, space: &Reservation) -> Result<bool> {
+        failpoint("fs.swap.before_doubt_is_durable").await;
+        self.journal.durable(self.journal.last()).await?;
+        failpoint("fs.swap.before_request").await;
+        for redirects in 0.. {
+            let node = match self.reach(dir, Mode::Exclusive, redirects).await? {
+                Reach::There(node) => node,
+                Reach::Here(guard) => {
+                    let locked = self.load_exclusive(dir, guard).await?;
+                    return Ok(self.swap_here(&locked, swap, space).await?.is_some());
+                }
+            };
+            let answer = self.ask::<Option<bool>>(node, peers::SWAP, &(dir, swap)).await;
+            failpoint("fs.swap.after_answer").await;
+            if let Some(Some(swapped)) = answer {
+                return Ok(swapped);
+            }
+            self.holders.forget(dir);
+            if answer.is_none() && self.has_happened(dir, &swap.steps[0]).await? {
+                env::reached("a holder died between its commit and its answer");
+                return Ok(true);
+            }
+        }
+        unreachable!("a node that insists gets the lock")
+    }
+
+    async fn has_happened(&self, dir: FileId, step: &Step<'_>) -> Result<bool> {
+        let found = match self.resolve(dir, &step.name).await {
+            Err(Error::NotFound | Error::Stale) => None,
+            found => found?.0,
+        };
+        Ok(match step.expected {
+            Some(locked) => found != Some(locked.file),
+            None => found == step.new.map(|locked| locked.file),
+        })
+    }
+
+    async fn swap_here(&self, dir: &Exclusive, swap: &Swap<'_>, space: &Reservation) -> Result<Option<Lsn>> {
+        dir.expect_directory()?;
+        if let Some(heritage) = &swap.heritage
+            && **heritage != Heritage::of(self, dir).await?
+        {
+            return Ok(None);
+        }
+        let (time, mut edit) = (now(), Edit::new(self, dir, space));
+        for step in &swap.steps {
+            if edit.tree.find(&step.name).await? != step.expected {
+                return Ok(None);
+            }
+            edit.set_entry(&step.name, step.new, time).await?;
+        }
+        self.commit([edit]).await.map(Some)
+    }
+
+    /// Step 3 for another node. `None` if this node is not the holder, and then nothing has changed.
+    async fn swap_for(&self, asker: NodeId, dir: FileId, swap: &Swap<'_>) -> Option<bool> {
+        let is_sound = |step: &Step| {
+            let targets = [step.expected, step.new];
+            DirEntry::is_name(&step.name)
+                && step.expected != step.new
+                && targets
+                    .iter()
+                    .flatten()
+                    .all(|target| !target.is_directory() && self.is_plausible(target.file))
+        };
+        if swap.steps.len() > 2 || !swap.steps.iter().all(is_sound) {
+            return None;
+        }
+        self.room_to_free().await.ok()?;
+        let locked = self.load_exclusive(dir, self.as_holder(dir, Mode::Exclusive).await?).await.ok()?;
+        // Checked under the lock: whoever ends a dead asker's doubt has seen it leave the view, and
+        // reads this directory either after this change or after this node has seen the same.
+        self.cluster.view().standing(asker).filter(|standing| *standing != Standing::Expired)?;
+        let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
+        if swapped.is_err() {
+            locked.guard().set_sticky(false);
+        }
+        let lsn = locked.last_change.get();
+        drop(locked);
+        failpoint("fs.swap.holder_before_durable").await;
+        if self.journal.durable(lsn).await.is_err() {
+            // The change may yet be replayed, so this node, which is stopping, must not deny it.
+            std::future::pending::<()>().await;
+        }
+        failpoint("fs.swap.holder_before_answer").await;
+        self.counters.swaps_served.update(|count| count + 1);
+        swapped.ok().map(|lsn| lsn.is_some())
+    }
+
+    /// Step 4: the file keeps the link for its doubted name if that `exists`.
+    pub(super) async fn end_doubt(&self, file: &Exclusive, exists: bool) -> Result<()> {
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, file, &space);
+        edit.fields().set(Flag::InDoubt, false);
+        if !edit.fields().has(Flag::Trimming) {
+            edit.fate = Fate::Unlisted;
+        }
+        if !exists {
+            edit.add_links(-1, now())?;
+        }
+        self.commit([edit]).await.map(drop)
+    }
+
+    /// Ends a doubt that was left behind, if there is one. The caller holds no directory.
+    pub(crate) async fn settle_doubt(&self, file: &Exclusive) -> Result<()> {
+        if file.is_in_doubt() { Box::pin(self.settle_by_looking(file)).await } else { Ok(()) }
+    }
+
+    async fn settle_by_looking(&self, file: &Exclusive) -> Result<()> {
+        env::reached("a name in doubt was settled");
+        let (fields, id) = (file.fields(), file.id);
+        let could_be = fields.kind() != FileKind::Directory
+            && Lock::is_directory(fields.parent)
+            && (self.is_plausible(fields.parent) || fields.parent == self.root());
+        if !could_be || fields.parent == id {
+            return Err(self.diagnose(id).await);
+        }
+        let exists =
+            match self.answer(fields.parent, &Names { key: fields.doubted_key.get(), file: id }).await {
+                Err(Error::NotFound | Error::Stale) => false,
+                answer => answer?.0,
+            };
+        self.end_doubt(file, exists).await
+    }
+
+    pub(super) fn serve_swaps(&self) {
+        self.serve_question::<Names>();
+        self.serve(peers::SWAP, async |fs, asker, (dir, swap): (FileId, Swap<'static>)| {
+            fs.swap_for(asker, dir, &swap).await
+        });
+    }
+}

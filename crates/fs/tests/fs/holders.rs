@@ -1,0 +1,122 @@
+//! Hot directories: changes through a holder happen once, whoever dies at whichever step.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use allmend_env::sim::{self, Fault};
+use allmend_fs::{Error, FileId, Rename};
+use futures::future::join_all;
+
+use crate::rig::*;
+
+/// Two nodes, and a directory with the files `a` and `b` that the first of them holds.
+async fn held_directory(rig: &Rig) -> (Node, Node, FileId) {
+    let (holder, asker) = (rig.mount().await, rig.mount().await);
+    let dir = asker.run(async |fs| {
+        let dir = mkdir(fs, fs.root(), "hot").await;
+        put(fs, dir, "a", b"a").await.unwrap();
+        dir
+    });
+    let dir = dir.await;
+    holder.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
+    (holder, asker, dir)
+}
+
+/// Makes one change of each kind, as `kind` says.
+async fn change(fs: &allmend_fs::Fs, dir: FileId, kind: usize) {
+    match kind {
+        0 => _ = create(fs, dir, "c").await.unwrap(),
+        1 => fs.unlink(dir, b"a").await.unwrap(),
+        2 => fs.rename(dir, b"a", dir, b"c", Rename::NoReplace).await.unwrap(),
+        _ => fs.rename(dir, b"a", dir, b"b", Rename::Replace).await.unwrap(),
+    }
+}
+
+const BEFORE: &str = "a=a b=b";
+const AFTER: [&str; 4] = ["a=a b=b c=", "b=b", "b=b c=a", "b=a"];
+
+async fn state(node: &Node, dir: FileId) -> String {
+    let read = node.run(async move |fs| {
+        let mut found = Vec::new();
+        for name in ["a", "b", "c"] {
+            if let Some(file) = find(fs, dir, name).await {
+                assert_eq!(fs.getattr(file).await.unwrap().links, 1);
+                found.push(format!("{name}={}", String::from_utf8(contents(fs, file).await).unwrap()));
+            }
+        }
+        found.join(" ")
+    });
+    read.await
+}
+
+/// Kills whoever first reaches `step`, and says whether anybody has.
+fn kill_at(step: &'static str) -> Rc<Cell<bool>> {
+    let reached = Rc::new(Cell::new(false));
+    let flag = reached.clone();
+    sim::on_failpoint(move |_, name| (name == step && !flag.replace(true)).then_some(Fault::Kill));
+    reached
+}
+
+#[test]
+fn a_change_happens_once_when_the_holder_dies() {
+    for step in ["fs.swap.holder_before_durable", "fs.swap.holder_before_answer"] {
+        for (kind, after) in AFTER.into_iter().enumerate() {
+            on_volume(256 * MIB, async |rig| {
+                let (holder, asker, dir) = held_directory(rig).await;
+                let reached = kill_at(step);
+                asker.run(async move |fs| change(fs, dir, kind).await).await;
+                assert!(reached.get());
+                rig.kill(&holder);
+                assert_eq!(state(&asker, dir).await, after, "{step}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_change_happens_whole_or_not_at_all_when_the_asker_dies() {
+    let steps = ["fs.swap.before_doubt_is_durable", "fs.swap.before_request", "fs.swap.after_answer"];
+    for (step, has_happened) in steps.into_iter().zip([false, false, true]) {
+        for (kind, after) in AFTER.into_iter().enumerate() {
+            for survivor_looks in [false, true] {
+                on_volume(256 * MIB, async |rig| {
+                    let (holder, asker, dir) = held_directory(rig).await;
+                    let reached = kill_at(step);
+                    asker.run(async move |fs| change(fs, dir, kind).await);
+                    while !reached.get() {
+                        allmend_env::sleep(std::time::Duration::from_millis(1)).await;
+                    }
+                    rig.kill(&asker);
+                    if survivor_looks {
+                        assert_eq!(
+                            state(&holder, dir).await,
+                            if has_happened { after } else { BEFORE },
+                            "{step}"
+                        );
+                    } else {
+                        // fsck meets the doubt instead.
+                        rig.kill(&holder);
+                    }
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn of_nodes_that_claim_one_name_by_rename_one_wins() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
+        let dir = nodes[0].run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+        for round in 0..200 {
+            nodes[round % 4].run(async move |fs| put(fs, dir, "todo", b"frame").await.unwrap()).await;
+            let claims = nodes.iter().map(|node| {
+                node.run(async move |fs| fs.rename(dir, b"todo", dir, b"taken", Rename::Replace).await)
+            });
+            let outcomes = join_all(claims).await;
+            assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
+            assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::NotFound))).count(), 3);
+        }
+        assert!(sim::reached_counts().contains_key("a directory got a holder"));
+    });
+}
