@@ -186,3 +186,52 @@ impl Target {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, RecvTimeoutError};
+
+    use allmend_iscsi::ReservationKind;
+
+    use super::*;
+    use crate::store::MemoryStore;
+
+    /// Runs `cut_off` on another thread while the victim is in the middle of landing a write.
+    fn waits_for_a_landing_write(cut_off: impl FnOnce(&dyn Fn(u8, u64, u64), &Nexus) + Send) {
+        let target = Target::new(Arc::new(MemoryStore::new(1 << 20, 0)), None, Faults::default(), 0).unwrap();
+        let [fencer, victim] = [1, 2].map(|isid| target.nexus(Port { name: "node".to_owned(), isid }));
+        let send = |by: &Nexus, action, own_key, other_key| {
+            let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
+            let change = Change { action, kind, own_key, other_key, aptpl: true };
+            target.change_reservations(by, by.ticket(0), &change).unwrap();
+        };
+        send(&fencer, action::REGISTER, 0, 1);
+        send(&fencer, action::RESERVE, 1, 0);
+        send(&victim, action::REGISTER, 0, 2);
+        let (ticket, (returned, has_returned)) = (victim.ticket(0), mpsc::channel());
+        std::thread::scope(|scope| {
+            let write = || {
+                scope.spawn(|| {
+                    cut_off(&|action, own_key, other_key| send(&fencer, action, own_key, other_key), &victim);
+                    returned.send(()).unwrap();
+                });
+                while victim.check(ticket, Access::Write).is_ok() {
+                    std::thread::yield_now();
+                }
+                Ok(has_returned.recv_timeout(Duration::from_millis(200)))
+            };
+            assert_eq!(victim.land(ticket, write), Ok(Err(RecvTimeoutError::Timeout)));
+        });
+        assert_eq!(victim.land(ticket, || Ok(())), Err(Failure::Aborted));
+    }
+
+    #[test]
+    fn a_preemption_waits_for_a_write_that_is_landing() {
+        waits_for_a_landing_write(|fencer, _| fencer(action::PREEMPT_AND_ABORT, 1, 2));
+    }
+
+    #[test]
+    fn a_new_login_waits_for_a_write_that_is_landing() {
+        waits_for_a_landing_write(|_, victim| drop(victim.begin_session(([127, 0, 0, 1], 1).into())));
+    }
+}
