@@ -44,3 +44,17 @@ fn status_shows_a_death_that_nobody_is_left_to_notice() {
     last.kill();
     assert_eq!(slot_named(&farm, "last")["state"], "silent");
 }
+
+#[test]
+fn a_damaged_view_is_reported_and_then_repaired() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "frame"), b"closed").unwrap();
+    farm.node(0).kill();
+    let (disk, within_the_head) = (farm.dir().join("disk"), "4200");
+    farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), within_the_head, "0"]);
+
+    farm.run(["status", &farm.url()]).expect_refusal("fsck --repair");
+    farm.run(["fsck", &farm.url(), "--repair"]);
+    assert_eq!(fs::read(farm.mount(0).path("frame")).unwrap(), b"closed");
+    farm.finish();
+}
