@@ -9,7 +9,7 @@ use crate::message::{Call, Urge};
 use crate::state::State;
 use crate::{Config, Key, Mode};
 
-const NODES: [NodeId; 4] = [node(0), node(1), node(2), node(3)];
+pub(crate) const NODES: [NodeId; 4] = [node(0), node(1), node(2), node(3)];
 const PARTITIONS: u16 = 4;
 
 const fn node(slot: u16) -> NodeId {
@@ -54,14 +54,14 @@ pub fn messages(mut bytes: &[u8]) {
     }
 }
 
-fn adopt(state: &mut State, standings: [Standing; 4]) {
+pub(crate) fn adopt(state: &mut State, standings: [Standing; 4]) {
     let members =
         NODES.into_iter().zip(standings).map(|(node, standing)| Member { node, standing }).collect();
     state.adopt(&View { number: state.post.placement.view_number + 1, members });
 }
 
 /// Takes one step with everything that is due, as if the disk and the holder answered at once.
-fn work(state: &mut State) {
+pub(crate) fn work(state: &mut State) {
     for (to, batch) in state.post.take_urgent() {
         if to == NODES[0] {
             state.receive(to, &batch);

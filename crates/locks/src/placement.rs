@@ -132,3 +132,39 @@ fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeI
     }
     best.into_iter().map(|(_, node)| node).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use allmend_cluster::Member;
+    use allmend_format::Slot;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn view(active: impl IntoIterator<Item = bool>) -> View {
+        let member = |(slot, active)| Member {
+            node: NodeId { slot: Slot(slot), generation: 1 },
+            standing: if active { Standing::Active } else { Standing::Suspect },
+        };
+        View { number: 1, members: (0..).zip(active).map(member).collect() }
+    }
+
+    proptest! {
+        #[test]
+        fn the_keepers_do_not_depend_on_which_views_were_skipped(views: [[bool; 8]; 3]) {
+            let stepwise = views.iter().fold(Placement::empty(32), |before, active| before.next(&view(*active)));
+            prop_assert_eq!(stepwise.keepers, Placement::empty(32).next(&view(views[2])).keepers);
+        }
+    }
+
+    #[test]
+    fn a_node_keeps_its_fair_share_and_only_that_moves_when_it_goes() {
+        let all = Placement::empty(1024).next(&view([true; 64]));
+        for node in all.members() {
+            let rest = all.next(&view((0..64).map(|slot| slot != node.slot.0)));
+            let moved = Vec::from_iter(all.partitions().filter(|it| all.keepers(*it) != rest.keepers(*it)));
+            assert!(moved.iter().all(|partition| all.keepers(*partition).contains(&node)));
+            assert!((24..=72).contains(&moved.len()), "{} of about 48", moved.len());
+        }
+    }
+}

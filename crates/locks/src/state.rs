@@ -72,3 +72,41 @@ impl State {
         reply.unwrap_or(Reply::Unable)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use allmend_cluster::Standing::{Active, Suspect};
+    use allmend_env::Instant;
+
+    use super::*;
+    use crate::cache::Want;
+    use crate::fuzz::{NODES, adopt, work};
+    use crate::message::{Epoch, Urge};
+    use crate::placement::Partition;
+    use crate::{Key, Mode};
+
+    #[test]
+    fn an_epoch_that_overtook_a_rebuild_grants_nothing_and_is_renewed() {
+        let mut state = State::new(NODES[0], 1, Config::default());
+        let key = Key { space: 0, id: 1, serial: 0, born: None };
+        adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
+        let partition = state.keeper.begin_takeover().unwrap();
+        let Plan { epoch, keepers, .. } = state.keeper.plan(&state.post, partition).unwrap();
+
+        // In a view that this node skips, another begins a rebuild and gets no further than the report.
+        adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
+        adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
+        state.answer(NODES[1], Call::Report(Partition(0), Epoch(2)));
+        state.answer(NODES[0], Call::Install(partition, epoch, keepers, Default::default()));
+        state.keeper.recorded(&mut state.post, partition, epoch);
+        assert!(state.keeper.plan(&state.post, partition).is_none());
+
+        let want = Want { mode: Mode::Exclusive, urge: Urge::Always, patient: true };
+        state.cache.enqueue(&mut state.post, key, want, Instant::ZERO);
+        for _ in 0..50 {
+            work(&mut state);
+            state.cache.tick(&mut state.post, Instant::ZERO);
+        }
+        assert_eq!((state.cache.holds(key), state.post.stats.takeovers), (Some(Mode::Exclusive), 2));
+    }
+}
