@@ -6,3 +6,6 @@ What it was, what found it, and why earlier tests had not.
 - **Journal: `close` returned with a write to a freed block still in flight.** Found by reading, on a wrong guess about a failing seed (whose cause was the model handing its own marker block out as free space). Random seeds seldom make a home write outlast two more round trips. Test: `closing_waits_for_a_write_to_a_freed_block`.
 - **Cluster: 512 nodes on one address ran out of ports, and suspected each other for good.** Binding a source address before connecting takes a whole port, of 28,000; and every suspicion opened a connection to every member. Found by the first run of 512 real processes; the simulator has neither a limit on ports nor a cost for CPU. Test: `choosing_a_source_address_uses_up_no_port`; the flood shows only in `examples/members.rs 512 32 0`.
 - **Cluster: a node could not unmount while it was failing to replay a damaged journal,** and `fsck`, the cure, needs everyone unmounted. Found by reading; no test had a replay that fails for good. Test: `a_journal_that_cannot_be_replayed_keeps_its_locks_but_nobody_from_unmounting`.
+- **Locks: a partition could refuse all grants until its keepers next changed.** A rebuild makes holders refuse older epochs; if it then lost to a slower takeover from an older view, nobody told the winner. Found by the spin model's liveness check (one keeper, two failures and a return) before the code had ever run; 600 random seeds do not reach it. Test: `an_epoch_that_overtook_a_rebuild_grants_nothing_and_is_renewed`.
+- **Locks: a refused `try_lock` could leave an entry in the table for good.** The keeper assumed that a suspected creator held its key, refused the try, and so never asked. Found by the campaign's check that nothing is left, in 1 of 4,000 seeds; it needs a wrong suspicion, a forgotten key and no later request. Test: `a_refused_try_for_a_suspects_born_key_leaves_nothing_behind`.
+- **Locks: a peer's claim that the current epoch was outdated restarted the takeover without end.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.

@@ -196,8 +196,7 @@ fn nodes_go_down_and_come_back_as_marked() {
 #[test]
 fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
     let dir = scratch();
-    let config =
-        Config { rate: Some(3000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
+    let config = Config { rate: Some(3000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
     // A lease makes every open of the file wait until it is given up.
     let (mut leased, mut operations_while_stuck) = (None, 0);
     let mut meddle = |progress| match progress {
