@@ -8,4 +8,4 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a node could not unmount while it was failing to replay a damaged journal,** and `fsck`, the cure, needs everyone unmounted. Found by reading; no test had a replay that fails for good. Test: `a_journal_that_cannot_be_replayed_keeps_its_locks_but_nobody_from_unmounting`.
 - **Locks: a partition could refuse all grants until its keepers next changed.** A rebuild makes holders refuse older epochs; if it then lost to a slower takeover from an older view, nobody told the winner. Found by the spin model's liveness check (one keeper, two failures and a return) before the code had ever run; 600 random seeds do not reach it. Test: `an_epoch_that_overtook_a_rebuild_grants_nothing_and_is_renewed`.
 - **Locks: a refused `try_lock` could leave an entry in the table for good.** The keeper assumed that a suspected creator held its key, refused the try, and so never asked. Found by the campaign's check that nothing is left, in 1 of 4,000 seeds; it needs a wrong suspicion, a forgotten key and no later request. Test: `a_refused_try_for_a_suspects_born_key_leaves_nothing_behind`.
-- **Locks: a peer's claim that the current epoch was outdated restarted the takeover without end.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.
+- **Locks: a peer's claim that the current epoch was outdated stalled the partition until the next view.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.

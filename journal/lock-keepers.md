@@ -50,3 +50,6 @@ close their sockets, and the figures include noticing them.
 | staying listed while pinned | 336 |
 | the audit | 87 |
 | refusing grants from before a rebuild | 0; the model and a test of its own catch it |
+
+With everything in, seeds 0 to 99,999 passed: 5.6 million faults, 90 million guards checked. The largest model (three
+nodes, two keepers, two failures and a return) holds in 44 million states, and four nodes with three keepers in 9 million.
