@@ -8,12 +8,12 @@ use allmend_env::{self as env, Task, failpoint};
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
 use allmend_iscsi::Disk;
-use allmend_journal::Journal;
+use allmend_journal::{Error as JournalError, Journal};
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
-use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::sync::{RwLock, RwLockReadGuard, mpsc};
 
 use crate::space::{Ledger, Pool};
 use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
@@ -52,7 +52,8 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
-        let replay = replayer(disk.clone(), superblock.clone());
+        let (report_damage, mut damage) = mpsc::channel(1);
+        let replay = replayer(disk.clone(), superblock.clone(), report_damage);
         let cluster = Cluster::join(disk.clone(), superblock.clone(), config.cluster, replay).await?;
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
@@ -61,7 +62,16 @@ impl Fs {
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
         fs.life.tasks.borrow_mut().push(watchdog);
-        if let Err(error) = fs.start().await {
+        let started = tokio::select! {
+            biased;
+            started = fs.start() => started,
+            // Its locks are never coming back, and to wait for them would keep `fsck` out as well.
+            Some(damage) = damage.recv() => {
+                fs.cluster.stop(&damage);
+                return Err(damage.into());
+            }
+        };
+        if let Err(error) = started {
             _ = fs.leave().await;
             return Err(error.into());
         }
@@ -166,15 +176,18 @@ impl Fs {
     }
 }
 
-/// Step three of a recovery, for the cluster to call.
-fn replayer(disk: Disk, superblock: Superblock) -> Replay {
+/// Step three of a recovery, for the cluster to call. It reports journals that no retry will replay.
+fn replayer(disk: Disk, superblock: Superblock, report_damage: mpsc::Sender<JournalError>) -> Replay {
     Rc::new(move |fenced| {
-        let (disk, superblock) = (disk.clone(), superblock.clone());
+        let (disk, superblock, report_damage) = (disk.clone(), superblock.clone(), report_damage.clone());
         async move {
-            allmend_journal::replay(&disk, &superblock, &fenced)
-                .await
-                .map(drop)
-                .map_err(|error| error.to_string())
+            let Err(error) = allmend_journal::replay(&disk, &superblock, &fenced).await else {
+                return Ok(());
+            };
+            if matches!(error, JournalError::Damaged { .. } | JournalError::DamagedHead(_)) {
+                _ = report_damage.try_send(error.clone());
+            }
+            Err(error.to_string())
         }
         .boxed_local()
     })
