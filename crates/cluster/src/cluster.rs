@@ -145,6 +145,12 @@ impl Cluster {
         let _ = me.unless_stopped(me.views.wait_for(|roster| roster.head.number >= at_least)).await;
     }
 
+    /// The number of the newest view that there is, by the disk.
+    pub async fn read_view_number(&self) -> Result<u64> {
+        self.0.me.views.refresh().await?;
+        Ok(self.0.me.views.number())
+    }
+
     /// Has the view say that this node is leaving. It is never `Active` again.
     pub async fn begin_leaving(&self) {
         let Node { me, id, is_leaving, .. } = &*self.0;

@@ -76,11 +76,16 @@ impl Takeover<'_> {
     async fn attempt(&self) -> Result<(), Failure> {
         let Plan { partition, epoch, .. } = self.plan;
         let sector = self.read_sector().await?;
-        let previous = KeeperRecord::decode(&sector, self.node.cluster.superblock().volume, partition.0);
-        if let Some(later) = previous.as_ref().filter(|previous| previous.epoch >= epoch.0) {
-            self.node.cluster.refresh_view(later.epoch).await;
-            self.node.view_after(epoch.0).await;
-            return Err(Failure::Overtaken);
+        let mut previous = KeeperRecord::decode(&sector, self.node.cluster.superblock().volume, partition.0);
+        if let Some(later) = previous.take_if(|previous| previous.epoch >= epoch.0) {
+            let newest = self.node.cluster.read_view_number().await.map_err(|_| Failure::Refused)?;
+            if newest > epoch.0 && newest >= later.epoch {
+                self.node.view_after(epoch.0).await;
+                return Err(Failure::Overtaken);
+            }
+            // A view is durable before a record names it. So nobody grants under this one, and to wait
+            // for the view that would outdate it might be to wait for ever.
+            reached("a keepers' record named no later view that exists");
         }
 
         failpoint("locks.takeover.before_seal").await;
