@@ -24,6 +24,8 @@ pub(crate) fn mount(input: &[u8]) {
             biased;
             () = work => {}
             _ = fs.stopped() => {}
+            // What a node held that cannot be recovered stays locked, and the log says so.
+            _ = fs.cluster().recovery_stuck() => {}
         }
     });
 }

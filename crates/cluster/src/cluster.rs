@@ -145,6 +145,11 @@ impl Cluster {
         let _ = me.unless_stopped(me.views.wait_for(|roster| roster.head.number >= at_least)).await;
     }
 
+    /// Waits until this node has failed again and again to recover another, and says why.
+    pub async fn recovery_stuck(&self) -> Error {
+        self.0.duties.stuck().await
+    }
+
     /// The number of the newest view that there is, by the disk.
     pub async fn read_view_number(&self) -> Result<u64> {
         self.0.me.views.refresh().await?;

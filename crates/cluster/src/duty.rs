@@ -13,6 +13,7 @@ use allmend_env::{reached, sleep};
 use allmend_format::NodeId;
 use tokio::sync::watch;
 
+use crate::Error;
 use crate::cluster::Node;
 use crate::recovery::{Recovered, recover};
 use crate::silence::Silence;
@@ -24,9 +25,18 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Duties {
     dead: watch::Sender<BTreeSet<NodeId>>,
     is_closed: Cell<bool>,
+    /// Why one has failed so often that it is tried only now and then.
+    stuck: watch::Sender<Option<Error>>,
 }
 
 impl Duties {
+    /// Waits until a recovery has failed again and again, and says why.
+    pub async fn stuck(&self) -> Error {
+        let mut stuck = self.stuck.subscribe();
+        let error = stuck.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        error.expect("the sender is our own")
+    }
+
     /// Takes on no more, and waits for the attempts that are under way.
     pub async fn close(&self) {
         self.is_closed.set(true);
@@ -61,6 +71,9 @@ impl Duty {
                     // Only now: if this node was fenced, it has said so and stopped by this time.
                     tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}");
                     pause = (pause * 2).min(RETRY_PAUSE_MAX);
+                    if pause == RETRY_PAUSE_MAX {
+                        duties.stuck.send_replace(Some(error));
+                    }
                 }
             }
         }

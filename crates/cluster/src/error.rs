@@ -36,10 +36,6 @@ pub enum Error {
     DamagedControl(Slot),
     #[error("the list of members on the disk is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedView,
-    #[error(
-        "both the view and the control sector of slot {0} are damaged; restore the volume from a snapshot"
-    )]
-    BeyondMending(Slot),
     #[error("cannot replay the journal of node {node}: {cause}")]
     Replay { node: NodeId, cause: String },
     #[error(transparent)]

@@ -26,12 +26,21 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
     fence_everyone(disk, superblock, key).await?;
 
     let (old, controls) = examine(disk, superblock).await?;
+    // Numbers must go on rising. No slot has had a tenant a second, and no view was written in a microsecond.
+    let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
     let mut mended = Vec::new();
     let mut roster = Roster::empty(superblock, key);
     for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
         let mut control = match (control, &old) {
             (Some(control), _) => control,
-            (None, None) => return Err(Error::BeyondMending(slot)),
+            (None, None) => {
+                // Its journal, if it is open, still says whose it is, and `fsck` replays it.
+                mended.push(format!("made a new control sector for slot {slot}"));
+                Control {
+                    generation: age.as_secs().min(u64::from(u32::MAX) - 1_000_000) as u32,
+                    ..Control::default()
+                }
+            }
             (None, Some(old)) => {
                 mended.push(format!("rebuilt the control sector of slot {slot} from the view"));
                 control_for(old.entries[usize::from(slot.0)])
@@ -48,9 +57,7 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
     if old.is_none() {
         mended.push("rebuilt the view from the control sectors".to_owned());
     }
-    // Numbers must go on rising, and views have never been written at one a microsecond.
-    let microseconds = wall_clock().duration_since(UNIX_EPOCH).map_or(0, |age| age.as_micros() as u64);
-    roster.head.number = old.map_or(microseconds, |old| old.head.number + 1);
+    roster.head.number = old.map_or(age.as_micros() as u64, |old| old.head.number + 1);
     roster.head.folded = roster.head.number;
     view_store::overwrite(disk, superblock, &roster).await?;
     Ok(mended)

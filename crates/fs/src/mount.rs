@@ -8,12 +8,12 @@ use allmend_env::{self as env, Task, failpoint};
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
 use allmend_iscsi::Disk;
-use allmend_journal::{Error as JournalError, Journal};
+use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
-use tokio::sync::{RwLock, RwLockReadGuard, mpsc};
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::space::{Ledger, Pool};
 use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
@@ -52,8 +52,7 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
-        let (report_damage, mut damage) = mpsc::channel(1);
-        let replay = replayer(disk.clone(), superblock.clone(), report_damage);
+        let replay = replayer(disk.clone(), superblock.clone());
         let cluster = Cluster::join(disk.clone(), superblock.clone(), config.cluster, replay).await?;
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
@@ -65,10 +64,10 @@ impl Fs {
         let started = tokio::select! {
             biased;
             started = fs.start() => started,
-            // Its locks are never coming back, and to wait for them would keep `fsck` out as well.
-            Some(damage) = damage.recv() => {
-                fs.cluster.stop(&damage);
-                return Err(damage.into());
+            // The dead node's locks are not coming back, and to wait for them would keep `fsck` out as well.
+            error = fs.cluster.recovery_stuck() => {
+                fs.cluster.stop(&error);
+                return Err(error.into());
             }
         };
         if let Err(error) = started {
@@ -176,18 +175,15 @@ impl Fs {
     }
 }
 
-/// Step three of a recovery, for the cluster to call. It reports journals that no retry will replay.
-fn replayer(disk: Disk, superblock: Superblock, report_damage: mpsc::Sender<JournalError>) -> Replay {
+/// Step three of a recovery, for the cluster to call.
+fn replayer(disk: Disk, superblock: Superblock) -> Replay {
     Rc::new(move |fenced| {
-        let (disk, superblock, report_damage) = (disk.clone(), superblock.clone(), report_damage.clone());
+        let (disk, superblock) = (disk.clone(), superblock.clone());
         async move {
-            let Err(error) = allmend_journal::replay(&disk, &superblock, &fenced).await else {
-                return Ok(());
-            };
-            if matches!(error, JournalError::Damaged { .. } | JournalError::DamagedHead(_)) {
-                _ = report_damage.try_send(error.clone());
-            }
-            Err(error.to_string())
+            allmend_journal::replay(&disk, &superblock, &fenced)
+                .await
+                .map(drop)
+                .map_err(|error| error.to_string())
         }
         .boxed_local()
     })

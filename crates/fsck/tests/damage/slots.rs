@@ -41,6 +41,15 @@ fn a_journal_is_replayed_although_its_control_sector_is_damaged() {
 }
 
 #[test]
+fn nothing_is_lost_when_the_start_of_the_disk_is_overwritten() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        specimen.disk.poke(0, &vec![0; 1 << 20]);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
 fn a_damaged_head_of_an_unused_journal_is_rebuilt() {
     assert_unchanged(&mended(&[SlotProblem], |s| s.flip_bit(s.superblock().journal_head_offset(Slot(2)))));
 }
