@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use common::{Farm, Setup, contents, in_parallel, wait_until};
@@ -147,6 +148,51 @@ fn an_exclusive_create_has_exactly_one_winner() {
     let mut won = won.concat();
     won.sort();
     assert_eq!(won, Vec::from_iter(0..200));
+    farm.finish();
+}
+
+#[test]
+fn a_claim_by_the_same_rename_has_exactly_one_winner() {
+    const NODES: usize = 4;
+    let farm = Farm::new(NODES);
+    // The target is absent, or there already; the source is a file or a directory.
+    farm.shell("cd 0; mkdir todo taken; touch todo/{0..399} taken/{200..399}; mkdir todo/{400..599}");
+    let start = Barrier::new(NODES);
+    let won = in_parallel(NODES, |node| {
+        let claim = |frame: usize| {
+            let from = farm.path(node, format!("todo/{frame}"));
+            if frame.is_multiple_of(2) {
+                _ = from.exists();
+            }
+            start.wait();
+            fs::rename(from, farm.path(node, format!("taken/{frame}")))
+                .map(|()| frame)
+                .map_err(|error| error.kind())
+        };
+        (0..600).map(claim).filter(|claim| *claim != Err(ErrorKind::NotFound)).collect::<Vec<_>>()
+    });
+    let mut won = won.concat();
+    won.sort();
+    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_another_node_moved_can_be_moved_on() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");
+    let open = File::open(farm.path(1, "a/dir")).unwrap();
+    fs::rename(farm.path(0, "a/dir"), farm.path(0, "b/dir")).unwrap();
+    fs::rename(farm.path(1, "b/dir"), farm.path(1, "c/dir")).unwrap();
+    assert_eq!(fs::metadata(farm.path(1, "c/dir")).unwrap().ino(), open.metadata().unwrap().ino());
+
+    // And what is in it, by a path through it.
+    assert!(farm.path(1, "c/dir/inner").exists() && !farm.path(1, "c/dir/renamed").exists());
+    fs::rename(farm.path(0, "c/dir"), farm.path(0, "a/dir")).unwrap();
+    fs::rename(farm.path(1, "a/dir/inner"), farm.path(1, "a/dir/renamed")).unwrap();
+    let exists = |name| rustix::fs::statat(&open, name, rustix::fs::AtFlags::empty()).is_ok();
+    assert!(exists("renamed") && !exists("inner"));
+    drop(open);
     farm.finish();
 }
 

@@ -24,7 +24,7 @@ use allmend_fs::Attr;
 use bytes::Bytes;
 
 use self::names::{Belief, LATE_START_MAX};
-use self::nodes::{Access, Directory, Node, Nodes};
+use self::nodes::{Access, Directory, Named, Node, Nodes};
 use crate::kernel::abi;
 use crate::kernel::device::{Device, Entry};
 use crate::kernel::notifier::Notifier;
@@ -100,7 +100,7 @@ impl Cache {
     /// other it keeps none, since it would apply them even after a later invalidation.
     pub fn grant_attributes(&self, node: &Node, attr: &Attr) -> Instant {
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
-        if gate_closed || node.acl_unguarded.get() || attr.valid_until <= now() {
+        if gate_closed || node.is_stand_in || node.acl_unguarded.get() || attr.valid_until <= now() {
             return Instant::ZERO;
         }
         node.attributes_live.set(true);
@@ -169,6 +169,27 @@ impl Cache {
         }
     }
 
+    /// The reply to a lookup that is to seem to have found a file that the kernel has never met.
+    pub fn tell_stand_in(
+        &self,
+        parent: &Rc<Node>,
+        name: Bytes,
+        found: &allmend_fs::Entry,
+        attr: &Attr,
+    ) -> Entry {
+        let node = self.nodes.borrow_mut().introduce_stand_in(found.file, found.kind, attr.size);
+        if let Some(directory) = self.record(parent) {
+            directory.names().looked_up(name, belief(found), None);
+        }
+        let attributes = self.tell_attributes(&node, attr);
+        Entry {
+            inode: Some(node.inode),
+            name_until: Instant::ZERO,
+            attributes,
+            attributes_until: Instant::ZERO,
+        }
+    }
+
     /// The reply to a request that made a name.
     pub fn tell_made(&self, parent: &Rc<Node>, name: Bytes, made: &allmend_fs::Entry) -> (Rc<Node>, Entry) {
         let attr = made.attr.expect("only a lookup leaves out the attributes");
@@ -188,6 +209,9 @@ impl Cache {
     /// The kernel moves its entries, timeouts and all. They may not be for the files that really
     /// moved, if another node got in after the kernel's lookups, so they arrive suspect.
     pub fn renamed(&self, from: (&Rc<Node>, Bytes), to: (&Rc<Node>, Bytes), exchanged: bool) {
+        for (parent, name) in [&from, &to].into_iter().filter(|(parent, _)| parent.is_stand_in) {
+            self.changed_behind_its_back(parent.file, name);
+        }
         let take = |(parent, name): &(&Rc<Node>, Bytes)| parent.directory()?.names().take(name);
         let (source, target) = (take(&from), take(&to));
         match (source, target) {
@@ -204,11 +228,21 @@ impl Cache {
         }
     }
 
+    /// The kernel takes the change for one to a stand-in, and not to the directory's own inode.
+    fn changed_behind_its_back(&self, file: FileId, name: &[u8]) {
+        let Some(node) = self.nodes.borrow().find(file) else { return };
+        if let Some(directory) = node.directory() {
+            directory.names().suspect_one(name);
+            directory.listing.recall();
+        }
+        self.try_expire_attributes(&node);
+    }
+
     fn arrived(&self, (parent, name): (&Rc<Node>, Bytes), told: names::Told) {
-        if let Belief::Directory(file) = told.belief
+        if let Belief::File(file) | Belief::Directory(file) = told.belief
             && let Some(node) = self.nodes.borrow().find(file)
         {
-            note_name(&node, parent, &name);
+            note_name(&node, parent, &name, told.until);
             // Its `..` may have changed.
             node.directory().inspect(|directory| _ = directory.listing.recall());
         }
@@ -226,13 +260,14 @@ impl Cache {
         attr: &Attr,
     ) -> (Rc<Node>, Entry) {
         let node = self.nodes.borrow_mut().introduce(named.file, named.kind, attr.size);
-        note_name(&node, parent, name);
+        let name_until = match named.kind {
+            FileKind::Directory if !parent.is_stand_in => named.valid_until,
+            _ => while_quiet(parent, named.valid_until),
+        };
+        note_name(&node, parent, name, name_until);
         let entry = Entry {
             inode: Some(node.inode),
-            name_until: match named.kind {
-                FileKind::Directory => named.valid_until,
-                _ => while_quiet(parent, named.valid_until),
-            },
+            name_until,
             attributes: self.tell_attributes(&node, attr),
             attributes_until: Instant::ZERO,
         };
@@ -275,15 +310,16 @@ impl Cache {
 /// last a tenth as long as their directory has been left alone, and in a busy one not at all.
 fn while_quiet(parent: &Node, until: Instant) -> Instant {
     match parent.directory().and_then(|directory| directory.recalled.get()).map(Instant::elapsed) {
+        _ if parent.is_stand_in => Instant::ZERO,
         None => until,
         Some(quiet) if quiet < QUIET_MIN => Instant::ZERO,
         Some(quiet) => until.min(now() + quiet / 10),
     }
 }
 
-fn note_name(node: &Node, parent: &Node, name: &Bytes) {
-    if let Some(directory) = node.directory() {
-        directory.named.replace(Some((parent.inode, name.clone())));
+fn note_name(node: &Node, parent: &Node, name: &Bytes, until: Instant) {
+    if node.directory().is_some() || until != Instant::ZERO {
+        node.named.replace(Some(Named { parent: parent.inode, name: name.clone(), until }));
     }
 }
 

@@ -22,6 +22,10 @@ use crate::kernel::abi::Inode;
 pub struct Node {
     pub inode: Inode,
     pub file: FileId,
+    /// A second inode for a file, good for one rename. No recall reaches it, so it is granted nothing.
+    pub is_stand_in: bool,
+    /// Where the kernel has its entry: a directory's only one, or the latest of a file's to be cached.
+    pub named: RefCell<Option<Named>>,
     pub size: Size,
     /// As last told, or `None` while the kernel has only seen made-up attributes.
     pub access: Cell<Option<Access>>,
@@ -40,6 +44,13 @@ pub struct Node {
     contents: OnceCell<Box<Contents>>,
 }
 
+#[derive(Clone)]
+pub struct Named {
+    pub parent: Inode,
+    pub name: Bytes,
+    pub until: Instant,
+}
+
 /// What the kernel checks permissions against.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Access {
@@ -52,8 +63,6 @@ pub struct Access {
 pub struct Directory {
     names: RefCell<Names>,
     pub listing: Listing,
-    /// Where the kernel has this directory's own entry.
-    pub named: RefCell<Option<(Inode, Bytes)>>,
     pub awaits_sweep: Cell<bool>,
     /// When its lock last left this node.
     pub recalled: Cell<Option<Instant>>,
@@ -123,34 +132,48 @@ impl Nodes {
 
     /// Counts a reply that names `file`.
     pub fn introduce(&mut self, file: FileId, kind: FileKind, size: u64) -> Rc<Node> {
-        let node = self.by_file.entry(file).or_insert_with(|| {
-            self.last_inode += 1;
-            let node = Rc::new(Node {
-                inode: Inode(self.last_inode),
-                file,
-                size: Size::new(size),
-                access: Cell::default(),
-                guesses: Cell::default(),
-                open_count: Cell::default(),
-                attributes_live: Cell::default(),
-                acl_unguarded: Cell::default(),
-                pages_live: Cell::default(),
-                lookups: Cell::default(),
-                directory: (kind == FileKind::Directory).then(Box::default),
-                contents: OnceCell::new(),
-            });
-            self.by_inode.insert(node.inode, node.clone());
-            node
+        if let Some(node) = self.find(file) {
+            node.lookups.update(|lookups| lookups + 1);
+            return node;
+        }
+        let node = self.add(file, kind, size, false);
+        self.by_file.insert(file, node.clone());
+        node
+    }
+
+    pub fn introduce_stand_in(&mut self, file: FileId, kind: FileKind, size: u64) -> Rc<Node> {
+        self.add(file, kind, size, true)
+    }
+
+    fn add(&mut self, file: FileId, kind: FileKind, size: u64, is_stand_in: bool) -> Rc<Node> {
+        self.last_inode += 1;
+        let node = Rc::new(Node {
+            inode: Inode(self.last_inode),
+            file,
+            is_stand_in,
+            named: RefCell::default(),
+            size: Size::new(size),
+            access: Cell::default(),
+            guesses: Cell::default(),
+            open_count: Cell::default(),
+            attributes_live: Cell::default(),
+            acl_unguarded: Cell::default(),
+            pages_live: Cell::default(),
+            lookups: Cell::new(1),
+            directory: (kind == FileKind::Directory).then(Box::default),
+            contents: OnceCell::new(),
         });
-        node.lookups.update(|lookups| lookups + 1);
-        node.clone()
+        self.by_inode.insert(node.inode, node.clone());
+        node
     }
 
     pub fn forget(&mut self, inode: Inode, lookups: u64) {
         let Some(node) = self.by_inode.get(&inode).filter(|_| inode != Inode::ROOT) else { return };
         node.lookups.update(|count| count.saturating_sub(lookups));
         if node.is_forgotten() {
-            self.by_file.remove(&node.file);
+            if !node.is_stand_in {
+                self.by_file.remove(&node.file);
+            }
             self.by_inode.remove(&inode);
         }
     }

@@ -12,7 +12,7 @@ use allmend_fs::KernelCache;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
-use super::nodes::Node;
+use super::nodes::{Named, Node};
 use super::pages::WHOLE_FILE;
 use super::{Cache, count};
 
@@ -27,11 +27,7 @@ impl KernelCache for Cache {
 
     fn recall_name(&self, dir: FileId) -> LocalBoxFuture<'static, ()> {
         self.recall_with(dir, async |cache, node| {
-            let Some((parent, name)) =
-                node.directory().and_then(|directory| directory.named.borrow().clone())
-            else {
-                return;
-            };
+            let Some(Named { parent, name, .. }) = node.named.borrow().clone() else { return };
             let Some(parent) = cache.nodes.borrow().get(parent) else { return };
             if parent.directory().is_some_and(|directory| directory.names().suspect_one(&name)) {
                 cache.expire_attributes(&parent).await;

@@ -6,6 +6,7 @@
 mod attributes;
 mod files;
 mod listings;
+mod moved;
 mod names;
 mod retries;
 mod xattrs;
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::Notify;
 
+use self::moved::LastFound;
 use self::retries::Retries;
 use crate::cache::nodes::Node;
 use crate::cache::{Cache, count};
@@ -36,6 +38,7 @@ pub struct Calls {
     open: RefCell<FxHashMap<u64, Rc<Open>>>,
     last_handle: Cell<u64>,
     retries: Retries,
+    last_found: LastFound,
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
     closing: Cell<bool>,
@@ -63,6 +66,7 @@ impl Calls {
             open: RefCell::default(),
             last_handle: Cell::default(),
             retries: Retries::default(),
+            last_found: LastFound::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
             closing: Cell::default(),

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use allmend_env::{Instant, now};
 use allmend_format::inode::{FileKind, PERMISSION_BITS};
 use allmend_fs::{Error, Lookup, NewFile, Rename};
 use rustix::io::Errno;
@@ -25,29 +26,51 @@ pub(super) fn new_file(request: &Request, kind: FileKind, mode: u32, umask: u32)
 impl Calls {
     pub(super) async fn lookup(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
         let name = request.take_name()?;
+        let (thread, arrived) = (request.header.thread, now());
         let retrying = self.retries.is_retrying(request);
-        let mut found = match self.fs.lookup(parent.file, &name).await.map_err(errno)? {
-            Lookup::Found(found) => found,
-            Lookup::Absent { valid_until } => {
-                return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
+        let mut stand_in = None;
+        let mut found = loop {
+            match self.fs.lookup(parent.file, &name).await.map_err(errno)? {
+                Lookup::Found(found)
+                    if stand_in.is_none() && self.seems_moved(found.file, parent, &name, thread, arrived) =>
+                {
+                    stand_in = Some(Box::pin(self.prepare_for_moved(found.file, parent, thread)).await);
+                }
+                Lookup::Found(found) => break found,
+                Lookup::Absent { valid_until } => {
+                    return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
+                }
             }
         };
+        let mut stand_in = stand_in == Some(true);
         let to_hold = retrying && found.kind != FileKind::Directory;
-        if found.attr.is_none() && !to_hold && may_guess(parent, found.kind) {
+        if found.attr.is_none() && !to_hold && !stand_in && may_guess(parent, found.kind) {
+            self.last_found.note(thread, found.file, parent.inode, name.clone());
             return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
         }
         if found.attr.is_none() || to_hold {
             let Some(held) = Box::pin(self.find_and_hold(parent, &name, found, request)).await? else {
                 return Err(Errno::NOENT);
             };
+            // It may be another file by now.
+            if !stand_in
+                && held.file != found.file
+                && self.seems_moved(held.file, parent, &name, thread, arrived)
+            {
+                stand_in = Box::pin(self.prepare_for_moved(held.file, parent, thread)).await;
+            }
             found = held;
         }
         let attr = found.attr.expect("a file that is held has its attributes");
+        if stand_in {
+            return Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)));
+        }
+        self.last_found.note(thread, found.file, parent.inode, name.clone());
         Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr)))
     }
 
     /// Opens what `name` stands for, however long that takes and however often it is replaced.
-    /// The name may have been recalled meanwhile, so the entry has no validity.
+    /// The name may have been recalled meanwhile, so the answer has no validity.
     async fn find_and_hold(
         &self,
         parent: &Node,
@@ -59,7 +82,8 @@ impl Calls {
             match self.fs.open(found.file).await {
                 Ok((handle, attr)) => {
                     self.retries.hold(request, handle);
-                    let valid_until = allmend_env::Instant::ZERO;
+                    let valid_until = Instant::ZERO;
+                    let attr = allmend_fs::Attr { valid_until, ..attr };
                     return Ok(Some(allmend_fs::Entry { attr: Some(attr), valid_until, ..found }));
                 }
                 Err(Error::Stale) => {}

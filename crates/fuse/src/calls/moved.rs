@@ -1,0 +1,107 @@
+//! Lookups that find a file which the kernel still has under another name.
+//!
+//! The kernel looks up both names of a rename before it sends it, and settles two cases by itself.
+//! If both names have one inode it reports success and sends nothing: so of two nodes that claim a
+//! frame by the same rename, both could win. And it cannot move a directory's entry to where the
+//! directory now is while any rename is under way, which gives `ESTALE`.
+//!
+//! So a renaming thread is told of a *stand-in*: a second inode for the same file, with no validity.
+//! The rename then always reaches the file system, which judges it under the locks. No request says
+//! which system call it is for; that comes from `/proc`, and is read only in these rare cases.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use allmend_env::{Instant, timeout};
+use allmend_format::FileId;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::Calls;
+use crate::cache::names::LATE_START_MAX;
+use crate::cache::nodes::{Named, Node};
+use crate::kernel::abi::Inode;
+
+const THREADS_MAX: usize = 8192;
+
+/// How long to wait for a directory's old entry to go. Somebody may hold its parent's lock.
+const DROP_WAIT_MAX: Duration = Duration::from_millis(50);
+
+/// What each thread's latest lookup found. In a rename, that is the source.
+#[derive(Default)]
+pub struct LastFound(RefCell<FxHashMap<u32, (FileId, Inode, Bytes)>>);
+
+impl LastFound {
+    pub fn note(&self, thread: u32, file: FileId, parent: Inode, name: Bytes) {
+        let mut threads = self.0.borrow_mut();
+        // Nothing tells us when a thread exits.
+        if threads.len() == THREADS_MAX {
+            threads.retain(|other, _| other.abs_diff(thread) < THREADS_MAX as u32 / 4);
+        }
+        threads.insert(thread, (file, parent, name));
+    }
+}
+
+impl Calls {
+    /// Whether `thread`, whose lookup `arrived` and has found `file`, may have met it under another name.
+    pub(super) fn seems_moved(
+        &self,
+        file: FileId,
+        parent: &Node,
+        name: &[u8],
+        thread: u32,
+        arrived: Instant,
+    ) -> bool {
+        let elsewhere = |directory: Inode, other: &[u8]| directory != parent.inode || other != name;
+        let Some(node) = self.cache.nodes.borrow().find(file) else { return false };
+        let still_cached =
+            |named: &Named| node.directory().is_some() || arrived < named.until + LATE_START_MAX;
+        node.named
+            .borrow()
+            .as_ref()
+            .is_some_and(|named| elsewhere(named.parent, &named.name) && still_cached(named))
+            || self
+                .last_found
+                .0
+                .borrow()
+                .get(&thread)
+                .is_some_and(|last| last.0 == file && elsewhere(last.1, &last.2))
+    }
+
+    /// Gets ready to tell `thread` of a file that seems to have moved. Returns whether it needs a stand-in.
+    pub(super) async fn prepare_for_moved(&self, file: FileId, parent: &Node, thread: u32) -> bool {
+        if tokio::task::spawn_blocking(move || is_renaming(thread)).await.unwrap_or(false) {
+            return true;
+        }
+        // Another thread may be renaming. An entry that is gone need not be moved.
+        let directory = self.cache.nodes.borrow().find(file).filter(|node| node.directory().is_some());
+        let old = directory.and_then(|node| node.named.borrow().clone());
+        if let Some(old) = old.filter(|old| old.parent != parent.inode) {
+            let _ = timeout(DROP_WAIT_MAX, self.cache.notifier.drop_name(old.parent, &old.name)).await;
+        }
+        false
+    }
+}
+
+fn is_renaming(thread: u32) -> bool {
+    const RENAMES: &[libc::c_long] = &[
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename,
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        libc::SYS_renameat,
+        libc::SYS_renameat2,
+    ];
+    // It waits for our answer, but may not have got as far as sleeping.
+    for _ in 0..10_000 {
+        let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+        if !call.starts_with("running") {
+            return call
+                .split(' ')
+                .next()
+                .and_then(|number| number.parse().ok())
+                .is_some_and(|number| RENAMES.contains(&number));
+        }
+        std::thread::sleep(Duration::from_micros(100));
+    }
+    false
+}
