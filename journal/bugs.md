@@ -9,3 +9,6 @@ What it was, what found it, and why earlier tests had not.
 - **Locks: a partition could refuse all grants until its keepers next changed.** A rebuild makes holders refuse older epochs; if it then lost to a slower takeover from an older view, nobody told the winner. Found by the spin model's liveness check (one keeper, two failures and a return) before the code had ever run; 600 random seeds do not reach it. Test: `an_epoch_that_overtook_a_rebuild_grants_nothing_and_is_renewed`.
 - **Locks: a refused `try_lock` could leave an entry in the table for good.** The keeper assumed that a suspected creator held its key, refused the try, and so never asked. Found by the campaign's check that nothing is left, in 1 of 4,000 seeds; it needs a wrong suspicion, a forgotten key and no later request. Test: `a_refused_try_for_a_suspects_born_key_leaves_nothing_behind`.
 - **Locks: a peer's claim that the current epoch was outdated stalled the partition until the next view.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.
+- **FUSE: a rename returned success and did nothing.** Another node's identical rename came between the kernel's two lookups, so both names had one inode and the kernel never sent the request. Found by `allmend torture` with no fault at all; no earlier test had two nodes race the *same* rename. Test: `a_claim_by_the_same_rename_has_exactly_one_winner`.
+- **FUSE: a cached name was trusted on the word of a directory's holder.** Such an answer comes without the lock, so no recall followed and the name stayed after it was renamed. Found by `a_name_made_or_moved_here_follows_changes_elsewhere` when holders were added; the simulator has no kernel.
+- **FUSE: a follower of a growing file read short.** The kernel discards the size in a reply that an invalidation has overtaken. Foreseen, but the first remedy (storing no bytes at the end) does nothing; found by racing a reader against appends. Test: `followers_of_a_growing_file_never_fall_behind_a_confirmed_append`.

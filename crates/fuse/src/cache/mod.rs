@@ -218,7 +218,7 @@ impl Cache {
             (_, Some(target)) if exchanged => self.arrived(from, target),
             (Some(source), _) if !exchanged => {
                 let absent = names::Told { belief: Belief::Absent, ..source };
-                from.0.directory().inspect(|directory| directory.names().trust(from.1, absent));
+                from.0.directory().inspect(|directory| directory.names().suspect(from.1, absent));
             }
             _ => {}
         }

@@ -71,8 +71,13 @@ impl Names {
     /// Notes that this node made or removed a name, which replaces whatever the kernel had.
     /// The old entry's deadline stands, since it is in use until the caller has acted on our reply.
     pub fn changed(&mut self, name: Bytes, belief: Belief, until: Option<Instant>) {
-        if let Some(until) = self.take(&name).map(|old| old.until).max(until) {
-            self.trust(name, Told { belief, until });
+        match (self.take(&name), until) {
+            (old, Some(until)) => {
+                self.trust(name, Told { belief, until: old.map_or(until, |old| old.until.max(until)) })
+            }
+            // The directory's holder may have done it for us, and then no recall is coming.
+            (Some(old), None) => self.suspect(name, Told { belief, ..old }),
+            (None, None) => {}
         }
     }
 
@@ -80,7 +85,7 @@ impl Names {
         self.trusted.remove(name).or_else(|| self.suspect.remove(name).map(|suspect| suspect.told))
     }
 
-    pub fn trust(&mut self, name: Bytes, told: Told) {
+    fn trust(&mut self, name: Bytes, told: Told) {
         self.trusted.insert(name, told);
     }
 

@@ -1,25 +1,22 @@
 //! Reading and changing attributes. Reading a directory's is also the gate to its cached names.
 
-use std::time::Duration;
-
 use allmend_env::{Instant, now, timeout, wall_clock, yield_now};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
 use allmend_fs::{Lookup, SetAttr};
+use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::join_all;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use super::{Answer, Calls, errno};
-use crate::cache::names::Belief;
+use crate::cache::names::{Belief, LATE_START_MAX};
 use crate::cache::nodes::{Directory, Node};
 use crate::cache::{belief, count};
 use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
-
-/// How long a drop is waited for even though the name should have timed out by now.
-const DROP_WAIT_MIN: Duration = Duration::from_millis(20);
 
 const CHECKS_PER_TURN: usize = 256;
 
@@ -50,41 +47,44 @@ impl Calls {
     async fn clear_suspects(&self, node: &Node, directory: &Directory) {
         let counters = &self.cache.counters;
         let suspects = directory.names().suspects();
-        let mut false_names = Vec::new();
-        for (index, (name, believed)) in suspects.into_iter().enumerate() {
+        let check = async |(name, believed): (Bytes, Belief)| {
             count(&counters.names_checked);
-            let (truth, lasts) = self.truth(node, &name, believed).await;
+            let (truth, until) = self.truth(node, &name, believed).await;
             let drop = || {
                 count(&counters.names_dropped);
                 self.cache.notifier.drop_name(node.inode, &name).boxed_local()
             };
-            if let Some((dropping, until)) = directory.names().judge(&name, truth, lasts, drop) {
-                false_names.push((name, dropping, until.max(now() + DROP_WAIT_MIN)));
-            }
-            if (index + 1) % CHECKS_PER_TURN == 0 {
+            let (dropping, until) = directory.names().judge(&name, truth, until > now(), drop)?;
+            Some((name, dropping, until))
+        };
+        let mut false_names = Vec::new();
+        for (index, batch) in suspects.chunks(CHECKS_PER_TURN).enumerate() {
+            if index > 0 {
                 yield_now().await;
             }
+            // Side by side, since each may be a question to the directory's holder.
+            false_names.extend(join_all(batch.iter().cloned().map(&check)).await.into_iter().flatten());
         }
         for (name, dropping, until) in false_names {
             // A drop needs the directory's lock in the kernel, which this very caller may hold.
-            match timeout(until.saturating_duration_since(now()), dropping).await {
+            match timeout((until + LATE_START_MAX).saturating_duration_since(now()), dropping).await {
                 Ok(()) => directory.names().forget_if_dropped(&name),
                 Err(_) => count(&counters.names_waited_out),
             }
         }
     }
 
-    /// What a name stands for, and whether a recall is sure to come before that changes.
-    async fn truth(&self, parent: &Node, name: &[u8], believed: Belief) -> (Belief, bool) {
-        let unknown = (Belief::Either, false);
+    /// What a name stands for, and until when a recall is sure to come before that changes.
+    async fn truth(&self, parent: &Node, name: &[u8], believed: Belief) -> (Belief, Instant) {
+        let unknown = (Belief::Either, Instant::ZERO);
         match believed {
             Belief::Either => unknown,
             Belief::Directory(_) => match self.fs.lookup(parent.file, name).await {
-                Ok(Lookup::Found(entry)) => (belief(&entry), entry.valid_until > now()),
+                Ok(Lookup::Found(entry)) => (belief(&entry), entry.valid_until),
                 _ => unknown,
             },
             Belief::Absent | Belief::File(_) => match self.fs.resolve(parent.file, name).await {
-                Ok((file, _)) => (file.map_or(Belief::Absent, Belief::File), true),
+                Ok((file, until)) => (file.map_or(Belief::Absent, Belief::File), until),
                 Err(_) => unknown,
             },
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::names::new_file;
-use super::{Answer, Calls, Open, errno};
+use super::{Answer, Calls, Open, OpenFile, errno};
 use crate::cache::nodes::Node;
 use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::{
@@ -79,7 +79,7 @@ impl Calls {
         let mut flags = opened::KEEP_CACHE;
         flags |= if direct { opened::DIRECT_IO } else { 0 };
         flags |= if writable || has(open_flags, libc::O_TRUNC) { 0 } else { opened::NOFLUSH };
-        self.opened(node, Open { handle, flags, writable })
+        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable })))
     }
 
     /// Waits for the pages of mappings that the kernel believes it has written.
@@ -150,7 +150,7 @@ impl Calls {
     async fn write_mapped(
         &self,
         node: &Node,
-        open: &Open,
+        open: &OpenFile,
         offset: u64,
         mut data: Bytes,
     ) -> Result<(), Errno> {

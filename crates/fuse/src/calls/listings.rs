@@ -16,15 +16,19 @@ const ALIGNMENT: usize = 8;
 impl Calls {
     pub(super) async fn opendir(&self, node: &Node) -> Answer {
         let directory = node.directory().ok_or(Errno::NOTDIR)?;
-        let (handle, attr) = self.fs.open(node.file).await.map_err(errno)?;
+        // Unlike opening it, this leaves a busy directory's lock with its holder.
+        let attr = self.fs.getattr(node.file).await.map_err(errno)?;
         let flags = directory.listing.open(!attr.contended && attr.valid_until > now());
-        Ok(Reply::small(self.opened(node, Open { handle, flags, writable: false })))
+        Ok(Reply::small(self.opened(node, Open::Directory { flags })))
     }
 
     pub(super) async fn readdir(&self, node: &Node, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, .. } = request.take()?;
         let directory = node.directory().ok_or(Errno::NOTDIR)?;
-        directory.listing.heard_from(self.handle(handle)?.flags);
+        let Some(&Open::Directory { flags }) = self.open.borrow().get(&handle) else {
+            return Err(Errno::BADF);
+        };
+        directory.listing.heard_from(flags);
         let mut page = Vec::with_capacity(size as usize);
         let add = |listed: Listed<'_>| {
             let end = page.len() + (size_of::<Dirent>() + listed.name.len()).next_multiple_of(ALIGNMENT);
@@ -42,7 +46,10 @@ impl Calls {
             page.resize(end, 0);
             true
         };
-        self.fs.list(node.file, offset, add).await.map_err(errno)?;
+        if self.fs.list(node.file, offset, add).await.map_err(errno)? <= now() {
+            // No recall is coming for what the kernel keeps of this.
+            directory.listing.recall();
+        }
         Ok(Reply::Data(page.into()))
     }
 }

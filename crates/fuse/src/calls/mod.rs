@@ -35,7 +35,7 @@ pub struct Calls {
     fs: Rc<Fs>,
     cache: Rc<Cache>,
     features: u64,
-    open: RefCell<FxHashMap<u64, Rc<Open>>>,
+    open: RefCell<FxHashMap<u64, Open>>,
     last_handle: Cell<u64>,
     retries: Retries,
     last_found: LastFound,
@@ -45,8 +45,12 @@ pub struct Calls {
     all_answered: Notify,
 }
 
-/// An open file or directory.
-struct Open {
+enum Open {
+    File(Rc<OpenFile>),
+    Directory { flags: u32 },
+}
+
+struct OpenFile {
     handle: Handle,
     /// What the kernel was told about caching it.
     flags: u32,
@@ -177,21 +181,28 @@ impl Calls {
     fn opened(&self, node: &Node, open: Open) -> OpenOut {
         node.open_count.update(|count| count + 1);
         self.last_handle.update(|handle| handle + 1);
-        let reply = OpenOut { handle: self.last_handle.get(), flags: open.flags, ..Default::default() };
-        self.open.borrow_mut().insert(reply.handle, Rc::new(open));
+        let flags = match &open {
+            Open::File(file) => file.flags,
+            Open::Directory { flags } => *flags,
+        };
+        let reply = OpenOut { handle: self.last_handle.get(), flags, ..Default::default() };
+        self.open.borrow_mut().insert(reply.handle, open);
         reply
     }
 
-    fn handle(&self, handle: u64) -> Result<Rc<Open>, Errno> {
-        self.open.borrow().get(&handle).cloned().ok_or(Errno::BADF)
+    fn handle(&self, handle: u64) -> Result<Rc<OpenFile>, Errno> {
+        match self.open.borrow().get(&handle) {
+            Some(Open::File(file)) => Ok(file.clone()),
+            _ => Err(Errno::BADF),
+        }
     }
 
     fn release(&self, node: &Node, request: &mut Request) -> Answer {
         let release: ReleaseIn = request.take()?;
         let open = self.open.borrow_mut().remove(&release.handle).ok_or(Errno::BADF)?;
         node.open_count.update(|count| count - 1);
-        if let Some(directory) = node.directory() {
-            directory.listing.close(open.flags);
+        if let (Some(directory), Open::Directory { flags }) = (node.directory(), open) {
+            directory.listing.close(flags);
         }
         Ok(Reply::Empty)
     }
