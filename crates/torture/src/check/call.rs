@@ -43,7 +43,8 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
         judge(Promise::NoError, !op.failed());
     }
 
-    if life.troubled_by(op.start) {
+    // Writing a frame is several calls, each of which is also recorded by itself.
+    if life.troubled_by(op.start) || matches!((op.object, op.call), (Object::Frame(_), Call::Set(_))) {
         return;
     }
     let healthy_until = op.end.min(life.troubled.unwrap_or(op.end));
