@@ -61,7 +61,8 @@ impl Lock {
         })
     }
 
-    pub(crate) fn key(self) -> Key {
+    /// The key that stands for it.
+    pub fn key(self) -> Key {
         let plain = |space, id| Key { space, id, serial: 0, born: None };
         let born = |space, file: FileId| Key {
             space,

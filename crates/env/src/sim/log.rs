@@ -14,7 +14,10 @@ impl FormatTime for TimeAndHost {
 }
 
 pub(super) fn start() -> Option<DefaultGuard> {
-    let filter = std::env::var("ALLMEND_SIM_LOG").ok()?;
+    std::env::var("ALLMEND_SIM_LOG").ok().map(|filter| start_with(&filter))
+}
+
+pub(super) fn start_with(filter: &str) -> DefaultGuard {
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(TimeAndHost).with_ansi(false);
-    Some(tracing::subscriber::set_default(log.with_test_writer().finish()))
+    tracing::subscriber::set_default(log.with_test_writer().finish())
 }

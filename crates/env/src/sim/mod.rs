@@ -40,7 +40,7 @@ use crate::Bug;
 /// One simulation. While it exists, all that this thread asks of the crate is simulated.
 pub struct Sim {
     // Also keeps the simulation on its thread.
-    _log: Option<tracing::subscriber::DefaultGuard>,
+    log: Option<tracing::subscriber::DefaultGuard>,
     _not_send: std::marker::PhantomData<*const ()>,
 }
 
@@ -48,7 +48,12 @@ impl Sim {
     /// Starts a simulation. Panics if this thread already has one.
     pub fn new(seed: u64) -> Self {
         world::install(World::new(seed));
-        Self { _log: log::start(), _not_send: std::marker::PhantomData }
+        Self { log: log::start(), _not_send: std::marker::PhantomData }
+    }
+
+    /// Prints what passes the `tracing` filter `filter`, unless `$ALLMEND_SIM_LOG` already names one.
+    pub fn print_log(&mut self, filter: &str) {
+        self.log.get_or_insert_with(|| log::start_with(filter));
     }
 
     /// Runs the simulation until `future` is done. The future has a host of its own, called `main`.

@@ -1,0 +1,196 @@
+//! What is done to the cluster: blows in the middle of a rush, and faults at failpoints.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim::{self, Fault, Host};
+use allmend_env::{sleep, spawn};
+use allmend_fs::Lock;
+use rustc_hash::FxHashMap;
+
+use crate::dice::{self, one_in, pick, pick_any, up_to_ms};
+use crate::farm::Farm;
+use crate::scenario::Weather;
+
+/// Within a lease, past it, and long enough to be fenced and recovered.
+const OUTAGES_MS: &[u64] = &[30, 400, 1200, 5000, 6000];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    Kill,
+    PowerOff,
+    KillTwo,
+    /// Every node, and half the time the disk too.
+    KillAll,
+    Unmount,
+    Pause,
+    Partition,
+    CutLink,
+    CutFromDisk,
+    BreakConnections,
+    RestartDisk,
+    StallDisk,
+    StepClock,
+}
+
+impl Blow {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::PowerOff => "power off",
+            Self::KillTwo => "kill two nodes",
+            Self::KillAll => "total crash",
+            Self::Unmount => "unmount and mount",
+            Self::Pause => "pause",
+            Self::Partition => "partition",
+            Self::CutLink => "cut one link, one way",
+            Self::CutFromDisk => "cut from the disk",
+            Self::BreakConnections => "broken connection",
+            Self::RestartDisk => "disk restart",
+            Self::StallDisk => "disk stall",
+            Self::StepClock => "step of the time of day",
+        }
+    }
+}
+
+impl Farm {
+    /// Rings the rushes in and strikes while they last.
+    pub async fn storm(self: &Rc<Self>) {
+        self.disk.set_faults(self.scenario.disk.clone());
+        sim::set_network(self.scenario.network.clone());
+        self.aim_at_failpoints();
+        let blows_in_four = pick(&[1, 2, 4]);
+        for _ in 0..self.scenario.rushes {
+            self.bell.notify_waiters();
+            // Time passes only where tasks wait, so this lands on any await of the calls under way.
+            sleep(up_to_ms(&[2, 8, 30])).await;
+            if dice::below(4) < blows_in_four {
+                self.strike(dice::weighted(&self.scenario.blows));
+            }
+            sleep(up_to_ms(&[self.scenario.rest_ms, 2 * self.scenario.rest_ms])).await;
+            if one_in(8) {
+                self.strike(dice::weighted(&self.scenario.blows));
+            }
+        }
+    }
+
+    /// Ends every fault.
+    pub fn calm(&self) {
+        self.is_calm.set(true);
+        self.bell.notify_waiters();
+        sim::on_failpoint(|_, _| None);
+        sim::mend_all();
+        sim::set_network(Default::default());
+        self.hosts.iter().for_each(|host| host.resume());
+        self.disk.set_faults(Default::default());
+        self.disk.stall(Duration::ZERO);
+        self.start_disk();
+    }
+
+    /// Half the time, the node that holds a common directory: the others are then waiting on it.
+    fn victim(&self) -> Host {
+        let holders = self.holders(Lock::File(pick(&self.layout().commons).known.id));
+        match pick_any(holders).filter(|_| one_in(2)) {
+            Some((mount, _)) => self.mounts.borrow()[mount].host,
+            None => pick(&self.hosts),
+        }
+    }
+
+    fn strike(self: &Rc<Self>, blow: Blow) {
+        let (host, disk, outage) = (self.victim(), self.disk.host(), up_to_ms(OUTAGES_MS));
+        let other =
+            pick_any(self.hosts.iter().copied().filter(|other| *other != host)).expect("there are two");
+        if !host.is_running() {
+            return;
+        }
+        tracing::info!("fault: {blow:?} (of {}, {}, {outage:?})", host.name(), other.name());
+        self.count_fault(blow.name(), 1);
+        match blow {
+            Blow::Kill => host.kill(),
+            Blow::PowerOff => host.power_off(),
+            Blow::KillTwo => [host, other].into_iter().for_each(Host::kill),
+            Blow::KillAll => {
+                self.hosts.iter().for_each(|host| host.kill());
+                if one_in(2) {
+                    self.crash_disk(outage / 8);
+                }
+            }
+            Blow::Unmount => {
+                self.running().iter().filter(|it| it.host == host).for_each(|it| it.tell_to_leave(self));
+            }
+            Blow::Pause => {
+                host.pause();
+                after(outage, move || host.resume());
+            }
+            Blow::Partition => {
+                let side: Vec<_> =
+                    self.hosts.iter().filter(|it| **it != other && one_in(3)).chain([&host]).collect();
+                let rest = self.hosts.iter().filter(|it| !side.contains(it));
+                let links: Vec<_> = rest.flat_map(|a| side.iter().map(|b| (*a, **b))).collect();
+                let back = links.iter().map(|(a, b)| (*b, *a)).collect();
+                let ways = pick(&[0..2, 0..2, 0..1, 1..2]);
+                cut([links, back][ways].concat(), outage);
+            }
+            Blow::CutLink => cut(vec![(host, other)], outage),
+            Blow::CutFromDisk => {
+                cut([(host, disk), (disk, host)][pick(&[0..2, 0..1, 1..2])].to_vec(), outage)
+            }
+            Blow::BreakConnections => sim::break_connections(host, pick(&[other, other, disk])),
+            Blow::RestartDisk => self.crash_disk(outage),
+            Blow::StallDisk => self.disk.stall(outage),
+            Blow::StepClock => host.step_wall_clock(pick(&[-3600, -2, 2, 3600])),
+        }
+    }
+
+    fn crash_disk(self: &Rc<Self>, outage: Duration) {
+        self.before_disk_restart();
+        if one_in(4) {
+            self.disk.power_off()
+        } else {
+            self.disk.crash()
+        }
+        let farm = self.clone();
+        after(outage, move || farm.start_disk());
+    }
+
+    fn start_disk(&self) {
+        if !self.disk.host().is_running() {
+            self.disk.restart();
+        }
+    }
+
+    /// A step that is seldom passed is struck about as often as one that is passed all the time.
+    fn aim_at_failpoints(self: &Rc<Self>) {
+        let Some(rarity) = self.scenario.failpoint_one_in else { return };
+        let (farm, passes) = (self.clone(), RefCell::new(FxHashMap::<&str, u64>::default()));
+        sim::on_failpoint(move |_, step| {
+            let passes = *passes.borrow_mut().entry(step).and_modify(|passes| *passes += 1).or_insert(1);
+            if !one_in(rarity * passes) {
+                return None;
+            }
+            let faults = [
+                (4, ("kill at a failpoint", Fault::Kill)),
+                (1, ("power off at a failpoint", Fault::PowerOff)),
+                (3, ("pause at a failpoint", Fault::PauseFor(up_to_ms(OUTAGES_MS)))),
+                (4, ("one task held at a failpoint", Fault::Delay(up_to_ms(&[5, 100, 1500])))),
+            ];
+            let (kind, fault) =
+                dice::weighted(&faults[..if farm.scenario.weather == Weather::Storm { 4 } else { 2 }]);
+            farm.count_fault(kind, 1);
+            Some(fault)
+        });
+    }
+}
+
+fn after(delay: Duration, action: impl FnOnce() + 'static) {
+    spawn(async move {
+        sleep(delay).await;
+        action();
+    });
+}
+
+fn cut(links: Vec<(Host, Host)>, outage: Duration) {
+    links.iter().for_each(|(from, to)| sim::cut(*from, *to));
+    after(outage, move || links.iter().for_each(|(from, to)| sim::mend(*from, *to)));
+}

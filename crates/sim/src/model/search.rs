@@ -1,0 +1,222 @@
+//! Looks for an order of a subject's calls in which each takes effect at one moment while it ran.
+//!
+//! A change by a node that died may be *kept* or *doomed*. A doomed change goes only into that
+//! node's private view, which is dropped when the node is recovered. Until then every other node's
+//! answer must fit with and without it. So a loss passes only if nobody else saw the change, nobody
+//! missed it while its node could still answer, and no `close` or sync covered it.
+
+use std::fmt::Write;
+use std::rc::Rc;
+
+use rustc_hash::FxHashSet;
+
+use super::{Outcome, Role, State, Step};
+
+/// A search that has given up this many dead ends gives up altogether, and the seed fails.
+const DEAD_ENDS_MAX: usize = 1_000_000;
+
+/// How many calls before the inexplicable one are told.
+const STORY_CALLS: usize = 40;
+
+/// A moment of the history. No two things happen at the same one.
+pub type Tick = u64;
+
+pub struct Call<'a, Op> {
+    pub op: &'a Op,
+    pub outcome: &'a Outcome,
+    pub mount: usize,
+    pub began: Tick,
+    pub ended: Option<Tick>,
+    /// When its node was known to be recovered, if it died.
+    pub buried: Option<Tick>,
+    /// False if it must have become durable by itself before its node died.
+    pub is_losable: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Point {
+    Begin(usize),
+    Deadline(usize),
+    Burial(usize),
+}
+
+/// One way in which things may have gone up to a point.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct World<S> {
+    point: usize,
+    /// The calls that have begun and not taken effect.
+    open: Vec<usize>,
+    kept: Rc<S>,
+    /// What each mount with doomed changes sees.
+    views: Vec<(usize, Rc<S>)>,
+}
+
+struct Search<'a, S: State> {
+    calls: &'a [Call<'a, S::Op>],
+    points: Vec<Point>,
+    /// Whether a node loses only its last changes. No document says so, but it is the quickest guess.
+    loses_in_order: bool,
+}
+
+/// Fails with the story of the first call that no order explains. `label` says who made a call and when.
+pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> String) -> Result<(), String> {
+    let mut points = Vec::new();
+    for (index, call) in calls.iter().enumerate() {
+        let burial = call.buried.unwrap_or(Tick::MAX);
+        if call.began > burial && S::role(call.op, call.outcome) != Role::Confirmation {
+            match call.outcome {
+                Outcome::Unanswered => continue,
+                _ => return Err(format!("answered after its recovery: {} {:?}", label(index), call.op)),
+            }
+        }
+        points.push((call.began.min(burial), Point::Begin(index)));
+        points.push((call.ended.unwrap_or(burial).min(burial), Point::Deadline(index)));
+        points.extend(call.buried.map(|tick| (tick, Point::Burial(call.mount))));
+    }
+    points.sort_unstable();
+    points.dedup();
+    let points = points.into_iter().map(|(_, point)| point).collect();
+    let mut search = Search::<S> { calls, points, loses_in_order: true };
+    let Err(story) = search.run(&label) else { return Ok(()) };
+    search.loses_in_order = false;
+    search.run(&label).map_err(|_| story)
+}
+
+impl<S: State> Search<'_, S> {
+    /// Depth first. A call takes effect only when its own end, or another's, forces the choice.
+    fn run(&self, label: impl Fn(usize) -> String) -> Result<(), String> {
+        let start = World { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new() };
+        let Some(first) = self.advance(start) else { return Ok(()) };
+        let (mut furthest, mut path, mut dead_ends) = (first.clone(), vec![(first, 0)], FxHashSet::default());
+        while let Some((world, tried)) = path.last_mut().filter(|_| dead_ends.len() < DEAD_ENDS_MAX) {
+            *tried += 1;
+            if *tried > 2 * world.open.len() + 1 {
+                if world.point > furthest.point {
+                    furthest = world.clone();
+                }
+                dead_ends.extend(path.pop().map(|(world, _)| world));
+            } else if let Some(chosen) = self.choose(world, *tried - 1) {
+                let Some(next) = self.advance(chosen) else { return Ok(()) };
+                if dead_ends.is_empty() || !dead_ends.contains(&next) {
+                    path.push((next, 0));
+                }
+            }
+        }
+        Err(self.story(&furthest, path.is_empty(), label))
+    }
+
+    /// Goes on to the next deadline of a call that is still open. `None` at the end of the history.
+    fn advance(&self, mut world: World<S>) -> Option<World<S>> {
+        self.close_observations(&mut world);
+        loop {
+            match *self.points.get(world.point)? {
+                Point::Begin(index) if self.is_observed(&world, index) => {}
+                Point::Begin(index) => world.open.push(index),
+                Point::Deadline(index) if world.open.contains(&index) => return Some(world),
+                Point::Deadline(_) => {}
+                Point::Burial(mount) => {
+                    world.bury(mount);
+                    self.close_observations(&mut world);
+                }
+            }
+            world.point += 1;
+        }
+    }
+
+    fn close_observations(&self, world: &mut World<S>) {
+        world.open = world.open.iter().copied().filter(|index| !self.is_observed(world, *index)).collect();
+    }
+
+    fn is_observed(&self, world: &World<S>, index: usize) -> bool {
+        let call = &self.calls[index];
+        let agrees = |state: &S| matches!(state.step(call.op, call.outcome), Step::Same);
+        match (S::role(call.op, call.outcome), world.view(call.mount)) {
+            (Role::Change, _) => false,
+            (Role::Confirmation, view) => view.is_none_or(|view| world.kept.upholds(view, call.op)),
+            (Role::Observation, Some(view)) => agrees(view),
+            (Role::Observation, None) => {
+                agrees(&world.kept) && world.views.iter().all(|view| agrees(&view.1))
+            }
+        }
+    }
+
+    /// The `choice`th way on: to keep an open call, the due one first; to doom one; or to drop the due one.
+    fn choose(&self, world: &World<S>, choice: usize) -> Option<World<S>> {
+        let Point::Deadline(due) = self.points[world.point] else { unreachable!("choices are forced") };
+        let (count, first) = (world.open.len(), world.open.iter().position(|index| *index == due)?);
+        let index = world.open[(first + choice) % count];
+        let call = &self.calls[index];
+        let mut next = world.clone();
+        next.open.retain(|open| *open != index);
+        match choice / count {
+            _ if S::role(call.op, call.outcome) == Role::Confirmation => return None,
+            0 if self.loses_in_order && world.view(call.mount).is_some() => return None,
+            0 => next.keep(call)?,
+            1 if call.is_losable && call.buried.is_some() => next.doom(call)?,
+            2 if matches!(call.outcome, Outcome::Unanswered) => {}
+            _ => return None,
+        }
+        Some(next)
+    }
+
+    fn story(&self, world: &World<S>, is_certain: bool, label: impl Fn(usize) -> String) -> String {
+        let Point::Deadline(due) = self.points[world.point] else { unreachable!("choices are forced") };
+        let mut story = match is_certain {
+            true => "no order of these calls explains the one marked\n".to_owned(),
+            false => "the search found no order in time; it got as far as the call marked\n".to_owned(),
+        };
+        let begun = self.points[..world.point].iter().filter_map(|point| match point {
+            Point::Begin(index) => Some(*index),
+            _ => None,
+        });
+        let begun: Vec<_> = begun.collect();
+        for (rank, index) in begun.iter().enumerate() {
+            if rank + STORY_CALLS >= begun.len() || world.open.contains(index) {
+                let (Call { op, outcome, .. }, mark) =
+                    (&self.calls[*index], if *index == due { '>' } else { ' ' });
+                _ = writeln!(story, "{mark} {} {op:?}: {outcome:?}", label(*index));
+            }
+        }
+        story + &format!("the best guess at the state before it: {:?}", world.kept)
+    }
+}
+
+impl<S: State> World<S> {
+    fn view(&self, mount: usize) -> Option<&Rc<S>> {
+        self.views.iter().find(|(owner, _)| *owner == mount).map(|(_, view)| view)
+    }
+
+    fn states(&mut self) -> impl Iterator<Item = &mut Rc<S>> {
+        self.views.iter_mut().map(|(_, view)| view).chain([&mut self.kept])
+    }
+
+    fn keep(&mut self, call: &Call<'_, S::Op>) -> Option<()> {
+        for state in self.states() {
+            match state.step(call.op, call.outcome) {
+                Step::Impossible => return None,
+                Step::Same => {}
+                Step::Becomes(next) => *state = Rc::new(next),
+            }
+        }
+        Some(())
+    }
+
+    fn doom(&mut self, call: &Call<'_, S::Op>) -> Option<()> {
+        let before = self.view(call.mount).unwrap_or(&self.kept);
+        let Step::Becomes(mut view) = before.step(call.op, call.outcome) else { return None };
+        view.note_loss(before, call.op);
+        self.views.retain(|(owner, _)| *owner != call.mount);
+        self.views.push((call.mount, Rc::new(view)));
+        Some(())
+    }
+
+    fn bury(&mut self, mount: usize) {
+        let Some(lost) = self.view(mount).cloned() else { return };
+        self.views.retain(|(owner, _)| *owner != mount);
+        for state in self.states() {
+            if let Some(scarred) = state.scarred_by(&lost) {
+                *state = Rc::new(scarred);
+            }
+        }
+    }
+}
