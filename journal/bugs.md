@@ -16,3 +16,4 @@ What it was, what found it, and why earlier tests had not.
 - **Initiator: on Linux's LIO a fenced session could write again.** LIO checks writes by initiator name, and every session had the same one. Found by `scripts/test-against-lio`; our own target follows the standard and goes by ISID too. Test: `a_preempted_initiator_is_refused_and_the_other_goes_on`.
 - **Initiator: on LIO, every write failed, and so did a login with a secret.** It rejects FUA when it has no cache, and CHAP at discovery when it has no secret for that. Found by the same script; our target and tgt accept FUA. Test: `data_of_every_size_comes_back_with_hundreds_of_commands_waiting`.
 - **Disk: data out of order closed the connection instead of failing its command.** Found by libiscsi's `iSCSIdatasn`; our initiator sends the disk only immediate data. Test: `libiscsi_accepts_its_transport`.
+- **FUSE: a rename over one name of a hard-linked file left its cached link count.** The kernel expired the stand-in's attributes and not the file's own. Found by pjdfstest; our tests of links were all across nodes, where a recall hides it. Test: `replacing_one_name_of_a_file_shows_at_once_under_its_other`.

@@ -197,6 +197,16 @@ fn a_directory_that_another_node_moved_can_be_moved_on() {
 }
 
 #[test]
+fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; touch new replaced; ln replaced other");
+    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 2);
+    fs::rename(farm.path(0, "new"), farm.path(0, "replaced")).unwrap();
+    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 1);
+    farm.finish();
+}
+
+#[test]
 fn a_file_unlinked_while_open_elsewhere_lives_until_it_is_closed() {
     let farm = Farm::new(3);
     let free_bytes = farm.node(0).free_bytes();

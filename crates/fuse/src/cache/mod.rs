@@ -235,7 +235,6 @@ impl Cache {
             directory.names().suspect_one(name);
             directory.listing.recall();
         }
-        self.try_expire_attributes(&node);
     }
 
     fn arrived(&self, (parent, name): (&Rc<Node>, Bytes), told: names::Told) {

@@ -76,7 +76,7 @@ impl Cache {
 
     /// If the kernel knows no such inode, then either it is about to say that it has forgotten
     /// it, or it has yet to act on the reply that names it. Only asking again can tell.
-    async fn expire_attributes(&self, node: &Node) {
+    pub async fn expire_attributes(&self, node: &Node) {
         while !self.try_expire_attributes(node) && !node.is_forgotten() && !self.unmounted.get() {
             sleep(RETRY).await;
         }

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::Notify;
 
-use self::moved::LastFound;
+use self::moved::Threads;
 use self::retries::Retries;
 use crate::cache::nodes::Node;
 use crate::cache::{Cache, count};
@@ -38,7 +38,7 @@ pub struct Calls {
     open: RefCell<FxHashMap<u64, Open>>,
     last_handle: Cell<u64>,
     retries: Retries,
-    last_found: LastFound,
+    threads: Threads,
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
     closing: Cell<bool>,
@@ -70,7 +70,7 @@ impl Calls {
             open: RefCell::default(),
             last_handle: Cell::default(),
             retries: Retries::default(),
-            last_found: LastFound::default(),
+            threads: Threads::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
             closing: Cell::default(),

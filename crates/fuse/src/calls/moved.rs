@@ -9,7 +9,7 @@
 //! The rename then always reaches the file system, which judges it under the locks. No request says
 //! which system call it is for; that comes from `/proc`, and is read only in these rare cases.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
 use allmend_env::{Instant, timeout};
@@ -27,18 +27,34 @@ const THREADS_MAX: usize = 8192;
 /// How long to wait for a directory's old entry to go. Somebody may hold its parent's lock.
 const DROP_WAIT_MAX: Duration = Duration::from_millis(50);
 
-/// What each thread's latest lookup found. In a rename, that is the source.
+/// What each thread has looked up lately.
 #[derive(Default)]
-pub struct LastFound(RefCell<FxHashMap<u32, (FileId, Inode, Bytes)>>);
+pub struct Threads(RefCell<FxHashMap<u32, Thread>>);
 
-impl LastFound {
-    pub fn note(&self, thread: u32, file: FileId, parent: Inode, name: Bytes) {
+#[derive(Default)]
+struct Thread {
+    /// What its latest lookup found. In a rename, that is the source.
+    last_found: Option<(FileId, Inode, Bytes)>,
+    /// The files for which its rename has been given stand-ins.
+    stood_in_for: Vec<FileId>,
+}
+
+impl Threads {
+    pub fn found(&self, thread: u32, file: FileId, parent: Inode, name: Bytes) {
+        self.get(thread).last_found = Some((file, parent, name));
+    }
+
+    pub fn stood_in(&self, thread: u32, file: FileId) {
+        self.get(thread).stood_in_for.push(file);
+    }
+
+    fn get(&self, thread: u32) -> RefMut<'_, Thread> {
         let mut threads = self.0.borrow_mut();
         // Nothing tells us when a thread exits.
         if threads.len() == THREADS_MAX {
             threads.retain(|other, _| other.abs_diff(thread) < THREADS_MAX as u32 / 4);
         }
-        threads.insert(thread, (file, parent, name));
+        RefMut::map(threads, |threads| threads.entry(thread).or_default())
     }
 }
 
@@ -60,12 +76,17 @@ impl Calls {
             .borrow()
             .as_ref()
             .is_some_and(|named| elsewhere(named.parent, &named.name) && still_cached(named))
-            || self
-                .last_found
-                .0
-                .borrow()
-                .get(&thread)
+            || (self.threads.get(thread).last_found.as_ref())
                 .is_some_and(|last| last.0 == file && elsewhere(last.1, &last.2))
+    }
+
+    /// The kernel expires the attributes that a rename changes, but only on the stand-ins.
+    pub(super) async fn expire_behind_stand_ins(&self, thread: u32) {
+        let files = std::mem::take(&mut self.threads.get(thread).stood_in_for);
+        for file in files {
+            let Some(node) = self.cache.nodes.borrow().find(file) else { continue };
+            self.cache.expire_attributes(&node).await;
+        }
     }
 
     /// Gets ready to tell `thread` of a file that seems to have moved. Returns whether it needs a stand-in.

@@ -45,7 +45,7 @@ impl Calls {
         let mut stand_in = stand_in == Some(true);
         let to_hold = retrying && found.kind != FileKind::Directory;
         if found.attr.is_none() && !to_hold && !stand_in && may_guess(parent, found.kind) {
-            self.last_found.note(thread, found.file, parent.inode, name.clone());
+            self.threads.found(thread, found.file, parent.inode, name.clone());
             return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
         }
         if found.attr.is_none() || to_hold {
@@ -63,9 +63,10 @@ impl Calls {
         }
         let attr = found.attr.expect("a file that is held has its attributes");
         if stand_in {
+            self.threads.stood_in(thread, found.file);
             return Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)));
         }
-        self.last_found.note(thread, found.file, parent.inode, name.clone());
+        self.threads.found(thread, found.file, parent.inode, name.clone());
         Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr)))
     }
 
@@ -151,6 +152,7 @@ impl Calls {
         let (name, new_name) = (request.take_name()?, request.take_name()?);
         self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;
         self.cache.renamed((parent, name), (&new_parent, new_name), how == Rename::Exchange);
+        self.expire_behind_stand_ins(request.header.thread).await;
         Ok(Reply::Empty)
     }
 }
