@@ -54,8 +54,7 @@ impl HoardState {
     fn gather(&self, client: &mut Client, limit_bytes: u64) -> Step {
         let file = client.orphan()?;
         loop {
-            let wanted = limit_bytes.saturating_sub(self.held_bytes.load(SeqCst));
-            self.held_bytes.fetch_add(client.fill(&file, wanted)?, SeqCst);
+            client.fill(&file, &self.held_bytes, limit_bytes)?;
             self.least_free_bytes.fetch_min(client.space()?.free_bytes, SeqCst);
             self.rounds.fetch_add(1, SeqCst);
             if until(Duration::from_millis(100), || self.released.load(SeqCst)) {
@@ -91,17 +90,15 @@ impl Nemesis<'_> {
             });
             rig.idle(Duration::from_secs(1))?;
 
-            let (before, orphaned) =
-                (ballast.held_bytes(), orphans.iter().map(Hoard::held_bytes).sum::<u64>());
+            // What comes back goes to the ballast or to new frames. The other files hardly change in size.
+            let stored = |rig: &Rig| ballast.held_bytes() + rig.load.frame_bytes();
+            let (before, orphaned) = (stored(rig), orphans.iter().map(Hoard::held_bytes).sum::<u64>());
             rig.say("  full; kill");
             rig.kill(&victims);
-            // The load competes for what comes back.
-            let returned = rig.wait(PATIENCE, |_| ballast.held_bytes() - before >= orphaned * 3 / 4)?;
+            let returned = rig.wait(PATIENCE, |rig| stored(rig) >= before + orphaned * 3 / 4)?;
+            let gained = stored(rig).saturating_sub(before);
             rig.remark(Promise::SpaceReturns, returned, |_| {
-                format!(
-                    "two dead nodes held {orphaned} bytes in orphans; {} came back",
-                    ballast.held_bytes() - before
-                )
+                format!("two dead nodes held {orphaned} bytes in orphans; {gained} could be written again")
             });
             rig.await_exits(&victims, Promise::NoHang)?;
 

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
+use super::Load;
 use super::client::{Client, Step, read_at};
 use super::names::HOT_DIRS;
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
@@ -56,6 +57,13 @@ fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result
         .map(Some)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}
+
+impl Load {
+    /// The size of all the frames that were closed and have not been removed.
+    pub fn frame_bytes(&self) -> u64 {
+        self.frames().iter().filter(|frame| frame.closed).map(|frame| frame.size_bytes() as u64).sum()
+    }
 }
 
 impl Client {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use rustix::fs::{AtFlags, OFlags};
 
@@ -36,20 +37,16 @@ impl Client {
         Ok(file)
     }
 
-    /// Adds up to `limit_bytes` to `file`, and returns how many fitted.
-    pub fn fill(&mut self, file: &File, limit_bytes: u64) -> Step<u64> {
+    /// Writes to the end of `file` until it has `limit_bytes` or a write is refused, and keeps `len_bytes` true.
+    pub fn fill(&mut self, file: &File, len_bytes: &AtomicU64, limit_bytes: u64) -> Step {
         // Not zeros: a block that is reused without being written must show.
         let bytes = Pattern(5 << 32).fill(self.load.stamp(), WRITE_BYTES);
-        let start = self.chore(Chore::Stat, || file.metadata())?.len();
-        let mut added = 0;
-        while added < limit_bytes {
-            let Ok(written) = self.chore(Chore::Write, || file.write_at(&bytes, start + added)) else {
-                break;
-            };
-            added += written as u64;
+        while len_bytes.load(SeqCst) < limit_bytes {
+            let write = || file.write_at(&bytes, len_bytes.load(SeqCst));
+            let Ok(written) = self.chore(Chore::Write, write) else { break };
+            len_bytes.fetch_add(written as u64, SeqCst);
         }
-        self.chore(Chore::Sync, || file.sync_all())?;
-        Ok(added)
+        self.chore(Chore::Sync, || file.sync_all())
     }
 
     /// Removes all that is under the directory at `path`.
