@@ -90,6 +90,53 @@ fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
     farm.finish();
 }
 
+/// A name that has become false cannot be dropped, because an unanswered `mkdir` has its directory locked.
+#[test]
+fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    node.set_failpoints("fuse.make.begin hold");
+    std::thread::scope(|scope| {
+        // The name has to be changed before it times out, which a busy machine may not manage at once.
+        let mut attempts = 0..;
+        wait_until("a drop to block", || {
+            let dir = attempts.next().unwrap().to_string();
+            let (here, there) = (node.path(&dir), farm.path(0, &dir));
+            fs::create_dir(&there).unwrap();
+            assert!(!here.join("name").exists());
+            let (held, locker) = (node.counter("/fuse/calls/mkdir"), here.join("locker"));
+            scope.spawn(|| assert!(fs::create_dir(locker).is_err()));
+            wait_until("the mkdir to arrive", || node.counter("/fuse/calls/mkdir") > held);
+            File::create(there.join("name")).unwrap();
+            // Looking the name up would itself wait for the directory's lock; this only passes its gate.
+            assert!(here.join(".").metadata().is_ok());
+            has_blocked_thread(&node)
+        });
+        assert!(node.counter("/fuse/names_waited_out") > 0);
+        node.kill();
+    });
+    farm.finish();
+}
+
+/// Some kernels end the connection of a killed process by themselves, and pass the two tests above unaided.
+#[test]
+fn the_watchdog_can_end_the_connection_and_goes_with_its_node() {
+    let farm = Farm::new(2);
+    let watchdog = |node| {
+        let children = format!("/proc/{0}/task/{0}/children", farm.node(node).pid());
+        fs::read_to_string(children).unwrap().trim().to_owned()
+    };
+    farm.node(0).pause();
+    farm.shell(&format!("kill -RTMAX {}", watchdog(0)));
+    assert!(matches!(rustix::fs::statfs(farm.node(0).root()), Err(Errno::NOTCONN | Errno::CONNABORTED)));
+
+    let stat = format!("/proc/{}/stat", watchdog(1));
+    farm.node(1).kill();
+    wait_until("the watchdog to exit", || {
+        fs::read_to_string(&stat).ok().is_none_or(|stat| stat.contains(") Z "))
+    });
+}
+
 fn has_blocked_thread(process: &Process) -> bool {
     let threads = fs::read_dir(format!("/proc/{}/task", process.pid())).unwrap().flatten();
     threads

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use allmend_env::{Instant, now};
+use allmend_env::{Instant, failpoint, now};
 use allmend_format::inode::{FileKind, PERMISSION_BITS};
 use allmend_fs::{Error, Lookup, NewFile, Rename};
 use rustix::io::Errno;
@@ -100,6 +100,7 @@ impl Calls {
     }
 
     pub(super) async fn make(&self, opcode: Opcode, parent: &Rc<Node>, request: &mut Request) -> Answer {
+        failpoint("fuse.make.begin").await;
         let new = match opcode {
             Opcode::Mkdir => {
                 let MkdirIn { mode, umask } = request.take()?;
