@@ -85,6 +85,14 @@ impl Fs {
         }
     }
 
+    /// Has the kernel forget a directory that has changed without its asking.
+    pub(crate) async fn recall_directory(&self, dir: &Exclusive) {
+        if let Some(kernel) = self.kernel_cache().filter(|_| dir.is_cached_above.take()) {
+            kernel.recall(dir.id).await;
+            kernel.recall_pages(dir.id).await;
+        }
+    }
+
     /// Caches the tree nodes that came with the lock of `file`, and returns its inode.
     pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<Block> {
         let mut blocks =

@@ -41,6 +41,10 @@ pub(crate) struct Inode {
     pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
     contended_until: Instant,
+    /// Set when an answer is given that may be repeated, and cleared when the kernel has forgotten those.
+    pub is_cached_above: Cell<bool>,
+    /// Until when other nodes are expected to have this directory changed here, so that no answer may be.
+    pub swapped_until: Cell<Instant>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -57,6 +61,8 @@ impl Inode {
             last_change: Cell::default(),
             shortened: Cell::default(),
             contended_until,
+            is_cached_above: Cell::new(false),
+            swapped_until: Cell::new(Instant::ZERO),
             evicted: Cell::new(false),
         })
     }
@@ -274,7 +280,12 @@ impl Fs {
 
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
-        if inode.evicted.get() { Instant::ZERO } else { self.held_until(Lock::File(inode.id)) }
+        let swapped_until = inode.swapped_until.get();
+        if inode.evicted.get() || swapped_until != Instant::ZERO && env::now() < swapped_until {
+            return Instant::ZERO;
+        }
+        inode.is_cached_above.set(true);
+        self.held_until(Lock::File(inode.id))
     }
 
     /// How long an answer that rests on `lock`, which this node holds, may be repeated.

@@ -12,7 +12,8 @@ use allmend_env::sleep;
 use allmend_iscsi::{Disk, Options};
 use tokio::sync::Notify;
 
-use crate::history::History;
+use crate::history::{Event, History, Op};
+use crate::model::{Outcome, file};
 use crate::mount::Mount;
 use crate::registry::Registry;
 use crate::scenario::Scenario;
@@ -88,6 +89,21 @@ impl Farm {
 
     pub fn count_fault(&self, kind: &'static str, times: u64) {
         *self.faults.borrow_mut().entry(kind).or_default() += times;
+    }
+
+    /// Holds the whole history to the model.
+    pub fn check_history(&self) -> Result<(), String> {
+        let mounts = self.mounts.borrow();
+        for mount in mounts.iter() {
+            // There is no telling which file an unanswered `O_TRUNC` found.
+            for (plot, began) in mount.kernel.truncating.take() {
+                for file in self.registry.regular_files(plot) {
+                    let (op, outcome) = (Op::File(file, file::Op::Truncate(0)), Outcome::Unanswered);
+                    self.history.add(Event { mount: mount.number, op, began, ended: None, outcome });
+                }
+            }
+        }
+        self.history.check(&mounts.iter().map(|mount| mount.death(self.scenario.weather)).collect::<Vec<_>>())
     }
 
     /// Waits for something that must come about now that nothing goes wrong any more.

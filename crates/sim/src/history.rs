@@ -35,7 +35,7 @@ impl Op {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moment {
     pub tick: Tick,
     pub time: Duration,
@@ -61,7 +61,7 @@ pub struct Death {
 #[derive(Default)]
 pub struct History {
     ticks: Cell<Tick>,
-    /// `None` where a call turned out to have done nothing and seen nothing.
+    /// `None` where a call was entered as unanswered, and then answered.
     events: RefCell<Vec<Option<Event>>>,
 }
 
@@ -78,8 +78,8 @@ impl History {
         events.len() - 1
     }
 
-    pub fn withdraw(&self, number: usize) -> Event {
-        self.events.borrow_mut()[number].take().expect("a call ends once")
+    pub fn withdraw(&self, number: usize) {
+        self.events.borrow_mut()[number] = None;
     }
 
     pub fn check(&self, deaths: &[Option<Death>]) -> Result<(), String> {

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 use crate::dice;
-use crate::history::{Op, Subject};
+use crate::history::{Moment, Op, Subject};
 
 const ANSWERS_MAX: usize = 48;
 
@@ -36,6 +36,8 @@ pub struct Kernel {
     changing: RefCell<Vec<Subject>>,
     /// Every change that has ended, so that an answer from before one is not kept.
     changed: RefCell<Vec<Subject>>,
+    /// The calls under way that empty whichever file a name of a plot stands for, and when they began.
+    pub truncating: RefCell<Vec<(usize, Moment)>>,
 }
 
 impl Kernel {
@@ -50,6 +52,12 @@ impl Kernel {
         self.changed.borrow_mut().push(changing.swap_remove(index));
     }
 
+    /// For a change that the kernel learns of only from an answer: a file has been deleted.
+    pub fn note_change(&self, subject: Subject) {
+        self.begin_change(subject);
+        self.end_change(subject);
+    }
+
     pub fn changes_of(&self, subject: Subject) -> usize {
         self.changing.borrow().iter().filter(|it| **it == subject).count()
     }
@@ -61,7 +69,10 @@ impl Kernel {
 
     pub fn remember(&self, epoch: usize, rests_on: RestsOn, valid_until: Instant, seen: Op) {
         let subject = seen.subject();
-        if self.changes_of(subject) == 0 && !self.changed.borrow()[epoch..].contains(&subject) {
+        if self.changes_of(subject) == 0
+            && self.truncating.borrow().is_empty()
+            && !self.changed.borrow()[epoch..].contains(&subject)
+        {
             let mut answers = self.answers.borrow_mut();
             if answers.len() == ANSWERS_MAX {
                 answers.remove(0);

@@ -102,7 +102,9 @@ impl Mount {
             self.told_to_leave.notified().await;
             join_all(clients).await;
             self.kernel.clear();
-            fs.unmount().await
+            let left = fs.unmount().await;
+            assert!(matches!(left, Ok(()) | Err(allmend_fs::Error::Stopped)), "an unmount failed: {left:?}");
+            left
         };
         let failed = async {
             match fs.stopped().await {

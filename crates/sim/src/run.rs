@@ -60,11 +60,9 @@ pub fn run(seed: u64, options: &Options) -> Run {
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("{} (at {:.6?})", text.unwrap_or("a panic"), sim::elapsed())
     });
-    let deaths: Vec<_> =
-        farm.mounts.borrow().iter().map(|mount| mount.death(farm.scenario.weather)).collect();
     let disk = farm.disk.counters();
     let run = Run {
-        failure: ended.and_then(|()| farm.history.check(&deaths)).err(),
+        failure: ended.and_then(|()| farm.check_history()).err(),
         trace: sim.trace_hash(),
         nodes: farm.scenario.nodes,
         calls: farm.calls.get(),

@@ -37,6 +37,8 @@ pub(crate) struct Buffered {
     pub new_blocks: Cell<u64>,
     /// When each was started, oldest first. Most have been written back before their turn comes.
     pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
+    /// Set once one was lost because this node had been fenced.
+    pub(super) met_fence: Cell<bool>,
     pub(super) stirred: Notify,
 }
 

@@ -60,16 +60,22 @@ impl Fs {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
-        self.write_back_if_buffered(handle.file()).await.ok();
+        let written = self.write_back_if_buffered(handle.file()).await;
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
-        self.journal.durable(self.journal.last()).await?;
+        self.commit_all().await?;
         let Some(open) = &handle.open else { return Ok(()) };
         let (count, reason) = &*open.failures.borrow();
         match reason {
             Some(reason) if handle.failures_seen.replace(*count) != *count => Err(reason.clone()),
-            _ => Ok(()),
+            _ => written,
         }
+    }
+
+    /// Makes every transaction so far durable. Fails if a fence has kept a write from becoming one.
+    pub(super) async fn commit_all(&self) -> Result<()> {
+        self.journal.durable(self.journal.last()).await?;
+        if self.buffered.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
     }
 
     pub(crate) fn handle(&self, locked: &Shared) -> Handle {
@@ -94,6 +100,9 @@ impl Fs {
     /// Has the next flush of each handle on `file` fail.
     pub(super) fn report_lost_writes(&self, file: FileId, error: &Error) {
         tracing::error!("buffered writes to inode {file} are lost: {error}");
+        if matches!(error, Error::Stopped | Error::Disk(allmend_iscsi::Error::Fenced)) {
+            self.buffered.met_fence.set(true);
+        }
         if let Some(open) = self.open_file(file) {
             open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
         }

@@ -19,7 +19,7 @@ use crate::inode::Exclusive;
 use crate::space::{Claim, Reservation};
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Fs, Result};
+use crate::{Error, Fs, Result};
 
 /// How long writes stay buffered. The journal takes less than the rest of a second to commit them.
 const BUFFERED_MAX: Duration = Duration::from_millis(400);
@@ -38,7 +38,7 @@ impl Fs {
     pub async fn sync(&self) -> Result<()> {
         let files: Vec<_> = self.buffered.started.borrow().iter().map(|(_, file)| *file).collect();
         let outcomes = join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await;
-        self.journal.durable(self.journal.last()).await?;
+        self.commit_all().await?;
         outcomes.into_iter().collect()
     }
 
@@ -69,7 +69,14 @@ impl Fs {
     /// left where it is.
     pub(super) async fn write_back_if_buffered(&self, file: FileId) -> Result<()> {
         let is_busy = self.inodes.borrow().get(&file).is_some_and(|inode| inode.has_unwritten());
-        if is_busy { self.written_back(file).await.map(drop) } else { Ok(()) }
+        if !is_busy {
+            return Ok(());
+        }
+        match self.written_back(file).await {
+            // It was unlinked and closed, and has been deleted meanwhile with all that was written.
+            Err(Error::Stale) => Ok(()),
+            written => written.map(drop),
+        }
     }
 
     /// Locks `file`, with nothing left in its buffer.

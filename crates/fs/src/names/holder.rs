@@ -29,7 +29,7 @@ use crate::{Fs, Lock, Result};
 const DEMAND: Duration = Duration::from_millis(20);
 
 /// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
-const LULL: Duration = Duration::from_millis(250);
+pub const LULL: Duration = Duration::from_millis(250);
 
 /// After being sent on this often, a node insists on the lock.
 const REDIRECTS_MAX: u32 = 4;

@@ -26,7 +26,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::entries::Target;
-use super::holder::{Question, Reach};
+use super::holder::{LULL, Question, Reach};
 use super::make::Heritage;
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
@@ -158,8 +158,14 @@ impl Fs {
         // reads this directory either after this change or after this node has seen the same.
         self.cluster.view().standing(asker).filter(|standing| *standing != Standing::Expired)?;
         let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
-        if swapped.is_err() {
-            locked.guard().set_sticky(false);
+        match swapped {
+            // This node's own kernel must forget the old entries before anyone can see the new.
+            Ok(Some(_)) => {
+                locked.swapped_until.set(env::now() + LULL);
+                self.recall_directory(&locked).await;
+            }
+            Ok(None) => {}
+            Err(_) => locked.guard().set_sticky(false),
         }
         let lsn = locked.last_change.get();
         drop(locked);

@@ -30,6 +30,8 @@ pub(crate) struct Pool {
     pub(super) target_blocks: u64,
     /// Until when it is not refilled ahead of need, because space is short.
     pub(super) frugal_until: Cell<Instant>,
+    /// Cloned by each call that is filling the pool for itself. What it has brought so far is no surplus.
+    pub(super) gatherers: Rc<()>,
     /// Where the search for a group with room starts.
     pub(super) home_group: Cell<GroupId>,
     /// Set when a long request had to be split.
@@ -55,6 +57,7 @@ impl Pool {
             quarantine_turn: Mutex::new(()),
             target_blocks,
             frugal_until: Cell::new(Instant::ZERO),
+            gatherers: Rc::new(()),
             home_group: Cell::new(home_group),
             lacks_runs: Cell::new(false),
             stirred: Notify::new(),

@@ -3,7 +3,7 @@
 //! The call has dropped all its locks by then, so whatever it waits for here cannot be waiting for
 //! it. It first asks the groups. If they have too little, every node is asked to free its closed
 //! orphans and to return its pool, and the ledgers of the dead are adopted. `NoSpace` comes only
-//! after two rounds of this have turned up too little.
+//! after two rounds in a row in which no node had anything to return.
 
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -91,6 +91,7 @@ impl Fs {
             Err(_) => blocks - space.blocks() - self.pool.spare_blocks(),
         };
         if wanted() > 0 {
+            let _gathering = self.pool.gatherers.clone();
             self.end_quarantine().await?;
             self.borrow(busy, wanted).await?;
         }
@@ -114,13 +115,13 @@ impl Fs {
             if self.gather_nearby(&space, blocks, Busy::Wait).await? {
                 break;
             }
+            // What has come is kept from one round to the next, so that nobody can outrun this for ever.
+            space.ensure(space.blocks() + self.pool.spare_blocks())?;
             let sum = |field: fn(&Returned) -> u64| {
                 answers.iter().flatten().map(field).fold(0, u64::saturating_add)
             };
-            let was_outrun = sum(|returned| returned.blocks) >= blocks;
-            if adopted_all && !was_outrun && members == self.members() {
-                barren_rounds += 1;
-            }
+            let is_barren = adopted_all && sum(|returned| returned.blocks) == 0 && members == self.members();
+            barren_rounds = if is_barren { barren_rounds + 1 } else { 0 };
             if barren_rounds == 2 {
                 return Err(Error::NoSpace);
             }

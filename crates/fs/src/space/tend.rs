@@ -37,7 +37,9 @@ impl Fs {
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         let is_bloated = || pool.spare_blocks() > 2 * target || pool.fragments() > FRAGMENTS_MAX;
         if is_bloated() {
-            self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
+            if Rc::strong_count(&pool.gatherers) == 1 {
+                self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
+            }
             if is_bloated() {
                 pool.stirred.notify_one();
             }

@@ -34,6 +34,7 @@ impl Client {
             true
         });
         self.call("list the hogs", count).await?.1.expect("a listing failed");
+        self.sync().await?;
         Some(farm.layout().files + found.len() as u64 + hogs)
     }
 
@@ -51,7 +52,7 @@ impl Client {
                     (end, blocks) =
                         (end + blocks * 4096, if blocks > 8 { blocks / 16 + 1 } else { blocks * 2 })
                 }
-                Err(Error::NoSpace) => blocks /= 16,
+                Err(Error::NoSpace) => blocks = u64::from(blocks > 1).max(blocks / 16),
                 Err(error) => panic!("a preallocation failed: {error}"),
             }
         }

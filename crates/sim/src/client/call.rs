@@ -6,7 +6,7 @@ use allmend_env::{Instant, reached, sim};
 use allmend_fs::{Attr, Error, FileKind, Lock, Result};
 
 use super::Client;
-use crate::history::{Event, Moment, Op};
+use crate::history::{Event, Moment, Op, Subject};
 use crate::kernel::RestsOn;
 use crate::model::{Kind, Outcome, file, names};
 use crate::registry::Known;
@@ -29,6 +29,11 @@ pub struct Span {
     kernel_epoch: usize,
 }
 
+/// Whether a call failed because its node has stopped.
+pub fn is_unanswered(error: &Error) -> bool {
+    matches!(error, Error::Stopped | Error::Disk(allmend_iscsi::Error::Fenced))
+}
+
 impl Client {
     /// Makes a call. `None` if the node stopped under it, so that it may or may not have happened.
     pub(super) async fn call<T>(
@@ -48,7 +53,7 @@ impl Client {
         farm.calls.update(|calls| calls + 1);
         farm.note_burials(&self.fs);
         match &answer {
-            Err(Error::Stopped | Error::Disk(allmend_iscsi::Error::Fenced)) => {
+            Err(error) if is_unanswered(error) => {
                 assert!(farm.scenario.weather == Weather::Storm, "{what:?} failed on a node that is well");
                 return None;
             }
@@ -64,43 +69,34 @@ impl Client {
         Some((Span { began, ended: farm.history.now(), kernel_epoch }, answer))
     }
 
-    /// Makes a call that may do any of `ops`, and writes up to `bytes`. Once it is answered, the
+    /// Makes a call that may do `op`, and writes up to `bytes`. Once it is answered, the
     /// caller has to record what it did.
     pub(super) async fn attempt<T>(
         &self,
-        ops: &[Op],
+        op: Op,
         bytes: u64,
         call: impl Future<Output = Result<T>>,
     ) -> Option<(Span, Result<T>)> {
         let (farm, kernel) = (&self.farm, &self.mount.kernel);
         let unburied = |mount: &&std::rc::Rc<crate::mount::Mount>| mount.buried.get().is_none();
-        let under_way: usize = farm
-            .mounts
-            .borrow()
-            .iter()
-            .filter(unburied)
-            .map(|it| it.kernel.changes_of(ops[0].subject()))
-            .sum();
+        let under_way: usize =
+            farm.mounts.borrow().iter().filter(unburied).map(|it| it.kernel.changes_of(op.subject())).sum();
         if under_way >= CHANGES_MAX {
             return None;
         }
         farm.budget.charge(CHANGE_BLOCKS + bytes.div_ceil(4096) * 5 / 4);
-        let enter = |op: &Op| {
-            kernel.begin_change(op.subject());
-            let (mount, began) = (self.mount.number, farm.history.now());
-            farm.history.add(Event {
-                mount,
-                op: op.clone(),
-                began,
-                ended: None,
-                outcome: Outcome::Unanswered,
-            })
-        };
-        let entries: Vec<_> = ops.iter().map(enter).collect();
-        let answered = self.call(&ops[0], call).await?;
-        for entry in entries {
-            kernel.end_change(farm.history.withdraw(entry).op.subject());
-        }
+        kernel.begin_change(op.subject());
+        let (mount, began) = (self.mount.number, farm.history.now());
+        let entry = farm.history.add(Event {
+            mount,
+            op: op.clone(),
+            began,
+            ended: None,
+            outcome: Outcome::Unanswered,
+        });
+        let answered = self.call(&op, call).await?;
+        farm.history.withdraw(entry);
+        kernel.end_change(op.subject());
         Some(answered)
     }
 
@@ -159,6 +155,7 @@ impl Client {
     pub(super) fn saw_gone(&self, span: Span, known: Known) {
         let plot = known.plot.unwrap_or_else(|| panic!("{known:?} is gone"));
         assert!(self.open.iter().all(|open| open.known != known), "{known:?} was deleted while it was open");
+        self.mount.kernel.note_change(Subject::File(known.ident));
         self.saw(span, Op::Names(plot, names::Op::SeesLinks(known.ident, 0)));
         self.saw(span, Op::File(known.ident, file::Op::SeesGone));
         self.mount.known.borrow_mut().retain(|other| *other != known);

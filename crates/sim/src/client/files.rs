@@ -95,7 +95,7 @@ impl Client {
             File::Write(_, noise) | File::Append(_, noise) | File::SetXattr(_, noise, _) => noise.length,
             _ => 0,
         };
-        let (span, answer) = self.attempt(&[Op::File(file.ident, op.clone())], bytes, call).await?;
+        let (span, answer) = self.attempt(Op::File(file.ident, op.clone()), bytes, call).await?;
         match &answer {
             Ok(answer) => self.saw(span, Op::File(file.ident, refine(op, answer))),
             Err(Error::Stale) => self.saw_gone(span, file),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use allmend_env::{Instant, yield_now};
 use allmend_fs::{Entry, Error, FileId, FileKind, IfExists, Listed, Lock, Lookup, Rename, Result};
 
-use super::call::Span;
+use super::call::{Span, is_unanswered};
 use super::{Client, Open};
 use crate::dice::{below, one_in, pick, pick_any, weighted};
 use crate::history::Op;
@@ -166,7 +166,7 @@ impl Client {
         op: Names,
         call: impl Future<Output = Result<T>>,
     ) -> Option<(Span, T)> {
-        let (span, answer) = self.attempt(&[place.op(op.clone())], 0, call).await?;
+        let (span, answer) = self.attempt(place.op(op.clone()), 0, call).await?;
         self.record_change(span, place, op, &answer);
         Some((span, answer.ok()?))
     }
@@ -177,15 +177,20 @@ impl Client {
         let if_exists =
             if one_in(2) && !truncates { IfExists::Fail } else { IfExists::Open { truncate: truncates } };
         let make = Names::Make(place.name(), ident);
-        let mut ops = vec![place.op(make.clone())];
-        if truncates {
-            // Unless it is answered, there is no telling which file it found.
-            let files = self.farm.registry.regular_files(place.plot);
-            ops.extend(files.into_iter().map(|file| Op::File(file, file::Op::Truncate(0))));
-        }
-        let name = self.spell(place);
-        let (span, answer) =
-            self.attempt(&ops, 0, self.fs.create(place.dir.id, &name, recipe(ident), if_exists)).await?;
+        let (kernel, name) = (&self.mount.kernel, self.spell(place));
+        let create = async {
+            let truncation = (place.plot, self.farm.history.now());
+            if truncates {
+                kernel.clear();
+                kernel.truncating.borrow_mut().push(truncation);
+            }
+            let opened = self.fs.create(place.dir.id, &name, recipe(ident), if_exists).await;
+            if !opened.as_ref().is_err_and(is_unanswered) {
+                kernel.truncating.borrow_mut().retain(|other| *other != truncation);
+            }
+            opened
+        };
+        let (span, answer) = self.attempt(place.op(make.clone()), 0, create).await?;
         let (entry, handle) = match answer {
             Ok(opened) => opened,
             Err(Error::Stale) if if_exists != IfExists::Fail => {
