@@ -17,3 +17,4 @@ What it was, what found it, and why earlier tests had not.
 - **Initiator: on LIO, every write failed, and so did a login with a secret.** It rejects FUA when it has no cache, and CHAP at discovery when it has no secret for that. Found by the same script; our target and tgt accept FUA. Test: `data_of_every_size_comes_back_with_hundreds_of_commands_waiting`.
 - **Disk: data out of order closed the connection instead of failing its command.** Found by libiscsi's `iSCSIdatasn`; our initiator sends the disk only immediate data. Test: `libiscsi_accepts_its_transport`.
 - **FUSE: a rename over one name of a hard-linked file left its cached link count.** The kernel expired the stand-in's attributes and not the file's own. Found by pjdfstest; our tests of links were all across nodes, where a recall hides it. Test: `replacing_one_name_of_a_file_shows_at_once_under_its_other`.
+- **FUSE: the holder of a hot directory kept stale names in its own kernel.** It changes the directory for others without the lock moving, so no recall was made. Found by `allmend torture` and the bench's checks, with no fault; the simulator has no kernel. Test: `the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others`.

@@ -105,7 +105,7 @@ impl Fs {
         Some(inode)
     }
 
-    fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {
+    pub(crate) fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {
         self.kernel.borrow().clone().filter(|_| !planted(Bug::NoInvalidation))
     }
 }

@@ -64,7 +64,7 @@ pub struct Directory {
     names: RefCell<Names>,
     pub listing: Listing,
     pub awaits_sweep: Cell<bool>,
-    /// When its lock last left this node.
+    /// When it last may have been changed by another node.
     pub recalled: Cell<Option<Instant>>,
 }
 
@@ -99,6 +99,10 @@ impl Node {
 }
 
 impl Directory {
+    pub fn is_quiet(&self) -> bool {
+        self.recalled.get().is_none_or(|recalled| recalled.elapsed() >= super::QUIET_MIN)
+    }
+
     pub fn names(&self) -> RefMut<'_, Names> {
         self.names.borrow_mut()
     }

@@ -18,7 +18,8 @@ impl Calls {
         let directory = node.directory().ok_or(Errno::NOTDIR)?;
         // Unlike opening it, this leaves a busy directory's lock with its holder.
         let attr = self.fs.getattr(node.file).await.map_err(errno)?;
-        let flags = directory.listing.open(!attr.contended && attr.valid_until > now());
+        let flags =
+            directory.listing.open(directory.is_quiet() && !attr.contended && attr.valid_until > now());
         Ok(Reply::small(self.opened(node, Open::Directory { flags })))
     }
 
