@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use allmend_env::sim::set_time_limit;
 use allmend_fs::Error;
+use allmend_fsck::{Target, inspect};
 use allmend_specimen::{Image, Specimen, exercise};
 
 use crate::damage;
@@ -33,6 +34,11 @@ pub(crate) fn mount(input: &[u8]) {
 /// A repair mends all that a check finds, and a volume that passes the check gives a mount no trouble.
 pub(crate) fn repair(input: &[u8]) {
     with_damage(input, async |specimen| {
+        let disk = specimen.connect().await;
+        for path in ["/docs", "/frames/first", "/frames/patchy", "/deep/deeper"] {
+            let _ = inspect(&disk, Target::Path(path.into()), &mut std::io::sink()).await;
+        }
+
         let report = match specimen.repair().await {
             Err(allmend_fsck::Error::NoSuperblock | allmend_fsck::Error::Superblock(_)) => return,
             report => report.expect("the repair runs"),

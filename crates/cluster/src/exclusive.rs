@@ -91,6 +91,7 @@ impl Exclusive {
 }
 
 async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
+    me.agreed_controls().await?;
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;
         let number = me.views.number();

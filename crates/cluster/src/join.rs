@@ -73,7 +73,7 @@ struct Claim<'a> {
 impl Claim<'_> {
     /// Claims the slot that this name had, or else a free one, or else that of a dead node.
     async fn find_slot(&self) -> Result<NodeId> {
-        let mut controls = self.me.controls().await?;
+        let mut controls = self.me.agreed_controls().await?;
         if !self.me.name.is_empty() {
             let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
             if let Some(node) = self.take_from_the_dead(own()).await? {

@@ -71,7 +71,12 @@ async fn examine(
         Err(Error::DamagedView) => None,
         found => Some(found?.0),
     };
-    Ok((roster, slots::read_all(disk, superblock).await?))
+    let mut controls = slots::read_all(disk, superblock).await?;
+    // Of the two, the view has the later generation, which is the safe one to go on from.
+    for (entry, (_, control)) in roster.iter().flat_map(|roster| &roster.entries).zip(&mut controls) {
+        control.take_if(|control| entry.contradicts(control));
+    }
+    Ok((roster, controls))
 }
 
 async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {

@@ -87,6 +87,17 @@ impl Registrant {
         Ok(all.into_iter().filter_map(|(slot, control)| Some((slot, control?))).collect())
     }
 
+    /// The same, unless one of them contradicts the view: then a write to one of the two was lost.
+    pub async fn agreed_controls(&self) -> Result<Vec<(Slot, Control)>> {
+        let roster = self.views.roster();
+        let controls = self.controls().await?;
+        match controls.iter().find(|(slot, control)| roster.entries[usize::from(slot.0)].contradicts(control))
+        {
+            Some((slot, _)) => Err(Error::DamagedControl(*slot)),
+            None => Ok(controls),
+        }
+    }
+
     /// Applies `change` to a control sector in one atomic step, and returns what is then durable.
     ///
     /// `change` must do nothing to a sector that already has its effect: that is how a write which

@@ -98,6 +98,11 @@ impl InSector for Control {
         let recoverer = self.tenant.as_ref().and_then(|tenant| tenant.recoverer?.node);
         self.generation < u32::MAX
             && names.chain([&self.name]).all(|name| name.len() <= NAME_BYTES_MAX)
+            && self.tenant.as_ref().is_none_or(|tenant| {
+                // To preempt key zero is to fence everyone.
+                (tenant.fenced || tenant.key.0 != 0)
+                    && tenant.recoverer.is_none_or(|writer| writer.key.0 != 0)
+            })
             && recoverer.is_none_or(|node| node.slot.0 < SLOTS_MAX)
     }
 }

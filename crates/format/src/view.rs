@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::slot::ReservationKey;
+use crate::slot::{Control, ReservationKey};
 use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock};
 
 /// The most changes that the head holds.
@@ -28,6 +28,15 @@ pub struct Entry {
     pub generation: u32,
     /// How the incarnation of this generation stands.
     pub state: State,
+}
+
+impl Entry {
+    /// Whether `control`, read later than this entry, cannot be its slot's. The view follows the control
+    /// sector: it lists only who has claimed the slot, and drops them only once it is free.
+    pub fn contradicts(self, control: &Control) -> bool {
+        let lacks_its_tenant = self.state != State::Absent && control.tenant.is_none();
+        self.generation > control.generation || (self.generation == control.generation && lacks_its_tenant)
+    }
 }
 
 /// How an incarnation stands in the view.
@@ -77,6 +86,7 @@ impl InSector for Head {
 
     fn is_sound(&self) -> bool {
         self.number < u64::MAX
+            && self.exclusive != Some(ReservationKey(0))
             && self.changes.len() <= CHANGES_MAX
             && self.changes.iter().all(|(slot, _)| slot.0 < SLOTS_MAX)
     }

@@ -94,8 +94,11 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         if blocks != counted {
             self.flaw(Problem::BlockCount, format_args!("it counts {blocks} blocks and has {counted}"));
         }
-        if inode.has(Flag::Inline) != (self.layout == Layout::Chunks) {
-            self.flaw(Problem::BadItem, format_args!("its inline flag does not suit its kind"));
+        if inode.has(Flag::Inline) != (self.layout == Layout::Chunks)
+            || (inode.has(Flag::Trimming) && self.layout != Layout::Mappings)
+            || (inode.has(Flag::InDoubt) && !self.could_have_a_name_in(inode.parent))
+        {
+            self.flaw(Problem::BadItem, format_args!("it has a flag that does not suit it"));
         }
         if self.block.version() > VERSION_MAX || inode.content_version.get() > self.block.version() {
             self.flaw(Problem::TreeVersion, format_args!("its version is impossible"));
@@ -108,6 +111,18 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
             self.flaw(Problem::Size, format_args!("its size is {size} and should be {counted}"));
         }
         self.findings
+    }
+
+    /// The directory may be long gone, so only its id is judged.
+    fn could_have_a_name_in(&self, directory: FileId) -> bool {
+        let is_an_id = directory.creator().is_some() || directory == FileId::offline(directory.block());
+        let has_a_place = directory == self.superblock.root()
+            || self.superblock.group_of(directory.block().into()).is_some();
+        self.layout != Layout::Entries
+            && is_an_id
+            && has_a_place
+            && directory.serial().is_multiple_of(2)
+            && directory != self.file()
     }
 
     fn check_coverage(&mut self, inode: &Inode) {

@@ -31,6 +31,14 @@ pub(crate) async fn take(
             findings.note(Problem::Slot, Subject::Volume, "the list of members is damaged");
             Ok(None)
         }
+        Err(ClusterError::DamagedControl(slot)) => {
+            findings.note(
+                Problem::Slot,
+                Subject::Slot(slot),
+                "its control sector contradicts the list of members",
+            );
+            Ok(None)
+        }
         exclusive => Ok(Some(exclusive?)),
     }
 }

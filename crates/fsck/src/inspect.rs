@@ -117,8 +117,10 @@ async fn file(volume: &Volume, block: &Block, out: &mut dyn Write) -> Result<()>
 
 fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     let (inode, file) = (block.inode(), block.owner().as_file());
-    let flags: Vec<_> =
-        [Flag::Inline, Flag::Sparse, Flag::Trimming].into_iter().filter(|flag| inode.has(*flag)).collect();
+    let flags: Vec<_> = [Flag::Inline, Flag::Sparse, Flag::Trimming, Flag::InDoubt]
+        .into_iter()
+        .filter(|flag| inode.has(*flag))
+        .collect();
     writeln!(out, "inode {file:?}: {:?}, version {}, flags {flags:?}", inode.kind(), block.version())?;
     writeln!(
         out,

@@ -190,6 +190,7 @@ impl<'a> Draft<'a> {
         let layout = Layout::of(inode);
         let content = self.items.range(CONTENT).map(|(_, value)| value.len() as u64);
         inode.set(Flag::Inline, layout == Layout::Chunks);
+        inode.set(Flag::Trimming, inode.has(Flag::Trimming) && layout == Layout::Mappings);
         inode.size = match layout {
             Layout::Entries => content.count() as u64,
             Layout::Chunks | Layout::Nothing => content.sum(),

@@ -2,6 +2,7 @@
 
 use allmend_format::inode::FileKind::{Directory, Fifo, Regular};
 use allmend_format::inode::Flag;
+use allmend_format::ledger::Entry;
 use allmend_fs::NewFile;
 use allmend_fsck::Problem::*;
 
@@ -126,6 +127,31 @@ fn work_that_no_ledger_lists_is_listed() {
         assert_eq!((kinds(&report), report.found.total()), (vec![UnlistedOrphan], 2), "{report}");
         assert_eq!(assert_clean(specimen).await.usage.orphans, 2);
     });
+}
+
+/// Puts in doubt a name of `/docs/note`, which has two.
+fn doubt(specimen: &Specimen, name: &str, links: u32, listed: bool) {
+    specimen.edit_inode("/docs/note", |inode| {
+        inode.set(Flag::InDoubt, true);
+        (inode.parent, inode.links) = (specimen.file("/docs"), links.into());
+        inode.doubted_key.set(*DirEntry::keys(name.as_bytes(), specimen.superblock()).start());
+    });
+    specimen.edit_ledger(2, |page| {
+        page.ledger_mut().cells[0].set(listed.then_some(Entry::Orphan(specimen.file("/docs/note"))));
+        page.ledger_mut().summary.entries.set(listed.into());
+    });
+}
+
+#[test]
+fn a_name_in_doubt_counts_whether_or_not_it_exists() {
+    for (name, links) in [("again", 2), ("never-made", 3)] {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            doubt(specimen, name, links, true);
+            assert_unchanged(&contents(specimen).await);
+        });
+        assert_unchanged(&mended(&[UnlistedOrphan], |s| doubt(s, name, links, false)));
+        assert_unchanged(&mended(&[LinkCount], |s| doubt(s, name, 5 - links, true)));
+    }
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Damage to the superblock, the slots and the journals.
 
+use allmend_format::InSector;
 use allmend_format::record::Head;
+use allmend_format::slot::Control;
 use allmend_fsck::Error;
 use allmend_fsck::Problem::{Slot as SlotProblem, Superblock};
 
@@ -47,6 +49,14 @@ fn nothing_is_lost_when_the_start_of_the_disk_is_overwritten() {
         assert!(specimen.repair().await.unwrap().is_sound());
         assert!(contents(specimen).await == specimen.image.tree);
     });
+}
+
+#[test]
+fn a_control_sector_that_has_gone_back_is_rebuilt() {
+    assert_unchanged(&mended(&[SlotProblem], |s| {
+        let unused = Control { generation: 1, ..Control::default() };
+        s.disk.poke(s.superblock().control_offset(Slot(0)), &unused.encode(s.superblock().volume, 0));
+    }));
 }
 
 #[test]
