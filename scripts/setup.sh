@@ -1,0 +1,77 @@
+# Installs what the other scripts need, on Debian or one of its relatives. They source this file.
+# Whatever is there already is left alone, so a second run needs neither root nor a network.
+# shellcheck shell=bash
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+export PATH=$target/tools/bin:${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:/sbin
+
+as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+apt_get() {
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 "$@" </dev/null
+}
+
+# need_packages NAME...: installs the missing ones, and keeps them from starting services.
+need_packages() {
+    local name missing=()
+    if ! command -v dpkg-query >/dev/null; then
+        echo "This is not Debian. If something is missing below, install your system's version of: $*" >&2
+        return
+    fi
+    for name; do
+        [[ $(dpkg-query -Wf '${db:Status-Status}' "$name" 2>/dev/null) == installed ]] || missing+=("$name")
+    done
+    ((${#missing[@]})) || return 0
+    echo "Installing ${missing[*]}"
+    (
+        policy=/usr/sbin/policy-rc.d
+        if [[ ! -e $policy ]]; then
+            trap 'as_root rm -f $policy' EXIT
+            as_root sh -c "printf '#!/bin/sh\nexit 101\n' >$policy && chmod +x $policy"
+        fi
+        apt_get update
+        apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+    )
+}
+
+# need_rust [COMPONENT...]: a toolchain as new as Cargo.toml asks for. It never changes the user's default.
+need_rust() {
+    local wanted found component
+    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    found=$(cargo --version 2>/dev/null | cut -d' ' -f2) || true
+    if ! printf '%s\n' "$wanted" "${found:-0}" | sort --check=quiet --version-sort; then
+        if ! command -v rustup >/dev/null; then
+            need_packages ca-certificates curl
+            curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none
+        fi
+        export RUSTUP_TOOLCHAIN=$wanted
+        hash -r
+        rustup run "$wanted" cargo --version >/dev/null 2>&1 || rustup toolchain install --profile minimal "$wanted"
+    fi
+    for component; do
+        cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component"
+    done
+}
+
+# Debian 12 has promtool only inside the server's package, which would start at the next boot.
+need_promtool() {
+    command -v promtool >/dev/null && return
+    local package=prometheus work
+    apt_get update
+    apt-cache show promtool 2>/dev/null | grep -q '^Filename' && package=promtool
+    work=$(mktemp -d)
+    chmod 777 "$work"
+    (cd "$work" && apt-get -qq download "$package" && dpkg-deb --extract ./*.deb files)
+    install -D "$work/files/usr/bin/promtool" "$target/tools/bin/promtool"
+    rm -rf "$work"
+}
+
+need_fuse() {
+    [[ -c /dev/fuse ]] || as_root modprobe fuse || {
+        echo "There is no /dev/fuse. In a container, add: --device /dev/fuse --cap-add SYS_ADMIN" >&2
+        exit 1
+    }
+}
