@@ -18,3 +18,4 @@ What it was, what found it, and why earlier tests had not.
 - **Disk: data out of order closed the connection instead of failing its command.** Found by libiscsi's `iSCSIdatasn`; our initiator sends the disk only immediate data. Test: `libiscsi_accepts_its_transport`.
 - **FUSE: a rename over one name of a hard-linked file left its cached link count.** The kernel expired the stand-in's attributes and not the file's own. Found by pjdfstest; our tests of links were all across nodes, where a recall hides it. Test: `replacing_one_name_of_a_file_shows_at_once_under_its_other`.
 - **FUSE: the holder of a hot directory kept stale names in its own kernel.** It changes the directory for others without the lock moving, so no recall was made. Found by `allmend torture` and the bench's checks, with no fault; the simulator has no kernel. Test: `the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others`.
+- **FUSE: a cached read ran past the end of a file that had shrunk elsewhere, while a local truncate was waiting.** The kernel takes no size from anyone while its own truncate is out. Found while chasing an old size that `allmend torture` reported; no test had held a truncate. Test: `sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting`.

@@ -110,6 +110,34 @@ fn an_open_descriptor_a_fresh_open_and_stat_see_every_write() {
 }
 
 #[test]
+fn sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), contents(0, 3000)).unwrap();
+    let (reader, writer) = (open_cached(&farm, 1, "file"), read_write(&farm.path(0, "file")));
+    let truncater = read_write(&farm.path(1, "file"));
+    farm.node(1).set_failpoints("fuse.setattr.begin hold");
+    let seen = std::thread::scope(|scope| {
+        scope.spawn(|| truncater.set_len(1).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.setattr.begin");
+        let seen = [9000, 20_000, 5000].map(|len| {
+            writer.set_len(len).unwrap();
+            let stats = [reader.metadata().unwrap().len(), reader.metadata().unwrap().len()];
+            let asked = farm.node(1).counter("/fuse/calls/getattr");
+            let read = scope.spawn(|| read_at(&reader, 0, 1 << 16).len() as u64);
+            // A read that the kernel would take too far has to wait for the truncate.
+            let is_waiting = || len == 5000 && farm.node(1).counter("/fuse/calls/getattr") > asked + 1;
+            wait_until("the read to end or wait", || read.is_finished() || is_waiting());
+            (stats, read)
+        });
+        farm.node(1).set_failpoints("");
+        seen.map(|(stats, read)| (stats, read.join().unwrap()))
+    });
+    assert_eq!(seen[..2], [([9000; 2], 9000), ([20_000; 2], 20_000)]);
+    assert!(matches!(seen[2], ([5000, 5000], 5000 | 1)), "{seen:?}");
+    assert_eq!(reader.metadata().unwrap().len(), 1);
+}
+
+#[test]
 fn new_contents_show_even_with_the_same_size_and_times() {
     on_every_kernel(2, |farm| {
         fs::write(farm.path(0, "file"), contents(0, 20_000)).unwrap();

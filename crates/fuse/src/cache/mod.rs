@@ -100,7 +100,8 @@ impl Cache {
     /// other it keeps none, since it would apply them even after a later invalidation.
     pub fn grant_attributes(&self, node: &Node, attr: &Attr) -> Instant {
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
-        if gate_closed || node.is_stand_in || node.acl_unguarded.get() || attr.valid_until <= now() {
+        let unguarded = node.is_stand_in || node.acl_unguarded.get();
+        if gate_closed || unguarded || node.size.is_changing() || attr.valid_until <= now() {
             return Instant::ZERO;
         }
         node.attributes_live.set(true);

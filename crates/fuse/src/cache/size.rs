@@ -23,6 +23,17 @@ pub struct Size {
     deaf_until: Cell<Instant>,
     /// Until then the kernel may still be acting on a short read, which an invalidation would undo.
     lowering_until: Cell<Instant>,
+    /// Unanswered requests that may change the size. The kernel takes no other size until they end.
+    resizers: Cell<u32>,
+}
+
+/// Held for as long as such a request is unanswered.
+pub struct Resizing<'a>(&'a Size);
+
+impl Drop for Resizing<'_> {
+    fn drop(&mut self) {
+        self.0.resizers.update(|count| count - 1);
+    }
 }
 
 impl Size {
@@ -34,6 +45,7 @@ impl Size {
             ceiling: bytes.into(),
             deaf_until: Instant::ZERO.into(),
             lowering_until: Instant::ZERO.into(),
+            resizers: Cell::new(0),
         }
     }
 
@@ -62,6 +74,20 @@ impl Size {
     /// notification, which is never discarded.
     pub fn is_surely(&self, bytes: u64) -> bool {
         self.floor.get() >= bytes
+    }
+
+    pub fn resizing(&self) -> Resizing<'_> {
+        self.resizers.update(|count| count + 1);
+        Resizing(self)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.resizers.get() > 0
+    }
+
+    /// Whether a read would go on past `bytes`, with no way of stopping it for now.
+    pub fn is_stuck_above(&self, bytes: u64) -> bool {
+        self.is_changing() && self.ceiling.get() > bytes
     }
 
     pub fn raised_to(&self, bytes: u64) {

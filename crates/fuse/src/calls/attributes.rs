@@ -1,6 +1,8 @@
 //! Reading and changing attributes. Reading a directory's is also the gate to its cached names.
 
-use allmend_env::{Instant, now, timeout, wall_clock, yield_now};
+use std::time::Duration;
+
+use allmend_env::{Instant, failpoint, now, sleep, timeout, wall_clock, yield_now};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
 use allmend_fs::{Lookup, SetAttr};
@@ -18,6 +20,7 @@ use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
 
+const RESIZE_POLL: Duration = Duration::from_millis(1);
 const CHECKS_PER_TURN: usize = 256;
 
 impl Calls {
@@ -27,7 +30,11 @@ impl Calls {
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
             Box::pin(self.clear_suspects(node, directory)).await;
         }
-        let attr = self.fs.getattr(node.file).await.map_err(errno)?;
+        let mut attr = self.fs.getattr(node.file).await.map_err(errno)?;
+        while flags & GETATTR_HANDLE != 0 && node.size.is_stuck_above(attr.size) {
+            sleep(RESIZE_POLL).await;
+            attr = self.fs.getattr(node.file).await.map_err(errno)?;
+        }
         let told = self.cache.tell_attributes(node, &attr);
         if node.guesses.get() != guesses && node.access.get() != access && node.open_count.get() == 0 {
             // A lookup has answered with a guess meanwhile, so the kernel would discard this reply
@@ -102,6 +109,8 @@ impl Calls {
 
     pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {
         let asked: SetattrIn = request.take()?;
+        let _resizing = (asked.valid & set::SIZE != 0).then(|| node.size.resizing());
+        failpoint("fuse.setattr.begin").await;
         self.require_true_owner(node, request).await?;
         let has = |field| asked.valid & field != 0;
         let time = |field, to_now, seconds, nanos| {

@@ -123,6 +123,7 @@ impl Calls {
         let end = offset + u64::from(size);
         let through_pages = flags & abi::TRANSFER_LOCK_OWNER == 0;
         let _locked = through_pages.then(|| node.contents().locked.writing(offset..end));
+        let _resizing = node.size.resizing();
         let at = if has(file_flags, libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
         self.settle(node).await;
@@ -190,7 +191,7 @@ impl Calls {
             PUNCH => Allocate::Punch,
             _ => return Err(Errno::OPNOTSUPP),
         };
-        let open = self.handle(handle)?;
+        let (open, _resizing) = (self.handle(handle)?, node.size.resizing());
         self.settle(node).await;
         self.fs.allocate(&open.handle, how, offset, length).await.map_err(errno)?;
         if mode == 0 {
