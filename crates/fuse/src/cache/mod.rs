@@ -137,6 +137,12 @@ impl Cache {
         }
     }
 
+    /// Whether all that the kernel has of `file` is a guess. Another would void the `GETATTR` that is
+    /// fetching the truth, and is not needed: with the entry in place, a lookup holds no directory.
+    pub fn is_only_guessed(&self, file: FileId) -> bool {
+        self.nodes.borrow().find(file).is_some_and(|node| node.access.get().is_none())
+    }
+
     /// The reply to a lookup whose file's attributes are not to be had yet. Nothing in it has any
     /// validity. Failing better knowledge it makes `caller` the owner, with no permissions.
     pub fn tell_guess(
