@@ -23,6 +23,9 @@ const RELIEF_WAIT: Duration = Duration::from_secs(5);
 /// How soon a keeper that was not ready is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
+/// How long a node that is listed with a pin has to deny it.
+const PIN_WAIT: Duration = Duration::from_millis(250);
+
 /// A node's cluster locks.
 #[derive(Clone)]
 pub struct Locks {
@@ -122,7 +125,7 @@ impl Locks {
     }
 
     /// Whether another node may have the key pinned. "No" is certain and lasts as long as the guard,
-    /// which must be exclusive. "Yes" may lag behind the end of the last pin.
+    /// which must be exclusive. "Yes" may also mean that a node that had a pin is silent.
     pub async fn pinned_elsewhere(&self, guard: &Guard) -> Result<bool, Stopped> {
         assert_eq!(guard.mode(), Mode::Exclusive, "a reader elsewhere can pin at any time");
         let key = guard.key();
@@ -140,12 +143,22 @@ impl Locks {
                 };
                 match reply {
                     // An earlier epoch's table may lack pins that were made since.
-                    Some(Reply::Pins(epoch, pinned)) if epoch >= granted_in => return pinned,
+                    Some(Reply::Pins(epoch, nodes)) if epoch >= granted_in => return nodes,
                     _ => sleep(RETRY_DELAY).await,
                 }
             }
         };
-        self.node.unless_stopped(Box::pin(ask)).await
+        // The table may list a pin whose release was lost with a keeper, so its nodes have the last word.
+        let confirm = async {
+            for node in ask.await {
+                let reply = timeout(PIN_WAIT, self.node.call(node, Call::HasPin(key))).await;
+                if !matches!(reply, Ok(Some(Reply::HasPin(false)))) {
+                    return true;
+                }
+            }
+            false
+        };
+        self.node.unless_stopped(Box::pin(confirm)).await
     }
 
     /// The thing is deleted: gives its lock up soon, together with others.

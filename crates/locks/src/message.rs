@@ -129,8 +129,10 @@ pub(crate) enum Call {
     Install(Partition, Epoch, Keepers, Bytes),
     /// Accept no more grants from before that epoch, and send a table of what you hold.
     Report(Partition, Epoch),
-    /// Does anyone but the caller have this key pinned?
+    /// Who but the caller may have this key pinned?
     Pins(Key),
+    /// Do you?
+    HasPin(Key),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -138,7 +140,8 @@ pub(crate) enum Reply {
     Unable,
     Installed,
     Table(Bytes),
-    Pins(Epoch, bool),
+    Pins(Epoch, Vec<NodeId>),
+    HasPin(bool),
 }
 
 impl Message {
@@ -170,7 +173,7 @@ impl Call {
             Self::Seal(..) => "seal",
             Self::Install(..) => "install",
             Self::Report(..) => "report",
-            Self::Pins(_) => "pins",
+            Self::Pins(_) | Self::HasPin(_) => "pins",
         }
     }
 }

@@ -67,7 +67,8 @@ impl State {
                 keeper.seal_before(post, partition, epoch);
                 cache.report(post, partition, epoch).map(Reply::Table)
             }
-            Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, pinned)| Reply::Pins(epoch, pinned)),
+            Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
+            Call::HasPin(key) => Some(Reply::HasPin(cache.has_entry(key))),
         };
         reply.unwrap_or(Reply::Unable)
     }

@@ -36,10 +36,14 @@ struct Piece {
 impl Fs {
     /// Makes every write and every change that has returned on this node durable.
     pub async fn sync(&self) -> Result<()> {
+        let written = self.write_back_all().await;
+        self.commit_all().await.and(written)
+    }
+
+    /// Empties every buffer, which also ends its reservation for the worst case.
+    pub(crate) async fn write_back_all(&self) -> Result<()> {
         let files: Vec<_> = self.buffered.started.borrow().iter().map(|(_, file)| *file).collect();
-        let outcomes = join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await;
-        self.commit_all().await?;
-        outcomes.into_iter().collect()
+        join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await.into_iter().collect()
     }
 
     /// Runs for as long as the node does.

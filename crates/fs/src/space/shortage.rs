@@ -111,7 +111,7 @@ impl Fs {
                 return Err(Error::Stopped);
             };
             let adopted_all = self.adopt_all().await?;
-            let open_here = self.sweep_all(Busy::Wait).await as u64;
+            let open_here = self.free_what_can_be().await;
             if self.gather_nearby(&space, blocks, Busy::Wait).await? {
                 break;
             }
@@ -155,9 +155,16 @@ impl Fs {
         });
     }
 
+    /// Says how many orphans are still open.
+    async fn free_what_can_be(&self) -> u64 {
+        // A failure is reported to whoever has the file open.
+        self.write_back_all().await.ok();
+        self.sweep_all(Busy::Wait).await as u64
+    }
+
     async fn return_everything(&self) -> Result<Returned> {
         self.pool.frugal_until.set(env::now() + FRUGAL);
-        let open_orphans = self.sweep_all(Busy::Wait).await as u64;
+        let open_orphans = self.free_what_can_be().await;
         self.end_quarantine().await?;
         let blocks = self.give_back(Busy::Wait, self.pool.surplus(0, 0)).await?;
         Ok(Returned { blocks, open_orphans })

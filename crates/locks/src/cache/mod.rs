@@ -165,6 +165,11 @@ impl Cache {
         })
     }
 
+    /// Whether the node has anything of the lock, if only a pin.
+    pub(crate) fn has_entry(&mut self, key: Key) -> bool {
+        self.entry(key).is_some_and(|entry| entry.level > Level::Nothing)
+    }
+
     pub(crate) fn pin(&mut self, key: Key) {
         self.guarded(key).pins += 1;
     }

@@ -111,9 +111,16 @@ impl Arbiter {
     }
 }
 
-/// Whether a node other than `node` may have the key pinned.
-pub(crate) fn pinned_elsewhere(holdings: &[Holding], node: NodeId, placement: &Placement) -> bool {
-    holdings.iter().any(|holding| holding.node != node && placement.may_be_alive(holding.node))
+/// The nodes other than `node` that may have the key pinned.
+pub(crate) fn pinners(
+    holdings: &[Holding],
+    node: NodeId,
+    placement: &Placement,
+) -> impl Iterator<Item = NodeId> {
+    holdings
+        .iter()
+        .map(|holding| holding.node)
+        .filter(move |other| *other != node && placement.may_be_alive(*other))
 }
 
 /// One key, while something about it is being decided.
@@ -269,8 +276,8 @@ impl Lock<'_> {
         grantees.iter_mut().for_each(|grantee| grantee.recall = recall);
         let nodes: Vec<_> =
             grantees.iter().filter(|_| recall.is_some()).map(|grantee| grantee.node).collect();
-        let pinned_elsewhere =
-            mode == Mode::Shared || pinned_elsewhere(self.holdings(), grantees[0].node, &self.post.placement);
+        let pinned_elsewhere = mode == Mode::Shared
+            || pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some();
         self.replica.apply(
             self.post,
             self.key,

@@ -226,9 +226,9 @@ impl Keeper {
         Some(())
     }
 
-    pub(crate) fn pins(&mut self, post: &Post, from: NodeId, key: Key) -> Option<(Epoch, bool)> {
+    pub(crate) fn pins(&mut self, post: &Post, from: NodeId, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
         let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
-        Some((replica.epoch, arbiter::pinned_elsewhere(replica.table.holdings(key), from, &post.placement)))
+        Some((replica.epoch, arbiter::pinners(replica.table.holdings(key), from, &post.placement).collect()))
     }
 
     pub(crate) fn has_takeovers_to_begin(&self) -> bool {
