@@ -26,7 +26,7 @@ pub enum RestsOn {
 struct Answer {
     rests_on: RestsOn,
     valid_until: Instant,
-    seen: Op,
+    seen: Vec<Op>,
 }
 
 #[derive(Default)]
@@ -43,19 +43,13 @@ pub struct Kernel {
 impl Kernel {
     pub fn begin_change(&self, subject: Subject) {
         self.changing.borrow_mut().push(subject);
-        self.answers.borrow_mut().retain(|answer| answer.seen.subject() != subject);
+        self.answers.borrow_mut().retain(|answer| answer.seen.iter().all(|seen| seen.subject() != subject));
     }
 
     pub fn end_change(&self, subject: Subject) {
         let mut changing = self.changing.borrow_mut();
         let index = changing.iter().position(|it| *it == subject).expect("it began");
         self.changed.borrow_mut().push(changing.swap_remove(index));
-    }
-
-    /// For a change that the kernel learns of only from an answer: a file has been deleted.
-    pub fn note_change(&self, subject: Subject) {
-        self.begin_change(subject);
-        self.end_change(subject);
     }
 
     pub fn changes_of(&self, subject: Subject) -> usize {
@@ -67,12 +61,9 @@ impl Kernel {
         self.changed.borrow().len()
     }
 
-    pub fn remember(&self, epoch: usize, rests_on: RestsOn, valid_until: Instant, seen: Op) {
-        let subject = seen.subject();
-        if self.changes_of(subject) == 0
-            && self.truncating.borrow().is_empty()
-            && !self.changed.borrow()[epoch..].contains(&subject)
-        {
+    pub fn remember(&self, epoch: usize, rests_on: RestsOn, valid_until: Instant, seen: Vec<Op>) {
+        let is_settled = |subject| self.changes_of(subject) == 0 && !self.changed.borrow()[epoch..].contains(&subject);
+        if seen.iter().map(Op::subject).all(is_settled) && self.truncating.borrow().is_empty() {
             let mut answers = self.answers.borrow_mut();
             if answers.len() == ANSWERS_MAX {
                 answers.remove(0);
@@ -82,7 +73,7 @@ impl Kernel {
     }
 
     /// One of the answers that still stand when the node's clock reads `now`.
-    pub fn repeat(&self, now: Instant) -> Option<Op> {
+    pub fn repeat(&self, now: Instant) -> Option<Vec<Op>> {
         let mut answers = self.answers.borrow_mut();
         answers.retain(|answer| matches!(answer.rests_on, RestsOn::Pages(_)) || now < answer.valid_until);
         let stands = |answer: &&Answer| match answer.rests_on {

@@ -82,7 +82,7 @@ impl Farm {
     /// Has every kernel repeat something, those of paused and dead nodes too.
     pub fn repeat_answers(&self) {
         for mount in self.mounts.borrow().iter() {
-            if let Some(op) = mount.kernel.repeat(mount.host.now()) {
+            for op in mount.kernel.repeat(mount.host.now()).into_iter().flatten() {
                 let (began, ended) = (self.history.now(), Some(self.history.now()));
                 self.history.add(Event { mount: mount.number, op, began, ended, outcome: Outcome::Done });
                 allmend_env::reached(match (mount.has_ended(), mount.host.is_paused()) {

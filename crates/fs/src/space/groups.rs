@@ -156,6 +156,7 @@ impl Fs {
             ledger.add(extent);
             self.pool.add(extent);
         }
+        tracing::trace!("borrowed {} blocks from group {}", blocks - left, group.id.0);
         let mut changes = vec![rewritten(&mut group.header), rewritten(&mut bitmap)];
         ledger.drain_changes(&mut changes);
         self.journal.append(room, changes);
@@ -195,6 +196,7 @@ impl Fs {
         let mut ledger = self.ledger.borrow_mut();
         let blocks = claims.iter().map(|claim| claim.extent().blocks).sum();
         claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
+        tracing::trace!("gave {blocks} blocks back to group {}", group.id.0);
         group.header = header;
         let mut changes: Vec<_> = bitmaps.values_mut().chain([&mut group.header]).map(rewritten).collect();
         ledger.drain_changes(&mut changes);

@@ -30,7 +30,7 @@ const POLL: Duration = Duration::from_millis(25);
 const TREE_SLACK_BLOCKS: u64 = 2;
 
 /// What a node did when it was called in.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Returned {
     blocks: u64,
     /// Orphans that were open somewhere.
@@ -120,6 +120,7 @@ impl Fs {
             let sum = |field: fn(&Returned) -> u64| {
                 answers.iter().flatten().map(field).fold(0, u64::saturating_add)
             };
+            tracing::debug!("has {} of {blocks} blocks after calling in {answers:?}", space.blocks());
             let is_barren = adopted_all && sum(|returned| returned.blocks) == 0 && members == self.members();
             barren_rounds = if is_barren { barren_rounds + 1 } else { 0 };
             if barren_rounds == 2 {

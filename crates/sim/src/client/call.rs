@@ -6,7 +6,7 @@ use allmend_env::{Instant, reached, sim};
 use allmend_fs::{Attr, Error, FileKind, Lock, Result};
 
 use super::Client;
-use crate::history::{Event, Moment, Op, Subject};
+use crate::history::{Event, Moment, Op};
 use crate::kernel::RestsOn;
 use crate::model::{Kind, Outcome, file, names};
 use crate::registry::Known;
@@ -119,7 +119,7 @@ impl Client {
     }
 
     pub(super) fn saw_and_cache(&self, span: Span, seen: Op, rests_on: RestsOn, valid_until: Instant) {
-        self.mount.kernel.remember(span.kernel_epoch, rests_on, valid_until, seen.clone());
+        self.mount.kernel.remember(span.kernel_epoch, rests_on, valid_until, vec![seen.clone()]);
         self.saw(span, seen);
     }
 
@@ -133,14 +133,15 @@ impl Client {
         };
         // The node's own sweep may delete an unlinked file, which no program could tell.
         let valid_until = if attr.links == 0 { Instant::ZERO } else { attr.valid_until };
-        self.saw_and_cache(span, Op::File(known.ident, seen), RestsOn::Attributes(known.id), valid_until);
+        let links = known.plot.map(|plot| Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links)));
+        let seen: Vec<_> = links.into_iter().chain([Op::File(known.ident, seen)]).collect();
+        self.mount.kernel.remember(span.kernel_epoch, RestsOn::Attributes(known.id), valid_until, seen.clone());
+        seen.into_iter().for_each(|seen| self.saw(span, seen));
         self.farm.holders(Lock::File(known.id));
         if known.ident.kind == Kind::Directory {
             self.farm.holders(Lock::Name(known.id));
         }
-        if let Some(plot) = known.plot {
-            let seen = Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links));
-            self.saw_and_cache(span, seen, RestsOn::Attributes(known.id), valid_until);
+        if known.plot.is_some() {
             let mut all = self.mount.known.borrow_mut();
             all.retain(|other| *other != known);
             all.push(known);
@@ -155,7 +156,6 @@ impl Client {
     pub(super) fn saw_gone(&self, span: Span, known: Known) {
         let plot = known.plot.unwrap_or_else(|| panic!("{known:?} is gone"));
         assert!(self.open.iter().all(|open| open.known != known), "{known:?} was deleted while it was open");
-        self.mount.kernel.note_change(Subject::File(known.ident));
         self.saw(span, Op::Names(plot, names::Op::SeesLinks(known.ident, 0)));
         self.saw(span, Op::File(known.ident, file::Op::SeesGone));
         self.mount.known.borrow_mut().retain(|other| *other != known);
