@@ -62,7 +62,8 @@ impl Kernel {
     }
 
     pub fn remember(&self, epoch: usize, rests_on: RestsOn, valid_until: Instant, seen: Vec<Op>) {
-        let is_settled = |subject| self.changes_of(subject) == 0 && !self.changed.borrow()[epoch..].contains(&subject);
+        let is_settled =
+            |subject| self.changes_of(subject) == 0 && !self.changed.borrow()[epoch..].contains(&subject);
         if seen.iter().map(Op::subject).all(is_settled) && self.truncating.borrow().is_empty() {
             let mut answers = self.answers.borrow_mut();
             if answers.len() == ANSWERS_MAX {

@@ -26,6 +26,8 @@ pub(crate) struct Pool {
     quarantined: Cell<usize>,
     /// Held while some are being let out.
     pub(super) quarantine_turn: Mutex<()>,
+    /// Held while the pool is tended. Blocks may then be on their way to or from a group.
+    pub(super) tending: Mutex<()>,
     /// The size to keep the pool near.
     pub(super) target_blocks: u64,
     /// Until when it is not refilled ahead of need, because space is short.
@@ -55,6 +57,7 @@ impl Pool {
             quarantine: RefCell::default(),
             quarantined: Cell::new(0),
             quarantine_turn: Mutex::new(()),
+            tending: Mutex::new(()),
             target_blocks,
             frugal_until: Cell::new(Instant::ZERO),
             gatherers: Rc::new(()),

@@ -110,6 +110,7 @@ impl Fs {
             let (Some(space), Some(_turn)) = (space.upgrade(), self.background_turn()) else {
                 return Err(Error::Stopped);
             };
+            let tending = self.pool.tending.lock().await;
             let adopted_all = self.adopt_all().await?;
             let open_here = self.free_what_can_be().await;
             if self.gather_nearby(&space, blocks, Busy::Wait).await? {
@@ -117,6 +118,7 @@ impl Fs {
             }
             // What has come is kept from one round to the next, so that nobody can outrun this for ever.
             space.ensure(space.blocks() + self.pool.spare_blocks())?;
+            drop(tending);
             let sum = |field: fn(&Returned) -> u64| {
                 answers.iter().flatten().map(field).fold(0, u64::saturating_add)
             };
@@ -165,6 +167,7 @@ impl Fs {
 
     async fn return_everything(&self) -> Result<Returned> {
         self.pool.frugal_until.set(env::now() + FRUGAL);
+        let _tending = self.pool.tending.lock().await;
         let open_orphans = self.free_what_can_be().await;
         self.end_quarantine().await?;
         let blocks = self.give_back(Busy::Wait, self.pool.surplus(0, 0)).await?;

@@ -33,6 +33,7 @@ impl Fs {
     }
 
     async fn tend_once(&self) -> Result<()> {
+        let _tending = self.pool.tending.lock().await;
         self.end_quarantine().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         let is_bloated = || pool.spare_blocks() > 2 * target || pool.fragments() > FRAGMENTS_MAX;

@@ -135,7 +135,12 @@ impl Client {
         let valid_until = if attr.links == 0 { Instant::ZERO } else { attr.valid_until };
         let links = known.plot.map(|plot| Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links)));
         let seen: Vec<_> = links.into_iter().chain([Op::File(known.ident, seen)]).collect();
-        self.mount.kernel.remember(span.kernel_epoch, RestsOn::Attributes(known.id), valid_until, seen.clone());
+        self.mount.kernel.remember(
+            span.kernel_epoch,
+            RestsOn::Attributes(known.id),
+            valid_until,
+            seen.clone(),
+        );
         seen.into_iter().for_each(|seen| self.saw(span, seen));
         self.farm.holders(Lock::File(known.id));
         if known.ident.kind == Kind::Directory {
