@@ -19,3 +19,10 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a rename over one name of a hard-linked file left its cached link count.** The kernel expired the stand-in's attributes and not the file's own. Found by pjdfstest; our tests of links were all across nodes, where a recall hides it. Test: `replacing_one_name_of_a_file_shows_at_once_under_its_other`.
 - **FUSE: the holder of a hot directory kept stale names in its own kernel.** It changes the directory for others without the lock moving, so no recall was made. Found by `allmend torture` and the bench's checks, with no fault; the simulator has no kernel. Test: `the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others`.
 - **FUSE: a cached read ran past the end of a file that had shrunk elsewhere, while a local truncate was waiting.** The kernel takes no size from anyone while its own truncate is out. Found while chasing an old size that `allmend torture` reported; no test had held a truncate. Test: `sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting`.
+- **fsck: a repair acted on writes of a killed repair that were readable and not durable,** and a restart of the disk then cost a file. Found by killing repairs at random under a volatile cache; the single cases never restarted the disk. Test: `a_repair_that_is_killed_at_any_moment_loses_nothing`.
+- **Format: junk in a coordinating sector's padding made every compare-and-write on it miscompare for ever.** The decoder ignored the padding and the writer expected zeros. Found by fuzzing volumes; the unit tests flipped bits without sealing again. Input: `fuzz/regressions/mount/junk-in-the-views-padding`.
+- **Mount: the first mount after a crash hung if the dead node's journal or control sector was damaged,** and kept `fsck` out meanwhile. It now fails and says why. Found by fuzzing volumes; the cluster's tests had the survivor already mounted. Inputs: `fuzz/regressions/mount/a-dead-nodes-*`.
+- **Locks: a keepers' record that named a view which does not exist stalled its partition for good.** Found by fuzzing volumes; no other test lets the view go back. Inputs: `fuzz/regressions/mount/the-view-has-gone-back`, `fuzz/regressions/fsck/a-keepers-record-from-the-future`.
+- **Cluster: a control sector that was behind the view let a node mount without being a member, and wait for ever;** `fsck` called that volume clean. Found by fuzzing volumes; each sector had only been checked by itself. Test: `a_control_sector_that_has_gone_back_is_rebuilt`.
+- **Cluster: a repair gave up if both the view and a control sector were damaged,** which is what overwriting the start of the disk does, and failed on a tenant with key zero. Found by fuzzing volumes; the tests planted one piece of damage at a time. Test: `nothing_is_lost_when_the_start_of_the_disk_is_overwritten`; input: `fuzz/regressions/fsck/a-tenant-with-key-zero`.
+- **fsck passed a directory that was flagged as having a name in doubt,** which a mount refuses. Found by the fuzzer's comparison of the two; the flag was newer than the check. Input: `fuzz/regressions/fsck/a-directory-in-doubt`.

@@ -1,0 +1,60 @@
+//! `allmend fsck` and `allmend inspect` as an administrator meets them.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use allmend_format::{BLOCK_BYTES, BlockAddr};
+use allmend_iscsi::Disk;
+use common::Farm;
+
+fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
+    farm.run(["fsck", &farm.url()].iter().chain(flags)).status.code()
+}
+
+/// Writes zeros over a block, as a stray program with a key of its own might.
+fn wipe(farm: &Farm, addr: BlockAddr) {
+    allmend_env::block_on(async {
+        let disk = Disk::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        disk.register(7).await.unwrap();
+        disk.write(addr.offset(), vec![0; BLOCK_BYTES].into()).await.unwrap();
+        disk.unregister().await.unwrap();
+    });
+}
+
+#[test]
+fn a_lost_directory_is_reported_and_its_files_come_back_in_lost_found() {
+    let farm = Farm::new(1);
+    fs::create_dir(farm.path(0, "shot")).unwrap();
+    fs::write(farm.path(0, "shot/frame"), "pixels").unwrap();
+    let [shot, frame] = ["shot", "shot/frame"].map(|path| fs::metadata(farm.path(0, path)).unwrap().ino());
+    assert_eq!(exit_code(&farm, &[]), Some(8));
+    assert_eq!(exit_code(&farm, &["--no-such-flag"]), Some(16));
+    farm.unmount_all();
+    assert!(farm.must(["inspect", &farm.url(), "inode", "/shot/frame"]).contains("\"pixels\""));
+
+    wipe(&farm, BlockAddr(shot));
+    let damaged = farm.run(["fsck", &farm.url(), "--json"]);
+    let report: serde_json::Value = serde_json::from_str(&damaged.output).unwrap();
+    assert_eq!((damaged.status.code(), &report["clean"]), (Some(4), &false.into()));
+    assert_eq!(report["found"]["counts"]["unreachable"], 1);
+    assert!(damaged.output.contains("\"/shot\""));
+
+    assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
+    assert_eq!(exit_code(&farm, &[]), Some(0));
+    farm.mount(0);
+    assert_eq!(fs::read(farm.path(0, format!("lost+found/#{frame}"))).unwrap(), b"pixels");
+    farm.finish();
+}
+
+#[test]
+fn a_volume_whose_nodes_all_died_is_clean() {
+    let farm = Farm::new(2);
+    for index in 0..2 {
+        fs::write(farm.path(index, format!("from-{index}")), "pixels").unwrap();
+    }
+    [farm.node(0), farm.node(1)].iter().for_each(|node| node.kill());
+    let report = farm.must(["fsck", &farm.url()]);
+    assert!(report.contains("replayed its journal") && report.contains("2 files"), "{report}");
+}
