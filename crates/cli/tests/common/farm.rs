@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rustix::mount::{UnmountFlags, unmount};
 
+use super::network::{self, DISK_ADDRESS, Network};
 use super::{Node, Process, Signal};
 
 const PREFIX: &str = "allmend-test-";
@@ -26,6 +27,8 @@ pub struct Setup {
     pub journal_size: &'static str,
     pub disk_options: Vec<&'static str>,
     pub mount_options: Vec<&'static str>,
+    /// Whether all its processes run in a network of their own, whose links can be [cut](Farm::cut).
+    pub private_network: bool,
     /// After this long every process is killed, which turns a hung call into a failed one.
     pub time_limit: Duration,
 }
@@ -38,6 +41,7 @@ impl Default for Setup {
             journal_size: "16M",
             disk_options: Vec::new(),
             mount_options: Vec::new(),
+            private_network: false,
             time_limit: Duration::from_secs(180),
         }
     }
@@ -54,6 +58,7 @@ pub struct Outcome {
 pub struct Farm {
     setup: Setup,
     dir: PathBuf,
+    network: Option<Network>,
     url: Mutex<String>,
     disk: Mutex<Option<Arc<Process>>>,
     nodes: Arc<Incarnations>,
@@ -90,7 +95,8 @@ impl Farm {
         fs::create_dir_all(dir.join("log")).unwrap();
         let nodes = Arc::default();
         let _timer = kill_after(setup.time_limit, Arc::downgrade(&nodes));
-        Self { setup, dir, url: Mutex::default(), disk: Mutex::default(), nodes, _timer }
+        let network = setup.private_network.then(|| Network::new(&dir.join("network")));
+        Self { setup, dir, network, url: Mutex::default(), disk: Mutex::default(), nodes, _timer }
     }
 
     pub fn dir(&self) -> &Path {
@@ -108,11 +114,11 @@ impl Farm {
     /// Starts the disk; or starts it again, on the same port, once it has been killed.
     pub fn start_disk(&self) {
         let url = self.url();
-        let listen =
-            url.strip_prefix("iscsi://").map_or("127.0.0.1:0", |rest| rest.split('/').next().unwrap());
+        let fresh = format!("{}:0", if self.network.is_some() { DISK_ADDRESS } else { "127.0.0.1" });
+        let listen = url.strip_prefix("iscsi://").map_or(&*fresh, |rest| rest.split('/').next().unwrap());
         let mut command = allmend(["disk", "serve", "--size", self.setup.size, "--listen", listen, "--dir"]);
         command.arg(self.dir.join("disk")).args(&self.setup.disk_options);
-        let disk = Process::start(command, &self.dir.join("log/disk"));
+        let disk = self.launch(command, "log/disk");
         let line = disk.wait_for_log("iscsi://");
         *self.url.lock().unwrap() =
             line.split(' ').find(|word| word.starts_with("iscsi://")).unwrap().to_owned();
@@ -156,9 +162,13 @@ impl Farm {
         let _ = fs::create_dir_all(&mount);
         let table = self.dir.join(format!("failpoints-{}", next_number()));
         fs::write(&table, failpoints).unwrap();
-        let mut command = allmend(["mount", &self.url(), "--name", name]);
+        let url = self.url().replace(DISK_ADDRESS, &network::disk_path(index));
+        let mut command = allmend(["mount", &url, "--name", name]);
+        if self.network.is_some() {
+            command.args(["--listen", &format!("{}:0", network::address(index))]);
+        }
         adjust(command.arg(&mount).args(&self.setup.mount_options).env("ALLMEND_FAILPOINTS", &table));
-        let process = Process::start(command, &self.dir.join(format!("log/node{index}")));
+        let process = self.launch(command, &format!("log/node{index}"));
         let node = Arc::new(Node { process, mount, failpoints: table });
         self.nodes.lock().unwrap().push((index, node.clone()));
         node
@@ -166,7 +176,19 @@ impl Farm {
 
     /// Starts any program. Use this and not [`Command::spawn`], whose child inherits files on mounts.
     pub fn start(&self, command: Command) -> Process {
-        Process::start(command, &self.dir.join(format!("output-{}", next_number())))
+        self.launch(command, &format!("output-{}", next_number()))
+    }
+
+    fn launch(&self, mut command: Command, log: &str) -> Process {
+        self.network.iter().for_each(|network| network.admit(&mut command));
+        Process::start(command, &self.dir.join(log))
+    }
+
+    /// Silently drops what the first addresses of each pair send to the second. It replaces any earlier cut.
+    #[track_caller]
+    pub fn cut(&self, links: &[(&[String], &[String])]) {
+        assert!(self.network.is_some(), "only a private network may be cut");
+        self.run_command(network::cut(links)).expect_success();
     }
 
     #[track_caller]

@@ -13,6 +13,7 @@
 
 mod farm;
 mod mapping;
+pub mod network;
 mod node;
 mod process;
 

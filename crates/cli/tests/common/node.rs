@@ -39,11 +39,23 @@ impl Node {
 
     /// Replaces its failpoints with these lines of `name kill|stop|hold|sleep:MS [skip-count]`.
     pub fn set_failpoints(&self, table: &str) {
+        self.load_failpoints(table, || {});
+    }
+
+    /// Removes its failpoints, and resumes it if one has stopped it.
+    pub fn clear_failpoints(&self) {
+        self.load_failpoints("", || self.resume());
+    }
+
+    fn load_failpoints(&self, table: &str, nudge: impl Fn()) {
         let loads = || self.log().matches("failpoints loaded").count();
         let before = wait_for("the first load of failpoints", || Some(loads()).filter(|&loads| loads > 0));
         fs::write(&self.failpoints, table).unwrap();
         self.signal(Signal::USR1);
-        wait_for("failpoints to load", || (loads() > before).then_some(()));
+        wait_for("failpoints to load", || {
+            nudge();
+            (loads() > before).then_some(())
+        });
     }
 
     #[track_caller]

@@ -1,0 +1,21 @@
+//! Crash recovery, with real processes, real mounts and load running. Needs root, `ip` and `nft`.
+//!
+//! Faults are aimed with failpoints. Every test ends in [`rig::Rig::finish`]: all that was confirmed is read
+//! back on another node, nothing has leaked, and `fsck` finds the volume clean.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod book;
+mod rig;
+mod worker;
+
+mod full_journal;
+mod full_volume;
+mod outages;
+mod partitions;
+mod pauses;
+mod recoverer;
+mod remount;
+mod rolling;
+mod steps;

@@ -1,0 +1,137 @@
+//! `kill -9` at every step of every change. Each happens whole or not at all.
+
+use std::time::Duration;
+
+use allmend_disk::Faults;
+
+use crate::common::{Setup, wait_for};
+use crate::full_journal::Churn;
+use crate::rig::{Rig, Trap, setup};
+
+/// Longer than a change waits in memory for a commit.
+const COMMIT_TIME: Duration = Duration::from_millis(500);
+
+/// Kills a node twice at each step: frozen there, and held there while the rest of it goes on. The
+/// second time, what the step had done reaches the disk, and other nodes queue for its locks.
+fn kill_at_each(steps: &[&str]) {
+    let rig = Rig::new(4, setup());
+    for (round, step) in steps.iter().enumerate() {
+        for (action, linger) in [("stop", Duration::ZERO), ("hold", COMMIT_TIME)] {
+            let victim = Trap::set(&rig.living(), &format!("{step} {action} {}", round % 3)).spring();
+            std::thread::sleep(linger);
+            victim.crash();
+            rig.recover_and_remount(&[victim]);
+        }
+    }
+    rig.finish();
+}
+
+#[test]
+fn a_create_rename_or_unlink_is_whole_or_absent() {
+    kill_at_each(&[
+        "fs.create.before_commit",
+        "fs.create.after_commit",
+        "fs.rename.before_commit",
+        "fs.rename.after_commit",
+        "fs.unlink.before_commit",
+        "fs.unlink.after_commit",
+    ]);
+}
+
+#[test]
+fn no_size_covers_unwritten_blocks_or_old_contents() {
+    kill_at_each(&[
+        "fs.write_back.before_data",
+        "fs.write_back.before_map",
+        "fs.flush.before_commit",
+        "fs.truncate.before_commit",
+        "fs.truncate.after_commit",
+    ]);
+}
+
+#[test]
+fn a_commit_or_a_free_that_is_cut_short_loses_and_leaks_nothing() {
+    kill_at_each(&[
+        "fs.commit.before",
+        "journal.commit.before_write",
+        "journal.commit.after_write",
+        "fs.orphan.before_commit",
+        "fs.orphan.after_commit",
+        "fs.quarantine.before_end",
+    ]);
+}
+
+#[test]
+fn a_lock_that_is_being_given_up_takes_its_changes_along() {
+    kill_at_each(&[
+        "locks.handoff.after_warn",
+        "locks.handoff.before_surrender",
+        "fs.handoff.before_write_back",
+        "journal.release.before_home",
+        "journal.home.before_write",
+        "journal.home.after_write",
+    ]);
+}
+
+#[test]
+fn a_lock_that_has_been_given_up_is_not_replayed_over() {
+    kill_at_each(&[
+        "journal.release.before_record",
+        "journal.release.after_record",
+        "fs.handoff.after_release",
+        "locks.handoff.after_surrender",
+        "locks.handoff.after_grant",
+    ]);
+}
+
+#[test]
+fn a_name_in_doubt_is_settled_when_its_asker_dies() {
+    kill_at_each(
+        &["fs.swap.before_doubt_is_durable", "fs.swap.before_request", "fs.swap.after_answer"].repeat(2),
+    );
+}
+
+#[test]
+fn a_change_in_a_hot_directory_happens_once_when_its_holder_dies() {
+    kill_at_each(&["fs.swap.holder_before_durable", "fs.swap.holder_before_answer"].repeat(3));
+}
+
+#[test]
+fn a_checkpoint_that_is_cut_short_loses_nothing() {
+    let rig = Rig::new(3, Setup { journal_size: "4M", ..setup() });
+    for step in ["begin", "before_tail", "after_tail"] {
+        // The later ones find a ring that has wrapped.
+        for skipped in [0, 3] {
+            let (victim, survivors) = rig.victim_and_survivors();
+            let churn = Churn::start(&victim, 8);
+            Trap::set(std::slice::from_ref(&victim), &format!("journal.checkpoint.{step} stop {skipped}"))
+                .wait();
+            victim.crash();
+            rig.recover_and_remount(&[victim]);
+            churn.audit(&survivors[0]);
+        }
+    }
+    rig.finish();
+}
+
+/// A failpoint lies between two writes. To die *in* one, the node is killed just after one, on a slow disk.
+#[test]
+fn a_torn_commit_home_or_data_write_shows_nowhere() {
+    let rig = Rig::new(3, setup());
+    let torn_writes = || rig.disk().report().unwrap().total.torn_writes;
+    for step in ["journal.commit.before_write", "journal.home.before_write", "fs.write_back.before_data"] {
+        let before = torn_writes();
+        wait_for("a write to be torn", || {
+            let slow = Faults { latency_us: 40_000, late_writes_ms: 5_000, ..Faults::nasty() };
+            rig.disk().set_faults(&slow).unwrap();
+            let trap = Trap::set(&rig.living(), &format!("{step} sleep:0"));
+            let victim = trap.wait();
+            victim.crash();
+            rig.disk().set_faults(&Faults::nasty()).unwrap();
+            trap.release();
+            rig.recover_and_remount(&[victim]);
+            (torn_writes() > before).then_some(())
+        });
+    }
+    rig.finish();
+}
