@@ -12,7 +12,7 @@ pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process, set_parent_process_death_signal};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::wait_for;
+use super::{cores, in_parallel, wait_for};
 
 /// A running program whose output, of both kinds, goes to a file. Dropping it kills it.
 pub struct Process {
@@ -142,15 +142,18 @@ impl Drop for Process {
     }
 }
 
-/// The thread that starts every process. It has a descriptor table of its own, made before any
+/// The threads that start every process. They have a descriptor table of their own, made before any
 /// mount exists: a child that inherited a file on a paused node would hang closing it, and would
 /// keep open a file that its test has closed.
 static LAUNCHER: LazyLock<Sender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
     let (sender, launches) = channel::<Box<dyn FnOnce() + Send>>();
     std::thread::spawn(move || {
-        // SAFETY: this thread uses only descriptors that it opens itself, and hands none out.
+        // SAFETY: these threads use only descriptors that they open themselves, and hand none out.
         unsafe { unshare_unsafe(UnshareFlags::FILES) }.unwrap();
-        launches.into_iter().for_each(|launch| launch());
+        // A launch waits for the child to be scheduled, which on a busy machine is too slow for one queue.
+        let launches = Mutex::new(launches);
+        let next = || launches.lock().unwrap().recv().ok();
+        in_parallel(cores(), |_| std::iter::from_fn(next).for_each(|launch| launch()));
     });
     sender
 });

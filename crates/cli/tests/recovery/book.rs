@@ -56,8 +56,8 @@ impl Book {
     /// Records that `change` leads to `intended`, and, if it succeeds, that this is confirmed.
     pub fn record(&self, intended: Files, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let mut pages = self.pages.lock().unwrap();
-        for name in 0..NAMES {
-            pages.versions[name] += u64::from(pages.confirmed[name] != intended[name]);
+        for (name, entry) in intended.iter().enumerate() {
+            pages.versions[name] += u64::from(pages.confirmed[name] != *entry);
         }
         pages.intended = intended.clone();
         drop(pages);

@@ -44,7 +44,12 @@ impl Calls {
         };
         let mut stand_in = stand_in == Some(true);
         let to_hold = retrying && found.kind != FileKind::Directory;
-        if found.attr.is_none() && !to_hold && !stand_in && may_guess(parent, found.kind) && !self.cache.is_only_guessed(found.file) {
+        if found.attr.is_none()
+            && !to_hold
+            && !stand_in
+            && may_guess(parent, found.kind)
+            && !self.cache.is_only_guessed(found.file)
+        {
             self.threads.found(thread, found.file, parent.inode, name.clone());
             return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
         }
