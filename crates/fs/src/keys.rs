@@ -26,6 +26,8 @@ pub enum Lock {
     Shortage,
     /// A group's header and bitmaps.
     Group(GroupId),
+    /// The turn to add a `flock` or `fcntl` lock to the file with this inode. It is held alone.
+    Advisory(BlockAddr),
 }
 
 impl Lock {
@@ -40,7 +42,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Moves | Self::Name(_) | Self::Shortage => None,
+            Self::Moves | Self::Name(_) | Self::Shortage | Self::Advisory(_) => None,
         }
     }
 
@@ -57,6 +59,7 @@ impl Lock {
             4 => Self::Ledger(Slot(key.id as u16)),
             5 => Self::Shortage,
             6 => Self::Group(GroupId(key.id as u32)),
+            7 => Self::Advisory(BlockAddr(key.id)),
             _ => return None,
         })
     }
@@ -78,6 +81,7 @@ impl Lock {
             Self::Ledger(slot) => plain(4, slot.0.into()),
             Self::Shortage => plain(5, 0),
             Self::Group(group) => plain(6, group.0.into()),
+            Self::Advisory(inode) => plain(7, inode.0),
         }
     }
 }

@@ -9,6 +9,7 @@
 //! returning it.
 
 mod acl;
+mod advisory;
 mod attr;
 mod data;
 mod error;
@@ -38,8 +39,10 @@ use allmend_locks::{Key, Locks};
 use hashlink::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+pub use advisory::{Claim, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
+pub use allmend_locks::Mode;
 pub use data::Handle;
 pub use error::{Error, Result, VolumeError};
 pub use keys::Lock;
@@ -67,6 +70,7 @@ pub struct Fs {
     buffered: data::Buffered,
     hints: names::Hints,
     holders: names::Holders,
+    advisory: advisory::Advisory,
     /// For the next file's id.
     serial: Cell<u32>,
 

@@ -106,6 +106,7 @@ impl Fs {
             buffered: Default::default(),
             hints: Default::default(),
             holders: Default::default(),
+            advisory: Default::default(),
             serial: Cell::new(0),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),
             pool: Pool::new(pool_blocks, home_group),
@@ -122,6 +123,7 @@ impl Fs {
     async fn start(self: &Rc<Self>) -> Result<()> {
         self.serve_totals();
         self.serve_directories();
+        self.serve_advisory_locks();
         let guard = self.locks.lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;

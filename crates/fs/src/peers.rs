@@ -37,6 +37,12 @@ pub const NAMES: Channel = Channel(23);
 /// For a directory's holder: change these entries.
 pub const SWAP: Channel = Channel(24);
 
+/// Which of your advisory locks is in the way of this one?
+pub const OBSTACLE: Channel = Channel(30);
+
+/// Answer once none is.
+pub const OBSTACLE_GONE: Channel = Channel(31);
+
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(

@@ -20,6 +20,11 @@ pub trait KernelCache {
 
     /// Forgets the contents of `file`. No call on it is answered meanwhile.
     fn recall_pages(&self, file: FileId) -> LocalBoxFuture<'static, ()>;
+
+    /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
+    fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 }
 
 /// A file's attributes.

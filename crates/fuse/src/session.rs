@@ -33,6 +33,8 @@ const READAHEAD_BYTES: usize = 4 << 20;
 
 /// Coherence or the permission checks depend on each of these.
 const FEATURES_REQUIRED: u64 = feature::ASYNC_READ
+    | feature::POSIX_LOCKS
+    | feature::FLOCK_LOCKS
     | feature::ATOMIC_O_TRUNC
     | feature::BIG_WRITES
     | feature::DONT_MASK

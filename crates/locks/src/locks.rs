@@ -127,10 +127,30 @@ impl Locks {
     /// Whether another node may have the key pinned. "No" is certain and lasts as long as the guard,
     /// which must be exclusive. "Yes" may also mean that a node that had a pin is silent.
     pub async fn pinned_elsewhere(&self, guard: &Guard) -> Result<bool, Stopped> {
+        let listed = self.pinners(guard).await?;
+        if listed.is_empty() {
+            return Ok(false);
+        }
+        // The table may list a pin whose release was lost with a keeper, so its nodes have the last word.
+        let confirm = async {
+            for node in listed {
+                let reply = timeout(PIN_WAIT, self.node.call(node, Call::HasPin(guard.key()))).await;
+                if !matches!(reply, Ok(Some(Reply::HasPin(false)))) {
+                    return true;
+                }
+            }
+            false
+        };
+        self.node.unless_stopped(Box::pin(confirm)).await
+    }
+
+    /// Every other node that has the key pinned, and perhaps some that no longer do. The guard must be
+    /// exclusive. Once there are none, this sends nothing until the lock has been away.
+    pub async fn pinners(&self, guard: &Guard) -> Result<Vec<NodeId>, Stopped> {
         assert_eq!(guard.mode(), Mode::Exclusive, "a reader elsewhere can pin at any time");
         let key = guard.key();
         let Some(granted_in) = self.node.with(|state| state.cache.pinned_as_of(key)) else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let ask = async {
             loop {
@@ -148,17 +168,11 @@ impl Locks {
                 }
             }
         };
-        // The table may list a pin whose release was lost with a keeper, so its nodes have the last word.
-        let confirm = async {
-            for node in ask.await {
-                let reply = timeout(PIN_WAIT, self.node.call(node, Call::HasPin(key))).await;
-                if !matches!(reply, Ok(Some(Reply::HasPin(false)))) {
-                    return true;
-                }
-            }
-            false
-        };
-        self.node.unless_stopped(Box::pin(confirm)).await
+        let listed = self.node.unless_stopped(Box::pin(ask)).await?;
+        if listed.is_empty() {
+            self.node.with(|state| state.cache.note_unpinned(key));
+        }
+        Ok(listed)
     }
 
     /// The thing is deleted: gives its lock up soon, together with others.

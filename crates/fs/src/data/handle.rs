@@ -3,13 +3,14 @@
 //! While a file is open this node pins its lock. The pin conflicts with nothing and outlives the
 //! lock, and no node frees an unlinked file that is pinned.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
+use crate::advisory::Locking;
 use crate::inode::Shared;
 use crate::{Attr, Error, Fs, Result};
 
@@ -37,6 +38,7 @@ pub struct Handle {
     open: Option<Rc<OpenFile>>,
     /// The failures that this handle has reported, or that came before it.
     failures_seen: Cell<u32>,
+    pub(crate) locking: OnceCell<Locking>,
 }
 
 impl Handle {
@@ -50,7 +52,7 @@ impl Fs {
     /// Opens `file`, which from now on survives its last unlink on any node.
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
         let (attr, locked) = self.stat(file).await?;
-        let unpinned = || Handle { file, open: None, failures_seen: Cell::new(0) };
+        let unpinned = || Handle { file, open: None, failures_seen: Cell::new(0), locking: OnceCell::new() };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
 
@@ -90,7 +92,7 @@ impl Fs {
             open
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
-        Handle { file: locked.id, open: Some(open), failures_seen }
+        Handle { file: locked.id, open: Some(open), failures_seen, locking: OnceCell::new() }
     }
 
     pub(crate) fn is_open(&self, file: FileId) -> bool {

@@ -1,5 +1,6 @@
 //! What the file system does, shown on small simulated clusters. Every test ends with a clean fsck.
 
+mod advisory;
 mod contents;
 mod holders;
 mod names;

@@ -27,7 +27,11 @@ pub struct Node {
 
 /// Runs `test` on a fresh volume of `volume_bytes`, unmounts what is still mounted, and checks the volume.
 pub fn on_volume(volume_bytes: u64, test: impl AsyncFnOnce(&Rig)) -> allmend_fsck::Report {
-    Sim::new(1).block_on(async {
+    on_seeded_volume(1, volume_bytes, test)
+}
+
+pub fn on_seeded_volume(seed: u64, volume_bytes: u64, test: impl AsyncFnOnce(&Rig)) -> allmend_fsck::Report {
+    Sim::new(seed).block_on(async {
         let disk = SimDisk::start(Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into()), volume_bytes);
         let rig = Rig { disk, nodes: RefCell::default() };
         let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, failpoint, now, planted, sleep};
+use allmend_env::{Bug, failpoint, now, planted, sleep, yield_now};
 use allmend_format::FileId;
 use allmend_fs::KernelCache;
 use futures::FutureExt;
@@ -17,6 +17,9 @@ use super::pages::WHOLE_FILE;
 use super::{Cache, count};
 
 const RETRY: Duration = Duration::from_millis(1);
+
+/// Under a flood the queue of requests is never empty, but what was in it has gone after these many turns.
+const BACKLOG_TURNS_MAX: usize = 50;
 
 impl KernelCache for Cache {
     /// Has nothing to do: no step of ours needs calls to be answered, so all of them wait for
@@ -53,6 +56,17 @@ impl KernelCache for Cache {
                 let drop_pages = contents.locked.drop_all_others(&cache.notifier, node.inode);
                 contents.write_back.during_recall(drop_pages).await;
                 node.size.invalidated();
+            }
+        })
+    }
+
+    /// A last close queues its `RELEASE` and does not wait for it. Requests are read in order.
+    fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
+        let cache = self.this.upgrade();
+        Box::pin(async move {
+            let Some(cache) = cache else { return };
+            for _ in (0..BACKLOG_TURNS_MAX).take_while(|_| cache.device.has_request()) {
+                yield_now().await;
             }
         })
     }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use allmend_env::{failpoint, now};
 use allmend_format::inode::FileKind;
-use allmend_fs::{Allocate, Attr, Error, Handle, IfExists, Seek, SetAttr, WriteAt};
+use allmend_fs::{Allocate, Attr, Claim, Error, Handle, IfExists, Locker, Seek, SetAttr, WriteAt};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -16,7 +16,7 @@ use super::{Answer, Calls, Open, OpenFile, errno};
 use crate::cache::nodes::Node;
 use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::{
-    self, CreateIn, FallocateIn, LseekIn, Opcode, OpenIn, OpenOut, SizeOut, TransferIn, feature, opened,
+    self, CreateIn, FallocateIn, FlushIn, LseekIn, OpenIn, OpenOut, SizeOut, TransferIn, feature, opened,
 };
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -78,8 +78,10 @@ impl Calls {
         };
         let mut flags = opened::KEEP_CACHE;
         flags |= if direct { opened::DIRECT_IO } else { 0 };
-        flags |= if writable || has(open_flags, libc::O_TRUNC) { 0 } else { opened::NOFLUSH };
-        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable })))
+        let changes = writable || has(open_flags, libc::O_TRUNC);
+        // Kernels before 5.16 report every close, whatever they are told.
+        flags |= if changes || self.fs.has_locks(node.file) { 0 } else { opened::NOFLUSH };
+        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable, changes })))
     }
 
     /// Waits for the pages of mappings that the kernel believes it has written.
@@ -170,12 +172,16 @@ impl Calls {
         }
     }
 
-    pub(super) async fn flush(&self, opcode: Opcode, node: &Node, request: &mut Request) -> Answer {
-        let open = self.handle(request.take()?)?;
-        // Kernels before 5.16 send these whatever they were told.
-        if opcode == Opcode::Flush && open.flags & opened::NOFLUSH != 0 {
-            return Ok(Reply::Empty);
-        }
+    /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.
+    pub(super) async fn flush(&self, node: &Node, request: &mut Request) -> Answer {
+        let FlushIn { handle, lock_owner, .. } = request.take()?;
+        let open = self.handle(handle)?;
+        let answer = if open.changes { self.sync(node, &open).await } else { Ok(Reply::Empty) };
+        self.fs.unlock(&open.handle, Locker::Fcntl(lock_owner), Claim::WHOLE_FILE);
+        answer
+    }
+
+    pub(super) async fn sync(&self, node: &Node, open: &OpenFile) -> Answer {
         self.settle(node).await;
         self.fs.flush(&open.handle).await.map_err(errno)?;
         let write_back =

@@ -3,6 +3,7 @@
 //! A reply is written in the same turn of the event loop in which the file system fixed its
 //! answer, so no recall can come between the two.
 
+mod advisory;
 mod attributes;
 mod files;
 mod listings;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::Notify;
 
+use self::advisory::LockWaits;
 use self::moved::Threads;
 use self::retries::Retries;
 use crate::cache::nodes::Node;
@@ -39,6 +41,7 @@ pub struct Calls {
     last_handle: Cell<u64>,
     retries: Retries,
     threads: Threads,
+    lock_waits: LockWaits,
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
     closing: Cell<bool>,
@@ -55,6 +58,8 @@ struct OpenFile {
     /// What the kernel was told about caching it.
     flags: u32,
     writable: bool,
+    /// Whether a close has anything to make durable.
+    changes: bool,
 }
 
 fn errno(error: allmend_fs::Error) -> Errno {
@@ -71,6 +76,7 @@ impl Calls {
             last_handle: Cell::default(),
             retries: Retries::default(),
             threads: Threads::default(),
+            lock_waits: LockWaits::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
             closing: Cell::default(),
@@ -102,6 +108,7 @@ impl Calls {
     /// Refuses new requests, finishes those under way, and closes every file.
     pub async fn close(&self) {
         self.closing.set(true);
+        self.lock_waits.end_all();
         while self.unanswered.get() > 0 {
             self.all_answered.notified().await;
         }
@@ -118,8 +125,10 @@ impl Calls {
                 let _ = self.forget(opcode, request);
                 return Ok(Reply::None);
             }
-            // Every call ends by itself, and one that has begun cannot be taken back.
-            Opcode::Interrupt => return Ok(Reply::None),
+            Opcode::Interrupt => {
+                _ = request.take().map(|unique| self.lock_waits.interrupt(unique));
+                return Ok(Reply::None);
+            }
             _ if self.closing.get() => return Err(Errno::NOTCONN),
             _ => {}
         }
@@ -146,7 +155,9 @@ impl Calls {
             Opcode::Create => self.create(node, request).await,
             Opcode::Read => self.read(node, request).await,
             Opcode::Write => self.write(node, request).await,
-            Opcode::Flush | Opcode::Fsync => self.flush(opcode, node, request).await,
+            Opcode::Flush => self.flush(node, request).await,
+            Opcode::Fsync => self.sync(node, &*self.handle(request.take()?)?).await,
+            Opcode::Getlk | Opcode::Setlk | Opcode::Setlkw => self.lock(opcode, request).await,
             Opcode::Fallocate => self.allocate(node, request).await,
             Opcode::Lseek => self.seek(node, request).await,
             Opcode::Opendir => self.opendir(node).await,

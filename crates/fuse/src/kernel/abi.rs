@@ -41,7 +41,7 @@ opcodes! {
     Mknod = 8, Mkdir = 9, Unlink = 10, Rmdir = 11, Rename = 12, Link = 13,
     Open = 14, Read = 15, Write = 16, Statfs = 17, Release = 18, Fsync = 20,
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
-    Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30,
+    Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
     Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
     Rename2 = 45, Lseek = 46,
 }
@@ -49,9 +49,11 @@ opcodes! {
 /// Features agreed at `INIT`.
 pub mod feature {
     pub const ASYNC_READ: u64 = 1 << 0;
+    pub const POSIX_LOCKS: u64 = 1 << 1;
     pub const ATOMIC_O_TRUNC: u64 = 1 << 3;
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const DONT_MASK: u64 = 1 << 6;
+    pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVAL_DATA: u64 = 1 << 12;
     pub const ASYNC_DIO: u64 = 1 << 15;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
@@ -94,6 +96,7 @@ pub const TRANSFER_LOCK_OWNER: u32 = 1 << 1;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 pub const SETXATTR_KILL_SGID: u32 = 1 << 0;
+pub const LOCK_FLOCK: u32 = 1 << 0;
 
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
 pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
@@ -140,6 +143,9 @@ layouts! {
     }
     SizeOut { size: u32, _padding: u32 }
     ReleaseIn { handle: u64, file_flags: u32, flags: u32, lock_owner: u64 }
+    FlushIn { handle: u64, _padding: u64, lock_owner: u64 }
+    FileLock { first: u64, last: u64, kind: i32, pid: u32 }
+    LockIn { handle: u64, owner: u64, lock: FileLock, flags: u32, _padding: u32 }
     XattrIn { size: u32, flags: u32 }
     FallocateIn { handle: u64, offset: u64, length: u64, mode: i32, _padding: u32 }
     LseekIn { handle: u64, offset: u64, whence: i32, _padding: u32 }

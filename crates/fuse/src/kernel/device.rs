@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use allmend_env::Instant;
 use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -76,6 +77,12 @@ impl Device {
                 Err(errno) => return Err(errno.into()),
             }
         }
+    }
+
+    /// Whether a request is waiting to be received.
+    pub fn has_request(&self) -> bool {
+        let mut wanted = [PollFd::new(self.fd.get_ref(), PollFlags::IN)];
+        poll(&mut wanted, Some(&Timespec::default())).is_ok() && wanted[0].revents() == PollFlags::IN
     }
 
     pub fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {

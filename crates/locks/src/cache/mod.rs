@@ -192,6 +192,10 @@ impl Cache {
         entry.pinned_elsewhere.then_some(entry.epoch)
     }
 
+    pub(crate) fn note_unpinned(&mut self, key: Key) {
+        self.guarded(key).pinned_elsewhere = false;
+    }
+
     pub(crate) fn forget(&mut self, key: Key) {
         self.forgotten.push(key);
     }

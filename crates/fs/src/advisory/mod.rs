@@ -1,0 +1,200 @@
+//! `flock` and `fcntl` locks across nodes.
+//!
+//! A lock is recorded only on the node whose program holds it. So unlocking sends nothing, and a node's
+//! locks end with it: once it is fenced and its lease is out, nobody asks it any more.
+//!
+//! To add a lock, a node takes the file's *turn*, a cluster lock, and asks the nodes that have the turn
+//! pinned whether they hold anything in the way. A node pins it for as long as it holds any lock on the
+//! file. Locks are added only under the turn, so what they answer stays true until it moves on. A node
+//! that is alone with a file keeps the turn cached and finds no pins: it sends nothing at all.
+//!
+//! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
+
+mod table;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::{failpoint, reached, timeout};
+use allmend_format::{FileId, NodeId};
+use allmend_locks::{Guard, Mode, Pin};
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+pub use self::table::{Claim, Locker};
+use self::table::{Origin, Table, Ticket};
+use crate::peers::{OBSTACLE, OBSTACLE_GONE};
+use crate::{Error, Fs, Handle, Lock, Result};
+
+/// How long a node watches a lock for another, whose caller may have given up. Then it is asked again.
+const WATCH_MAX: Duration = Duration::from_secs(5);
+
+/// The files on which this node holds locks.
+#[derive(Default)]
+pub(crate) struct Advisory {
+    files: RefCell<FxHashMap<FileId, Locked>>,
+    last_ticket: Cell<Ticket>,
+}
+
+struct Locked {
+    table: Table,
+    changed: Rc<Notify>,
+    _turn: Pin,
+}
+
+/// Part of a handle through which a lock was taken. Such locks end with it at the latest.
+pub(crate) struct Locking {
+    fs: Weak<Fs>,
+    file: FileId,
+    ticket: Ticket,
+}
+
+impl Drop for Locking {
+    fn drop(&mut self) {
+        if let Some(fs) = self.fs.upgrade() {
+            fs.advisory.change(self.file, |table| table.close(self.ticket));
+        }
+    }
+}
+
+/// A lock in the way, and the node that has it if that is another.
+struct Obstacle(Claim, Option<NodeId>);
+
+impl Advisory {
+    fn change(&self, file: FileId, change: impl FnOnce(&mut Table)) {
+        let mut files = self.files.borrow_mut();
+        let Some(locked) = files.get_mut(&file) else { return };
+        change(&mut locked.table);
+        locked.changed.notify_waiters();
+        if locked.table.is_empty() {
+            files.remove(&file);
+        }
+    }
+
+    fn covers(&self, file: FileId, wanted: &Claim) -> bool {
+        self.files.borrow().get(&file).is_some_and(|locked| locked.table.covers(wanted))
+    }
+
+    fn obstacle(&self, file: FileId, wanted: &Claim, origin: Origin) -> Option<Claim> {
+        self.files.borrow().get(&file)?.table.obstacle(wanted, origin).cloned()
+    }
+
+    /// Waits until nothing on this node is in the way of `wanted`.
+    async fn cleared(&self, file: FileId, wanted: &Claim, origin: Origin) {
+        while self.obstacle(file, wanted, origin).is_some() {
+            let changed = self.files.borrow()[&file].changed.clone();
+            changed.notified().await;
+        }
+    }
+}
+
+impl Fs {
+    /// Takes a lock, or changes the mode of one, unless another locker is in the way. It waits only for
+    /// a silent node that may hold a lock on the file. Unlike most calls, it may be cancelled.
+    pub async fn try_lock(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
+        Ok(self.unless_stopped(self.attempt(handle, claim)).await?.is_none())
+    }
+
+    /// The same, but waits for those in the way. Deadlocks are not detected.
+    pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
+        let wait = async {
+            while let Some(Obstacle(_, node)) = self.attempt(handle, claim).await? {
+                match node {
+                    Some(node) => _ = self.ask::<()>(node, OBSTACLE_GONE, &(handle.file(), claim)).await,
+                    None => self.advisory.cleared(handle.file(), claim, Origin::Here).await,
+                }
+            }
+            Ok(())
+        };
+        self.unless_stopped(wait).await
+    }
+
+    /// A lock that is in the way of `claim`, if any is.
+    pub async fn test_lock(&self, handle: &Handle, claim: &Claim) -> Result<Option<Claim>> {
+        let survey = self.unless_stopped(self.survey(handle.file(), claim)).await?;
+        Ok(survey.err().map(|Obstacle(held, _)| held))
+    }
+
+    /// Ends the locks of `locker` on these bytes, through whichever handle they were taken.
+    pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) {
+        self.advisory.change(handle.file(), |table| table.cut(locker, &bytes));
+    }
+
+    /// Whether any program on this node holds a lock on `file`.
+    pub fn has_locks(&self, file: FileId) -> bool {
+        self.advisory.files.borrow().contains_key(&file)
+    }
+
+    async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
+        let file = handle.file();
+        if claim.bytes.is_empty() {
+            return Err(Error::Invalid);
+        }
+        self.cluster.lease().await?;
+        if !self.advisory.covers(file, claim) {
+            if let Locker::Flock(_) = claim.locker {
+                // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
+                self.unlock(handle, claim.locker, Claim::WHOLE_FILE);
+            }
+            let turn = match self.survey(file, claim).await? {
+                Ok(turn) => turn,
+                Err(obstacle) => return Ok(Some(obstacle)),
+            };
+            let new = || Locked { table: Table::default(), changed: Rc::default(), _turn: turn.pin() };
+            self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
+        }
+        let locking = handle.locking.get_or_init(|| {
+            self.advisory.last_ticket.update(|ticket| ticket + 1);
+            Locking { fs: self.this.clone(), file, ticket: self.advisory.last_ticket.get() }
+        });
+        self.advisory.change(file, |table| table.add(claim.clone(), locking.ticket));
+        Ok(None)
+    }
+
+    /// The file's turn, under a valid lease, if nothing on any node is in the way of `claim`.
+    async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
+        let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
+        self.cluster.lease().await?;
+        if let Some(obstacle) = here() {
+            return Ok(Err(obstacle));
+        }
+        let turn = self.locks.lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
+        let ask = async |node| {
+            let answer: Option<Option<Claim>> = self.ask(node, OBSTACLE, &(file, claim)).await;
+            if answer.is_none() {
+                reached("a node's advisory locks ended with it");
+            }
+            answer.flatten().map(|held| Obstacle(Claim { pid: 0, ..held }, Some(node)))
+        };
+        let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
+        failpoint("fs.advisory.after_survey").await;
+        self.cluster.lease().await?;
+        Ok(here().or_else(|| elsewhere.into_iter().flatten().next()).map_or(Ok(turn), Err))
+    }
+
+    /// A question to another node is never answered once this one has stopped.
+    async fn unless_stopped<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            _ = self.cluster.stopped() => Err(Error::Stopped),
+        }
+    }
+
+    pub(crate) fn serve_advisory_locks(&self) {
+        self.serve(OBSTACLE, async |fs, _, (file, claim): (FileId, Claim)| {
+            fs.advisory.obstacle(file, &claim, Origin::Elsewhere)?;
+            // Its holder may have closed the file, and told the asker so.
+            if let Some(kernel) = fs.kernel_cache() {
+                kernel.closes_heard().await;
+            }
+            fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
+        });
+        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, Claim)| {
+            _ = timeout(WATCH_MAX, fs.advisory.cleared(file, &claim, Origin::Elsewhere)).await;
+        });
+    }
+}

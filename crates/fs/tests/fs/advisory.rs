@@ -1,0 +1,242 @@
+//! `flock` and `fcntl` locks: never two holders, whoever is killed, paused or cut off, and never a lost waiter.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::Cluster;
+use allmend_env::{now, random, sim, sleep, timeout};
+use allmend_fs::{Claim, Error, FileId, Fs, Locker, Mode};
+
+use crate::rig::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn range(owner: u64, mode: Mode, bytes: Range<u64>) -> Claim {
+    Claim { locker: Locker::Fcntl(owner), mode, bytes, pid: 77 }
+}
+
+fn flock(owner: u64, mode: Mode) -> Claim {
+    Claim { locker: Locker::Flock(owner), mode, bytes: Claim::WHOLE_FILE, pid: 77 }
+}
+
+async fn two_nodes(rig: &Rig) -> (Node, Node, FileId) {
+    let (one, other) = (rig.mount().await, rig.mount().await);
+    let file = one.run(async |fs| put(fs, fs.root(), "file", b"").await.unwrap()).await;
+    (one, other, file)
+}
+
+async fn hold(node: &Node, file: FileId, claim: Claim) -> allmend_fs::Handle {
+    let hold = node.run(async move |fs| {
+        let (handle, _) = fs.open(file).await.unwrap();
+        fs.lock(&handle, &claim).await.unwrap();
+        handle
+    });
+    hold.await
+}
+
+async fn obstacle(node: &Node, file: FileId, claim: Claim) -> Option<Claim> {
+    node.run(async move |fs| fs.test_lock(&fs.open(file).await.unwrap().0, &claim).await.unwrap()).await
+}
+
+#[test]
+fn a_lock_is_in_the_way_on_other_nodes_until_its_handle_goes() {
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let held = range(1, Mode::Shared, 10..20);
+        let handle = hold(&one, file, held.clone()).await;
+        // The same owner number on another node is another owner.
+        let writer = range(1, Mode::Exclusive, 19..30);
+        assert_eq!(obstacle(&other, file, writer.clone()).await, Some(Claim { pid: 0, ..held.clone() }));
+        assert_eq!(obstacle(&one, file, writer.clone()).await, None);
+        assert_eq!(obstacle(&one, file, range(2, Mode::Exclusive, 0..11)).await, Some(held));
+        for harmless in
+            [range(1, Mode::Exclusive, 20..30), range(1, Mode::Shared, 0..30), flock(1, Mode::Exclusive)]
+        {
+            assert_eq!(obstacle(&other, file, harmless).await, None);
+        }
+        one.run(async move |_| drop(handle)).await;
+        assert_eq!(obstacle(&other, file, writer).await, None);
+    });
+}
+
+#[test]
+fn a_node_that_is_alone_with_a_file_sends_nothing_to_lock_it() {
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let handle = hold(&other, file, flock(1, Mode::Shared)).await;
+        let ours = hold(&one, file, flock(1, Mode::Shared)).await;
+        other.run(async move |_| drop(handle)).await;
+        sleep(1000 * MILLISECOND).await;
+        let alone = one.run(async move |fs| {
+            fs.lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap();
+            let began = now();
+            for owner in 0..100 {
+                fs.unlock(&ours, Locker::Flock(1), Claim::WHOLE_FILE);
+                assert!(fs.try_lock(&ours, &range(owner, Mode::Shared, 0..1)).await.unwrap());
+                assert!(fs.try_lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap());
+            }
+            assert_eq!(now(), began, "any message takes simulated time");
+        });
+        alone.await;
+    });
+}
+
+#[test]
+fn a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere() {
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let handle = hold(&one, file, flock(1, Mode::Exclusive)).await;
+        let served = Rc::new(Cell::new(false));
+        let seen = served.clone();
+        let greedy = one.run(async move |fs| {
+            for _ in 0..20 {
+                sleep(20 * MILLISECOND).await;
+                fs.unlock(&handle, Locker::Flock(1), Claim::WHOLE_FILE);
+                fs.lock(&handle, &flock(1, Mode::Exclusive)).await.unwrap();
+            }
+            assert!(seen.get());
+        });
+        let handle = hold(&other, file, flock(1, Mode::Exclusive)).await;
+        served.set(true);
+        other.run(async move |_| drop(handle)).await;
+        greedy.await;
+    });
+}
+
+#[test]
+fn a_dead_node_holds_up_no_lock_on_a_file_that_it_never_locked() {
+    on_volume(256 * MIB, async |rig| {
+        let (dead, other, _) = two_nodes(rig).await;
+        let _more = (rig.mount().await, rig.mount().await);
+        let file = other.run(async |fs| put(fs, fs.root(), "other", b"").await.unwrap()).await;
+        dead.host.power_off();
+        rig.kill(&dead);
+        let members = other.run(async move |fs| {
+            fs.lock(&fs.open(file).await.unwrap().0, &flock(1, Mode::Exclusive)).await.unwrap();
+            fs.cluster().view().members.len()
+        });
+        assert_eq!(members.await, 4, "it waited for the recovery");
+    });
+}
+
+/// What the programs on all nodes believe that they hold.
+#[derive(Default)]
+struct Truth {
+    held: RefCell<Vec<(Cluster, u64, Claim)>>,
+    grants: Cell<usize>,
+}
+
+impl Truth {
+    /// A rival's belief is harmless once its lease is out, since none of its calls succeeds again.
+    fn enter(&self, fs: &Fs, program: u64, claim: &Claim, written_off: &RefCell<Vec<Cluster>>) {
+        for (rival, _, held) in self.held.borrow().iter() {
+            let same_kind =
+                matches!(held.locker, Locker::Flock(_)) == matches!(claim.locker, Locker::Flock(_));
+            let overlap = held.bytes.start < claim.bytes.end && claim.bytes.start < held.bytes.end;
+            if same_kind && overlap && held.mode.max(claim.mode) == Mode::Exclusive {
+                assert!(
+                    rival.lease_end() <= now(),
+                    "{claim:?} was granted beside {held:?} of {}",
+                    rival.me()
+                );
+                written_off.borrow_mut().push(rival.clone());
+            }
+        }
+        self.held.borrow_mut().push((fs.cluster().clone(), program, claim.clone()));
+        self.grants.update(|grants| grants + 1);
+    }
+}
+
+async fn lock_at_random(
+    fs: &Fs,
+    file: FileId,
+    truth: &Truth,
+    written_off: &RefCell<Vec<Cluster>>,
+) -> Result<(), Error> {
+    let program = random();
+    let (handle, _) = fs.open(file).await?;
+    let mode = if random().is_multiple_of(3) { Mode::Shared } else { Mode::Exclusive };
+    let start = random() % 6;
+    let claim = match random() % 3 {
+        0 => flock(program, mode),
+        _ => range(program, mode, start..start + 1 + random() % 4),
+    };
+    let granted = match random() % 4 {
+        0 => fs.try_lock(&handle, &claim).await?,
+        1 => timeout(Duration::from_micros(random() % 3000), fs.lock(&handle, &claim))
+            .await
+            .ok()
+            .transpose()?
+            .is_some(),
+        _ => fs.lock(&handle, &claim).await.map(|()| true)?,
+    };
+    if granted {
+        truth.enter(fs, program, &claim, written_off);
+        sleep((random() % 80) as u32 * MILLISECOND).await;
+        truth.held.borrow_mut().retain(|held| held.1 != program);
+        if random().is_multiple_of(2) {
+            fs.unlock(&handle, claim.locker, Claim::WHOLE_FILE);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_two_hold_a_lock_at_once_while_nodes_are_killed_paused_and_cut_off() {
+    let seeds = std::env::var("SEEDS").map_or(40, |count| count.parse().unwrap());
+    let taken_over = Cell::new(0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (one, other, file) = two_nodes(rig).await;
+            let nodes = [one, other, rig.mount().await, rig.mount().await];
+            let (truth, written_off) = (Rc::new(Truth::default()), Rc::new(RefCell::default()));
+            let done = Rc::new(Cell::new(false));
+            let programs = [0, 0, 1, 1, 2, 2, 3, 3].map(|index| {
+                let (truth, written_off, done) = (truth.clone(), written_off.clone(), done.clone());
+                let work = nodes[index].run(async move |fs| {
+                    fs.lookup(fs.root(), b"file").await?;
+                    while !done.get() {
+                        lock_at_random(fs, file, &truth, &written_off).await?;
+                    }
+                    Ok::<_, Error>(())
+                });
+                (index, work)
+            });
+            sleep((200 + random() % 500) as u32 * MILLISECOND).await;
+            let (victim, fault) = (&nodes[seed as usize / 4 % 4], seed % 4);
+            let peers = || nodes.iter().map(|node| node.host).filter(|&host| host != victim.host);
+            match fault {
+                0 => victim.host.kill(),
+                1 => victim.host.power_off(),
+                2 => victim.host.pause(),
+                _ => peers().chain([rig.disk.host()]).for_each(|peer| sim::cut(victim.host, peer)),
+            }
+            sleep(Duration::from_secs(20)).await;
+            match fault {
+                2 => victim.host.resume(),
+                3 => peers().chain([rig.disk.host()]).for_each(|peer| sim::mend(victim.host, peer)),
+                _ => {}
+            }
+            let before = truth.grants.get();
+            sleep(Duration::from_secs(2)).await;
+            assert!(truth.grants.get() > before, "the survivors are stuck");
+            done.set(true);
+            for (index, work) in programs {
+                match nodes[index].host == victim.host {
+                    false => work.await.unwrap(),
+                    true if fault >= 2 => _ = work.await.expect_err("a fenced node took a lock"),
+                    true => {}
+                }
+            }
+            for rival in written_off.take() {
+                assert!(fault < 2 || rival.why_stopped().is_some(), "{} lost a lock and lives", rival.me());
+                taken_over.update(|count| count + 1);
+            }
+            rig.kill(victim);
+        });
+    }
+    assert!(taken_over.get() > 0, "no victim ever held a lock");
+}
