@@ -54,7 +54,7 @@ impl Rig {
     pub async fn mount(&self) -> Node {
         let number = allmend_env::random() as u16;
         let host =
-            Host::new(&format!("node{number}"), Ipv4Addr::from_bits(0x0a01_0000 | u32::from(number)).into());
+            Host::new(format!("node{number}"), Ipv4Addr::from_bits(0x0a01_0000 | u32::from(number)).into());
         let disk = self.disk.clone();
         let fs = host
             .spawn(async move { Fs::mount(connect(&disk).await, Config::default()).await.unwrap() })
