@@ -5,12 +5,14 @@
 //! In a branch, an item's key is at most its child's first key, and above every key under the
 //! child before it. Only a root can be empty, and then it is a leaf.
 
+use std::ops::Range;
+
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{view, view_mut};
 use crate::inode::Inode;
-use crate::{Block, BlockAddr, BlockKind, Damage};
+use crate::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage};
 
 /// The longest value. Three of them fit in a root, so a split always makes room.
 pub const VALUE_BYTES_MAX: usize = 1200;
@@ -224,6 +226,13 @@ impl Block {
     pub fn node_mut(&mut self) -> NodeMut<'_> {
         let start = self.node_start();
         NodeMut(&mut self.body_mut()[start..])
+    }
+
+    /// Where in the block its node has no offsets any more and no items yet.
+    pub fn node_gap(&self) -> Range<usize> {
+        let node = self.node();
+        BLOCK_BYTES - node.0.len() + offset_at(node.len())
+            ..BLOCK_BYTES - usize::from(node.header().heap_bytes.get())
     }
 
     fn node_start(&self) -> usize {

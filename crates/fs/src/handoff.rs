@@ -17,19 +17,6 @@ use crate::inode::{Exclusive, Inode};
 use crate::{Fs, KernelCache, Lock};
 
 impl Holder for Fs {
-    fn warn(self: Rc<Self>, key: Key) -> LocalBoxFuture<'static, ()> {
-        async move {
-            let Some(lock @ (Lock::File(file) | Lock::Name(file))) = Lock::from_key(key) else { return };
-            self.recalling.borrow_mut().insert(key);
-            match (lock, self.kernel_cache()) {
-                (Lock::File(_), Some(kernel)) => kernel.recall(file).await,
-                (_, Some(kernel)) => kernel.recall_name(file).await,
-                (_, None) => {}
-            }
-        }
-        .boxed_local()
-    }
-
     fn surrender(
         self: Rc<Self>,
         key: Key,
@@ -47,11 +34,8 @@ impl Holder for Fs {
                 self.release(lock, inode.as_ref()).await;
                 value = inode.as_deref().map(pack);
             }
-            if keep.is_none() {
-                if let Some(inode) = inode {
-                    self.evict(&inode).await;
-                }
-                self.recalling.borrow_mut().remove(&key);
+            if let (None, Some(inode)) = (keep, inode) {
+                self.evict(&inode).await;
             }
             value
         }
@@ -81,7 +65,7 @@ impl Fs {
         inode.evicted.set(true);
         self.inodes.borrow_mut().remove(&inode.id);
         if let Some(kernel) = self.kernel_cache() {
-            kernel.recall_pages(inode.id).await;
+            kernel.recall(inode.id).await;
         }
     }
 
@@ -89,14 +73,16 @@ impl Fs {
     pub(crate) async fn recall_directory(&self, dir: &Exclusive) {
         if let Some(kernel) = self.kernel_cache().filter(|_| dir.is_cached_above.take()) {
             kernel.recall(dir.id).await;
-            kernel.recall_pages(dir.id).await;
         }
     }
 
     /// Caches the tree nodes that came with the lock of `file`, and returns its inode.
-    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<Block> {
-        let mut blocks =
-            value.chunks(BLOCK_BYTES).map(|bytes| Block::verify_anywhere(bytes, self.superblock.volume));
+    pub(crate) fn unpack(&self, file: FileId, mut value: &[u8]) -> Option<Block> {
+        let mut image = [0; BLOCK_BYTES];
+        let mut blocks = std::iter::from_fn(|| {
+            value = widen(value, &mut image)?;
+            Some(Block::verify_anywhere(&image, self.superblock.volume))
+        });
         let inode = blocks.next()?.ok().filter(|block| block.is(BlockKind::Inode, file))?;
         for node in blocks.flatten().filter(|node| node.is(BlockKind::Node, file) && !node.node().is_empty())
         {
@@ -112,9 +98,29 @@ impl Fs {
 
 /// What goes along with a file's lock, to spare the next holder its reads.
 fn pack(inode: &Inode) -> Bytes {
-    let nodes = inode.recent_nodes.borrow();
-    let mut value = Vec::with_capacity((1 + nodes.len()) * BLOCK_BYTES);
-    inode.block().seal_into(&mut value);
-    nodes.iter().for_each(|node| node.seal_into(&mut value));
+    let mut value = Vec::new();
+    narrow(&inode.block(), &mut value);
+    inode.recent_nodes.borrow().iter().for_each(|node| narrow(node, &mut value));
+    value.shrink_to_fit();
     value.into()
+}
+
+/// Appends `block` without the gap in the middle of its node, which is most of most inodes.
+fn narrow(block: &Block, value: &mut Vec<u8>) {
+    let (sealed, gap) = (block.sealed(), block.node_gap());
+    [gap.start, gap.end].into_iter().for_each(|at| value.extend((at as u16).to_le_bytes()));
+    value.extend_from_slice(&sealed[..gap.start]);
+    value.extend_from_slice(&sealed[gap.end..]);
+}
+
+/// Undoes [`narrow`], and returns what follows.
+fn widen<'a>(value: &'a [u8], image: &mut [u8; BLOCK_BYTES]) -> Option<&'a [u8]> {
+    let ([a, b, c, d], value) = value.split_first_chunk()?;
+    let [start, end] = [[*a, *b], [*c, *d]].map(|at| usize::from(u16::from_le_bytes(at)));
+    image.get_mut(start..end)?.fill(0);
+    let (front, value) = value.split_at_checked(start)?;
+    let (back, value) = value.split_at_checked(BLOCK_BYTES - end)?;
+    image[..start].copy_from_slice(front);
+    image[end..].copy_from_slice(back);
+    Some(value)
 }

@@ -21,7 +21,7 @@ use crate::data::Buffer;
 use crate::{Attr, Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
-const CONTENDED: Duration = Duration::from_secs(1);
+const CONTENDED: Duration = Duration::from_secs(3);
 
 /// A file whose lock this node holds.
 pub(crate) struct Inode {
@@ -229,9 +229,7 @@ impl Fs {
     /// Takes up the lock of a file that this node has just created, which it holds by birth.
     pub(crate) fn newborn(&self, file: FileId) -> Exclusive {
         let inode = self.inodes.borrow()[&file].clone();
-        if inode.kind() == FileKind::Directory {
-            drop(self.locks.create(Lock::Name(file).key()));
-        }
+
         Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
     }
 
@@ -245,8 +243,10 @@ impl Fs {
             Some(block) => block,
             None => Box::pin(self.read_inode(file)).await?,
         };
-        let is_contended = age(block.inode().changed) < CONTENDED;
-        let contended_until = if is_contended { env::now() + CONTENDED } else { Instant::ZERO };
+        let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
+            Some(left) => env::now() + left,
+            None => Instant::ZERO,
+        };
         let mut inodes = self.inodes.borrow_mut();
         let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
         Ok(Shared::new(inode, guard))
@@ -285,12 +285,7 @@ impl Fs {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);
-        self.held_until(Lock::File(inode.id))
-    }
-
-    /// How long an answer that rests on `lock`, which this node holds, may be repeated.
-    pub(crate) fn held_until(&self, lock: Lock) -> Instant {
-        if self.recalling.borrow().contains(&lock.key()) { Instant::ZERO } else { self.cluster.lease_end() }
+        self.cluster.lease_end()
     }
 
     pub(crate) fn attr(&self, inode: &Inode) -> Attr {

@@ -15,9 +15,7 @@ use allmend_locks::Key;
 pub enum Lock {
     /// Every directory's parent: held to move a directory from one parent to another.
     Moves,
-    /// The entry that names a directory. Only a rename or a removal of that directory takes it away,
-    /// so paths stay cached through a parent that keeps changing.
-    Name(FileId),
+
     /// A file's inode, tree and data.
     File(FileId),
     /// A slot's ledger. A mounted node holds its own throughout.
@@ -42,7 +40,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Moves | Self::Name(_) | Self::Shortage | Self::Advisory(_) => None,
+            Self::Moves | Self::Shortage | Self::Advisory(_) => None,
         }
     }
 
@@ -54,7 +52,7 @@ impl Lock {
         };
         Some(match key.space {
             0 => Self::Moves,
-            1 => Self::Name(file),
+
             2 | 3 => Self::File(file),
             4 => Self::Ledger(Slot(key.id as u16)),
             5 => Self::Shortage,
@@ -75,7 +73,7 @@ impl Lock {
         };
         match self {
             Self::Moves => plain(0, 0),
-            Self::Name(dir) => born(1, dir),
+
             Self::File(dir) if Self::is_directory(dir) => born(3, dir),
             Self::File(file) => born(2, file),
             Self::Ledger(slot) => plain(4, slot.0.into()),

@@ -35,9 +35,9 @@ use allmend_cluster::Cluster;
 use allmend_format::{Block, BlockAddr, Superblock};
 use allmend_iscsi::Disk;
 use allmend_journal::Journal;
-use allmend_locks::{Key, Locks};
+use allmend_locks::Locks;
 use hashlink::LruCache;
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use advisory::{Claim, Locker};
 pub use allmend_format::inode::{FileKind, Time};
@@ -64,8 +64,7 @@ pub struct Fs {
 
     inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
     nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
-    /// The locks that are being given up. What rests on them may be answered, but not cached.
-    recalling: RefCell<FxHashSet<Key>>,
+
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
     hints: names::Hints,

@@ -101,7 +101,7 @@ impl Fs {
                 (cache_bytes / 4 / BLOCK_BYTES).max(16),
                 FxBuildHasher,
             )),
-            recalling: RefCell::default(),
+
             open_files: RefCell::default(),
             buffered: Default::default(),
             hints: Default::default(),

@@ -11,15 +11,9 @@ use serde::Serialize;
 
 /// A cache above the file system, which must forget what a lock covers before the lock goes.
 pub trait KernelCache {
-    /// Forgets the attributes of `file` and, for a directory, its absent names, its entries for
-    /// anything but directories, and its listing. Calls on it are still answered meanwhile.
+    /// Forgets the attributes and the contents of `file`; of a directory, those are its names, the
+    /// absent ones included. No call on it is answered meanwhile.
     fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()>;
-
-    /// Forgets the entry that names the directory `dir`.
-    fn recall_name(&self, dir: FileId) -> LocalBoxFuture<'static, ()>;
-
-    /// Forgets the contents of `file`. No call on it is answered meanwhile.
-    fn recall_pages(&self, file: FileId) -> LocalBoxFuture<'static, ()>;
 
     /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
@@ -46,7 +40,7 @@ pub struct Attr {
     pub modified: Time,
     pub changed: Time,
     pub born: Time,
-    /// Whether another node changed the file a moment ago, so that caching its pages may not pay.
+    /// Whether another node changed the file lately, so that caching its pages or names may not pay.
     pub contended: bool,
     pub valid_until: Instant,
 }

@@ -54,7 +54,9 @@ impl Default for Config {
 pub trait Holder {
     /// The lock is about to be given up wholly. Callers that the held mode covers are still admitted
     /// meanwhile, so this may wait for them. It is always followed by a `surrender` that keeps nothing.
-    fn warn(self: Rc<Self>, key: Key) -> LocalBoxFuture<'static, ()>;
+    fn warn(self: Rc<Self>, _key: Key) -> LocalBoxFuture<'static, ()> {
+        Box::pin(std::future::ready(()))
+    }
 
     /// The lock drops from `held` to `keep`, and no guard stronger than `keep` is out or admitted.
     /// Makes all changes durable and returns a value for the next holders. Never returns if it fails.

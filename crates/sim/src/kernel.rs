@@ -18,7 +18,7 @@ const ANSWERS_MAX: usize = 48;
 pub enum RestsOn {
     Attributes(FileId),
     Entries(FileId),
-    NameOf(FileId),
+
     /// Pages have no time of their own, and are served while the attributes are valid.
     Pages(FileId),
 }
@@ -100,14 +100,6 @@ impl Kernel {
 
 impl KernelCache for Kernel {
     fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
-        self.forget(&[RestsOn::Attributes(file), RestsOn::Entries(file)])
-    }
-
-    fn recall_name(&self, dir: FileId) -> LocalBoxFuture<'static, ()> {
-        self.forget(&[RestsOn::NameOf(dir)])
-    }
-
-    fn recall_pages(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
-        self.forget(&[RestsOn::Pages(file)])
+        self.forget(&[RestsOn::Attributes(file), RestsOn::Entries(file), RestsOn::Pages(file)])
     }
 }

@@ -127,7 +127,5 @@ impl Fs {
 
 /// The locks that it takes to take their names away from `targets`.
 fn locks_of<const N: usize>(targets: [Option<Target>; N]) -> impl Iterator<Item = Lock> {
-    targets.into_iter().flatten().flat_map(|target| {
-        target.is_directory().then_some(Lock::Name(target.file)).into_iter().chain([Lock::File(target.file)])
-    })
+    targets.into_iter().flatten().map(|target| Lock::File(target.file))
 }

@@ -167,11 +167,7 @@ impl Fs {
             Ok(None) => {}
             Err(_) => locked.guard().set_sticky(false),
         }
-        // The lock stays, so nothing else tells this node's own kernel. Under the guard, since
-        // nobody may see the change while the old names can still be seen.
-        if let Some(kernel) = self.kernel_cache() {
-            kernel.recall_pages(dir).await;
-        }
+
         let lsn = locked.last_change.get();
         drop(locked);
         failpoint("fs.swap.holder_before_durable").await;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
-use allmend_format::inode::{FileKind, Flag};
+use allmend_format::inode::Flag;
 use futures::StreamExt;
 use tokio::sync::Notify;
 
@@ -174,9 +174,6 @@ impl Fs {
         self.commit([edit]).await?;
         if fate == Fate::Deleted {
             self.locks.forget(Lock::File(file).key());
-            if locked.kind() == FileKind::Directory {
-                self.locks.forget(Lock::Name(file).key());
-            }
         }
         failpoint("fs.orphan.after_commit").await;
         Ok(Outcome::Progress)

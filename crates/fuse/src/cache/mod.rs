@@ -75,6 +75,9 @@ impl Cache {
     /// The attributes for a reply that the kernel must not keep.
     pub fn tell_attributes(&self, node: &Node, attr: &Attr) -> abi::Attr {
         node.size.tell(attr.size);
+        if let Some(directory) = node.directory().filter(|_| attr.contended) {
+            directory.recalled.set(Some(now()));
+        }
         node.access.set(Some(Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid }));
         abi::Attr {
             ino: attr.file.block().0,
@@ -245,7 +248,7 @@ impl Cache {
     }
 
     fn arrived(&self, (parent, name): (&Rc<Node>, Bytes), told: names::Told) {
-        if let Belief::File(file) | Belief::Directory(file) = told.belief
+        if let Belief::File(file) = told.belief
             && let Some(node) = self.nodes.borrow().find(file)
         {
             note_name(&node, parent, &name, told.until);
@@ -267,6 +270,7 @@ impl Cache {
     ) -> (Rc<Node>, Entry) {
         let node = self.nodes.borrow_mut().introduce(named.file, named.kind, attr.size);
         let name_until = match named.kind {
+            // A directory's name seldom turns out false, and every path below it needs it.
             FileKind::Directory if !parent.is_stand_in => named.valid_until,
             _ => while_quiet(parent, named.valid_until),
         };
@@ -330,10 +334,7 @@ fn note_name(node: &Node, parent: &Node, name: &Bytes, until: Instant) {
 }
 
 pub fn belief(entry: &allmend_fs::Entry) -> Belief {
-    match entry.kind {
-        FileKind::Directory => Belief::Directory(entry.file),
-        _ => Belief::File(entry.file),
-    }
+    Belief::File(entry.file)
 }
 
 fn if_ahead(until: Instant) -> Option<Instant> {

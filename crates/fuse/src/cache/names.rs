@@ -26,10 +26,8 @@ pub const LATE_START_MAX: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Belief {
     Absent,
-    /// Anything but a directory. True for as long as the parent's lock is held.
+    /// A file of any kind.
     File(FileId),
-    /// True for as long as that directory's name lock is held.
-    Directory(FileId),
     /// It was told two things, and we cannot know which it has acted on yet.
     Either,
 }
@@ -93,18 +91,16 @@ impl Names {
         self.suspect.insert(name, Suspect { told, dropping: None });
     }
 
-    /// The directory's lock is going: doubts every name but those of directories.
-    pub fn suspect_all_but_directories(&mut self) {
-        let doubted = self.trusted.extract_if(|_, told| !matches!(told.belief, Belief::Directory(_)));
-        self.suspect.extend(doubted.map(|(name, told)| (name, Suspect { told, dropping: None })));
+    /// The directory's lock is going: doubts every name.
+    pub fn suspect_all(&mut self) {
+        self.suspect
+            .extend(self.trusted.drain().map(|(name, told)| (name, Suspect { told, dropping: None })));
     }
 
-    /// A directory's name lock is going. Returns whether the kernel may have the name.
-    pub fn suspect_one(&mut self, name: &[u8]) -> bool {
+    pub fn suspect_one(&mut self, name: &[u8]) {
         if let Some((name, told)) = self.trusted.remove_entry(name) {
             self.suspect(name, told);
         }
-        self.suspect.contains_key(name)
     }
 
     pub fn any_suspect(&self) -> bool {
@@ -174,7 +170,7 @@ mod tests {
     fn recalled(belief: Belief) -> Names {
         let mut names = Names::default();
         names.looked_up(NAME, belief, Some(UNTIL));
-        names.suspect_all_but_directories();
+        names.suspect_all();
         names
     }
 
@@ -213,16 +209,8 @@ mod tests {
         let mut names = Names::default();
         names.looked_up(NAME, Belief::File(id(1)), Some(UNTIL));
         names.changed(NAME, Belief::Absent, None);
-        names.suspect_all_but_directories();
+        names.suspect_all();
         assert!(judge(&mut names, Belief::File(id(2))).is_some());
-    }
-
-    #[test]
-    fn a_directorys_name_outlives_its_parents_lock() {
-        let mut names = recalled(Belief::Directory(id(1)));
-        assert!(!names.any_suspect());
-        assert!(names.suspect_one(&NAME));
-        assert!(names.any_suspect());
     }
 
     #[test]

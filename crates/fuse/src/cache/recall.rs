@@ -3,16 +3,15 @@
 //! Nothing here waits for a directory's lock in the kernel, nor for a page that a request holds,
 //! so a recall always ends, whatever the callers on this node are waiting for.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, failpoint, now, planted, sleep, yield_now};
 use allmend_format::FileId;
 use allmend_fs::KernelCache;
-use futures::FutureExt;
+
 use futures::future::LocalBoxFuture;
 
-use super::nodes::{Named, Node};
+use super::nodes::Node;
 use super::pages::WHOLE_FILE;
 use super::{Cache, count};
 
@@ -22,40 +21,12 @@ const RETRY: Duration = Duration::from_millis(1);
 const BACKLOG_TURNS_MAX: usize = 50;
 
 impl KernelCache for Cache {
-    /// Has nothing to do: no step of ours needs calls to be answered, so all of them wait for
-    /// `recall_pages`, after which no answer can put anything back.
-    fn recall(&self, _: FileId) -> LocalBoxFuture<'static, ()> {
-        async {}.boxed_local()
-    }
-
-    fn recall_name(&self, dir: FileId) -> LocalBoxFuture<'static, ()> {
-        self.recall_with(dir, async |cache, node| {
-            let Some(Named { parent, name, .. }) = node.named.borrow().clone() else { return };
-            let Some(parent) = cache.nodes.borrow().get(parent) else { return };
-            if parent.directory().is_some_and(|directory| directory.names().suspect_one(&name)) {
-                cache.expire_attributes(&parent).await;
-            }
-        })
-    }
-
-    fn recall_pages(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
-        self.recall_with(file, async |cache, node| {
-            if let Some(directory) = node.directory() {
-                directory.recalled.set(Some(now()));
-                directory.names().suspect_all_but_directories();
-                if directory.listing.recall() {
-                    cache.notifier.drop_pages(node.inode, WHOLE_FILE).await;
-                }
-            }
-            node.size.settled().await;
-            cache.expire_attributes(node).await;
-            if node.pages_live.replace(false) {
-                count(&cache.counters.pages_dropped);
-                failpoint("fuse.recall.before_pages").await;
-                let contents = node.contents();
-                let drop_pages = contents.locked.drop_all_others(&cache.notifier, node.inode);
-                contents.write_back.during_recall(drop_pages).await;
-                node.size.invalidated();
+    fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
+        let cache = self.this.upgrade().filter(|cache| !cache.unmounted.get());
+        let node = self.nodes.borrow().find(file).filter(|_| !planted(Bug::NoInvalidation));
+        Box::pin(async move {
+            if let Some((cache, node)) = cache.zip(node) {
+                cache.take_back(&node).await;
             }
         })
     }
@@ -73,19 +44,26 @@ impl KernelCache for Cache {
 }
 
 impl Cache {
-    fn recall_with(
-        &self,
-        file: FileId,
-        work: impl AsyncFnOnce(&Self, &Node) + 'static,
-    ) -> LocalBoxFuture<'static, ()> {
-        let cache: Option<Rc<Self>> = self.this.upgrade();
-        Box::pin(async move {
-            let Some(cache) = cache.filter(|cache| !cache.unmounted.get()) else { return };
-            let node = cache.nodes.borrow().find(file);
-            if let Some(node) = node.filter(|_| !planted(Bug::NoInvalidation)) {
-                work(&cache, &node).await;
+    async fn take_back(&self, node: &Node) {
+        if let Some(directory) = node.directory() {
+            directory.recalled.set(Some(now()));
+            directory.names().suspect_all();
+            if directory.listing.recall() {
+                self.notifier.drop_pages(node.inode, WHOLE_FILE).await;
             }
-        })
+        }
+        node.size.settled().await;
+        self.expire_attributes(node).await;
+        if node.pages_live.replace(false) {
+            count(&self.counters.pages_dropped);
+            failpoint("fuse.recall.before_pages").await;
+            let contents = node.contents();
+            contents
+                .write_back
+                .during_recall(contents.locked.drop_all_others(&self.notifier, node.inode))
+                .await;
+            node.size.invalidated();
+        }
     }
 
     /// If the kernel knows no such inode, then either it is about to say that it has forgotten

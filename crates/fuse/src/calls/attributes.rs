@@ -5,7 +5,7 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, now, sleep, timeout, wall_clock, yield_now};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
-use allmend_fs::{Lookup, SetAttr};
+use allmend_fs::SetAttr;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -13,9 +13,9 @@ use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use super::{Answer, Calls, errno};
+use crate::cache::count;
 use crate::cache::names::{Belief, LATE_START_MAX};
 use crate::cache::nodes::{Directory, Node};
-use crate::cache::{belief, count};
 use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -86,10 +86,7 @@ impl Calls {
         let unknown = (Belief::Either, Instant::ZERO);
         match believed {
             Belief::Either => unknown,
-            Belief::Directory(_) => match self.fs.lookup(parent.file, name).await {
-                Ok(Lookup::Found(entry)) => (belief(&entry), entry.valid_until),
-                _ => unknown,
-            },
+
             Belief::Absent | Belief::File(_) => match self.fs.resolve(parent.file, name).await {
                 Ok((file, until)) => (file.map_or(Belief::Absent, Belief::File), until),
                 Err(_) => unknown,

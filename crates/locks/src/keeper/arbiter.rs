@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::replica::Replica;
 use super::table::Holding;
+use super::values::Values;
 use crate::key::{Key, Level, Mode};
 use crate::message::{
     Change, Epoch, Grant, Grantee, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
@@ -21,14 +22,10 @@ use crate::message::{
 use crate::placement::Placement;
 use crate::post::Post;
 
-/// How many values a partition remembers for readers that come later.
-const VALUES_MAX: usize = 4;
-
 pub(crate) struct Arbiter {
     pub epoch: Epoch,
     queues: FxHashMap<Key, Queue>,
-    /// What exclusive holders sent along, of keys not granted exclusively since.
-    values: VecDeque<(Key, Bytes)>,
+    values: Values,
 }
 
 #[derive(Default)]
@@ -60,7 +57,7 @@ impl Waiter {
 
 impl Arbiter {
     pub(crate) fn new(epoch: Epoch) -> Self {
-        Self { epoch, queues: FxHashMap::default(), values: VecDeque::new() }
+        Self { epoch, queues: FxHashMap::default(), values: Values::default() }
     }
 
     pub(crate) fn queues(&self) -> usize {
@@ -127,7 +124,7 @@ pub(crate) fn pinners(
 struct Lock<'a> {
     key: Key,
     queue: Queue,
-    values: &'a mut VecDeque<(Key, Bytes)>,
+    values: &'a mut Values,
     replica: &'a mut Replica,
     post: &'a mut Post,
 }
@@ -197,8 +194,7 @@ impl Lock<'_> {
         if holding.level == Level::Exclusive
             && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
         {
-            self.values.truncate(VALUES_MAX - 1);
-            self.values.push_front((self.key, value));
+            self.values.insert(self.key, &value);
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
     }
@@ -212,10 +208,10 @@ impl Lock<'_> {
     fn settle(&mut self) {
         self.mark_stalled();
         if let Some((mode, grantees)) = self.take_grantees() {
-            let value = self.values.iter().find(|(key, _)| *key == self.key).map(|(_, value)| value.clone());
-            if mode == Mode::Exclusive {
-                self.values.retain(|(key, _)| *key != self.key);
-            }
+            let value = match mode {
+                Mode::Shared => self.values.get(self.key),
+                Mode::Exclusive => self.values.remove(self.key),
+            };
             self.grant(mode, value, grantees);
             self.mark_stalled();
         }

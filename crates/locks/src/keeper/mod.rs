@@ -8,6 +8,7 @@
 mod arbiter;
 mod replica;
 mod table;
+mod values;
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -8,7 +8,7 @@ use allmend_fs::{Attr, Error, FileKind, Lock, Result};
 use super::Client;
 use crate::history::{Event, Moment, Op};
 use crate::kernel::RestsOn;
-use crate::model::{Kind, Outcome, file, names};
+use crate::model::{Outcome, file, names};
 use crate::registry::Known;
 use crate::scenario::Weather;
 
@@ -143,9 +143,7 @@ impl Client {
         );
         seen.into_iter().for_each(|seen| self.saw(span, seen));
         self.farm.holders(Lock::File(known.id));
-        if known.ident.kind == Kind::Directory {
-            self.farm.holders(Lock::Name(known.id));
-        }
+
         if known.plot.is_some() {
             let mut all = self.mount.known.borrow_mut();
             all.retain(|other| *other != known);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use allmend_env::{Instant, yield_now};
-use allmend_fs::{Entry, Error, FileId, FileKind, IfExists, Listed, Lock, Lookup, Rename, Result};
+use allmend_fs::{Entry, Error, FileId, IfExists, Listed, Lock, Lookup, Rename, Result};
 
 use super::call::{Span, is_unanswered};
 use super::{Client, Open};
@@ -85,13 +85,7 @@ impl Client {
     }
 
     fn saw_entry(&self, span: Span, place: Place, entry: &Entry) -> Option<Known> {
-        match entry.kind {
-            FileKind::Directory => {
-                let seen = self.sees(place, Some(entry.file));
-                self.saw_and_cache(span, seen, RestsOn::NameOf(entry.file), entry.valid_until)
-            }
-            _ => self.saw_name(span, place, Some(entry.file), entry.valid_until),
-        }
+        self.saw_name(span, place, Some(entry.file), entry.valid_until);
         assert!(
             entry.attr.is_none_or(|attr| (attr.file, attr.kind) == (entry.file, entry.kind)),
             "{entry:?}"
