@@ -26,3 +26,7 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a control sector that was behind the view let a node mount without being a member, and wait for ever;** `fsck` called that volume clean. Found by fuzzing volumes; each sector had only been checked by itself. Test: `a_control_sector_that_has_gone_back_is_rebuilt`.
 - **Cluster: a repair gave up if both the view and a control sector were damaged,** which is what overwriting the start of the disk does, and failed on a tenant with key zero. Found by fuzzing volumes; the tests planted one piece of damage at a time. Test: `nothing_is_lost_when_the_start_of_the_disk_is_overwritten`; input: `fuzz/regressions/fsck/a-tenant-with-key-zero`.
 - **fsck passed a directory that was flagged as having a name in doubt,** which a mount refuses. Found by the fuzzer's comparison of the two; the flag was newer than the check. Input: `fuzz/regressions/fsck/a-directory-in-doubt`.
+- **Cluster: the smaller side of a partition hung for good if the larger died before the verdict.** It had stepped back as suspect, and a suspect neither watches nor judges. Now it comes forward again once the verdict is overdue. Found by review; the storms mend every cut and remount every node before they check that all has ended. Test: `the_smaller_side_goes_on_if_the_larger_dies_before_the_verdict`.
+- **Cluster: one unreadable heartbeat sector stopped every recovery,** even a free slot's, since neighbouring sectors are read in one command and an error ended the round. Found by review; the cluster's tests had only I/O errors that pass. Test: `an_unreadable_heartbeat_sector_holds_up_no_recovery`.
+- **File system: `fsync` did not cover what another node had written or renamed.** It committed only the caller's journal, so the writer's crash lost what `fsync` had confirmed. Found by review; `close` and `fsync` were one call, and the simulator's model asked no more of it than of `close`. Tests: `an_fsync_covers_what_another_node_wrote`, and its twin for directories.
+- **File system: a replaced or unlinked file could be opened half deleted, and read as empty.** A file in many extents takes several transactions to free, and its lock is free between them. Found by review; it needs over 128 extents, and an `open` that arrives in that gap. Test: `a_file_that_is_half_deleted_cannot_be_opened`.

@@ -19,7 +19,7 @@ use crate::{Error, Result, Stopped};
 const GAP_SECTORS_MAX: u16 = 32;
 
 /// What a heartbeat sector was seen to hold: perhaps not the heartbeat that was looked for, and
-/// `None` if the sector was never written or the read overlapped a write.
+/// `None` if the sector was never written, cannot be read, or was being written.
 pub(crate) type Pulse = Option<Heartbeat>;
 
 impl Registrant {
@@ -76,7 +76,7 @@ impl Registrant {
     /// What the sector holds where `writer` beats.
     pub async fn pulse(&self, writer: Writer) -> Result<Pulse> {
         let (index, offset) = self.heartbeat_place(writer);
-        Ok(self.decode_pulse(&self.disk.read(offset, SECTOR_BYTES).await?.as_chunks().0[0], index))
+        self.pulse_at(index, offset).await
     }
 
     /// What the heartbeat sectors of `nodes` hold. They are sorted.
@@ -85,13 +85,32 @@ impl Registrant {
         let reads = runs.map(async |run| {
             let (first, last) = (run[0].slot, run[run.len() - 1].slot);
             let length = usize::from(last.0 - first.0 + 1) * SECTOR_BYTES;
-            let bytes = self.disk.read(self.superblock.heartbeat_offset(first), length).await?;
+            let bytes = match self.disk.read(self.superblock.heartbeat_offset(first), length).await {
+                Err(allmend_iscsi::Error::Medium(_)) => return self.pulses_one_by_one(run).await,
+                bytes => bytes?,
+            };
             let pulse = |slot: Slot| {
                 (slot, self.decode_pulse(&bytes.as_chunks().0[usize::from(slot.0 - first.0)], slot.0))
             };
             Result::<Vec<_>>::Ok(run.iter().map(|node| pulse(node.slot)).collect())
         });
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// So that a bad sector hides no heartbeat but its own.
+    async fn pulses_one_by_one(&self, nodes: &[NodeId]) -> Result<Vec<(Slot, Pulse)>> {
+        let read = async |&NodeId { slot, .. }: &NodeId| {
+            Ok((slot, self.pulse_at(slot.0, self.superblock.heartbeat_offset(slot)).await?))
+        };
+        try_join_all(nodes.iter().map(read)).await
+    }
+
+    /// A bad sector shows no sign of life. Were it an error, its node could never be recovered.
+    async fn pulse_at(&self, index: u16, offset: u64) -> Result<Pulse> {
+        match self.disk.read(offset, SECTOR_BYTES).await {
+            Err(allmend_iscsi::Error::Medium(_)) => Ok(None),
+            bytes => Ok(self.decode_pulse(&bytes?.as_chunks().0[0], index)),
+        }
     }
 
     fn heartbeat_place(&self, writer: Writer) -> (u16, u64) {

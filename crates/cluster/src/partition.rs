@@ -21,6 +21,8 @@ use crate::silence::Silence;
 /// Calling everyone takes longer in a large cluster.
 const TIME_PER_MEMBER: Duration = Duration::from_millis(10);
 
+/// After this many times a survey's length, the judge goes by the reports that it has.
+const JUDGE_PATIENCE: u32 = 3;
 const WAVERING: [State; 3] = [State::Active, State::Leaving, State::Suspect];
 
 pub(crate) async fn take_part_in_surveys(node: Rc<Node>) {
@@ -88,7 +90,10 @@ async fn report(node: &Node, survey: u64) {
         me.reach.replace(Some(reach.clone()));
 
         // One that is plainly on the smaller side stops keeping locks long before the verdict.
-        node.is_isolated.set(heard < unheard && me.clock.since(last_answer) >= me.timing.suspect_after);
+        // But a suspect watches nobody, so if the verdict is overdue the larger side may have died.
+        let is_overdue = me.clock.since(began) >= survey_time(node, heard + unheard) * (JUDGE_PATIENCE + 1);
+        let is_outnumbered = heard < unheard && me.clock.since(last_answer) >= me.timing.suspect_after;
+        node.is_isolated.set(is_outnumbered && !is_overdue);
         if node.is_isolated.get() && roster.state(*id) == Some(State::Active) {
             reached("a node that was cut off stepped back");
             let step_back = |roster: &mut Roster| {
@@ -133,7 +138,8 @@ impl<'a> Judge<'a> {
             // who do not report are dead or paused, and `watch` will soon have dealt with them.
             reports.retain(|(_, reach)| reach.is_final);
             let is_settled = me.clock.since(self.evidence.1) >= me.timing.partition_after / 2;
-            let is_late = me.clock.since(self.began) >= survey_time(self.node, candidates.len()) * 3;
+            let is_late =
+                me.clock.since(self.began) >= survey_time(self.node, candidates.len()) * JUDGE_PATIENCE;
             if !(is_late || (is_settled && reports.len() == candidates.len())) {
                 return Ok(());
             }

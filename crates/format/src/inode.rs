@@ -62,6 +62,8 @@ pub enum Flag {
     /// Its links count a name that another node was asked to make or to remove, and that may or may
     /// not exist. A ledger lists it, and the directory has the answer.
     InDoubt = 8,
+    /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
+    Deleting = 16,
 }
 
 impl Inode {

@@ -108,6 +108,10 @@ impl Inode {
         self.block.borrow().inode().has(Flag::InDoubt)
     }
 
+    fn is_half_deleted(&self) -> bool {
+        self.block.borrow().inode().has(Flag::Deleting)
+    }
+
     /// Fails unless this is a directory that has not been removed.
     pub fn expect_directory(&self) -> Result<()> {
         match self.kind() {
@@ -207,7 +211,7 @@ impl Fs {
             .inodes
             .borrow()
             .get(&file)
-            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt())?
+            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())?
             .clone();
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }
@@ -226,6 +230,12 @@ impl Fs {
         self.load(file, guard).await.map(Exclusive)
     }
 
+    /// For the sweep, which alone may see a file that is half deleted.
+    pub(crate) async fn load_orphan(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
+        self.find_inode(file, guard).await.map(Exclusive)
+    }
+
     /// Takes up the lock of a file that this node has just created, which it holds by birth.
     pub(crate) fn newborn(&self, file: FileId) -> Exclusive {
         let inode = self.inodes.borrow()[&file].clone();
@@ -233,8 +243,13 @@ impl Fs {
         Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
     }
 
-    /// Finds the inode in the table, in what came with the lock, or on the disk.
     async fn load(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let locked = self.find_inode(file, guard).await?;
+        if locked.is_half_deleted() { Err(Error::Stale) } else { Ok(locked) }
+    }
+
+    /// Finds the inode in the table, in what came with the lock, or on the disk.
+    async fn find_inode(&self, file: FileId, guard: Guard) -> Result<Shared> {
         let value = guard.take_value();
         if let Some(inode) = self.inodes.borrow().get(&file) {
             return Ok(Shared::new(inode.clone(), guard));

@@ -1,5 +1,6 @@
 //! Trouble with the disk, which must cost time and nothing else.
 
+use allmend_disk::{BadRange, Faults};
 use allmend_env::sim;
 use allmend_env::{random, sleep};
 
@@ -129,4 +130,24 @@ fn after_a_total_crash_all_may_mount_at_once() {
         assert_eq!(slots(), before);
         farm.check_nothing_leaks().await;
     });
+}
+
+/// The sector is the dead node's, a living node's, or that of a free slot between the two.
+#[test]
+fn an_unreadable_heartbeat_sector_holds_up_no_recovery() {
+    for bad in 0..3 {
+        simulate(4, async || {
+            let farm = Farm::format(8).await;
+            for index in 0..5 {
+                farm.mount_all([index]).await;
+            }
+            let offset = farm.superblock.heartbeat_offset(farm.node(1 + bad).me().slot);
+            farm.latest(2).unmount().await;
+            let bad_ranges = vec![BadRange { offset, bytes: 512, reads: true, writes: false }];
+            farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+            farm.host(1).kill();
+            farm.settle().await;
+            assert_eq!(farm.members(), [0, 3, 4]);
+        });
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use allmend_cluster::Standing;
 use allmend_env::sim;
 use allmend_env::sleep;
 
@@ -102,5 +103,17 @@ fn a_partition_ends_even_if_a_node_dies_during_the_survey() {
         let victim = pick(&[2, 3, 4, 5, 6]);
         farm.host(victim).power_off();
         assert_eq!(survivors(&farm, 4).await, (2..7).filter(|index| *index != victim).collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn the_smaller_side_goes_on_if_the_larger_dies_before_the_verdict() {
+    simulate(8, async || {
+        let farm = cut(5, |a, b| (a < 2) != (b < 2)).await;
+        let is_suspect =
+            |index| farm.node(0).view().standing(farm.node(index).me()) == Some(Standing::Suspect);
+        until("the smaller side has stepped back", || is_suspect(0) && is_suspect(1)).await;
+        (2..5).for_each(|index| farm.host(index).power_off());
+        assert_eq!(survivors(&farm, 2).await, [0, 1]);
     });
 }

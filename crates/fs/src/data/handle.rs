@@ -56,8 +56,8 @@ impl Fs {
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
 
-    /// What `close` and `fsync` do: returns once the file's contents and attributes, and the names
-    /// that lead to it, are durable. Fails if a write since the last call was lost.
+    /// What `close` does: returns once all that this node has written to the file or seen of it, and
+    /// the names that lead to it, are durable. Fails if a write since the last call was lost.
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
@@ -71,6 +71,27 @@ impl Fs {
         match reason {
             Some(reason) if handle.failures_seen.replace(*count) != *count => Err(reason.clone()),
             _ => written,
+        }
+    }
+
+    /// What `fsync` does: a [`Fs::flush`] that also covers what other nodes have written to the file.
+    pub async fn fsync(&self, handle: &Handle) -> Result<()> {
+        self.call_for_changes(handle.file()).await?;
+        self.flush(handle).await
+    }
+
+    /// What `fsync` does on a directory: makes its names durable, whichever node changed them.
+    pub async fn fsync_directory(&self, dir: FileId) -> Result<()> {
+        self.call_for_changes(dir).await?;
+        self.sync().await
+    }
+
+    /// Has any other node that has changed `file` make that durable, as it must before anyone may look.
+    async fn call_for_changes(&self, file: FileId) -> Result<()> {
+        match self.stat(file).await {
+            // A directory can be deleted while it is open.
+            Err(Error::Stale) => Ok(()),
+            seen => seen.map(drop),
         }
     }
 

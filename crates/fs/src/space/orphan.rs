@@ -137,7 +137,7 @@ impl Fs {
             let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
                 return Ok(Outcome::InUse);
             };
-            let step = match self.load_exclusive(file, guard).await {
+            let step = match self.load_orphan(file, guard).await {
                 Ok(locked) => self.work_off_step(&locked).await,
                 Err(error) => Err(error),
             };
@@ -165,6 +165,7 @@ impl Fs {
             return Ok(Outcome::InUse);
         } else {
             self.take_buffer(locked);
+            edit.fields().set(Flag::Deleting, true);
             if edit.empty().await? {
                 edit.fate = Fate::Deleted;
             }

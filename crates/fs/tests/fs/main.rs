@@ -5,4 +5,5 @@ mod contents;
 mod holders;
 mod names;
 mod rig;
+mod seams;
 mod space;

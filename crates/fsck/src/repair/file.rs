@@ -199,6 +199,7 @@ impl<'a> Draft<'a> {
         .into();
         inode.set(Flag::InDoubt, false);
         inode.links = census[self.number].links.into();
+        inode.set(Flag::Deleting, inode.has(Flag::Deleting) && inode.links == 0);
         let holder =
             if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
         if let Some(holder) = holder {

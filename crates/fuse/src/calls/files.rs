@@ -176,14 +176,28 @@ impl Calls {
     pub(super) async fn flush(&self, node: &Node, request: &mut Request) -> Answer {
         let FlushIn { handle, lock_owner, .. } = request.take()?;
         let open = self.handle(handle)?;
-        let answer = if open.changes { self.sync(node, &open).await } else { Ok(Reply::Empty) };
+        let answer = if open.changes {
+            self.confirm(node, &open, self.fs.flush(&open.handle)).await
+        } else {
+            Ok(Reply::Empty)
+        };
         self.fs.unlock(&open.handle, Locker::Fcntl(lock_owner), Claim::WHOLE_FILE);
         answer
     }
 
     pub(super) async fn sync(&self, node: &Node, open: &OpenFile) -> Answer {
+        self.confirm(node, open, self.fs.fsync(&open.handle)).await
+    }
+
+    /// Runs `commit` once the kernel's pages are written back, and reports what failed of either.
+    async fn confirm(
+        &self,
+        node: &Node,
+        open: &OpenFile,
+        commit: impl Future<Output = allmend_fs::Result<()>>,
+    ) -> Answer {
         self.settle(node).await;
-        self.fs.flush(&open.handle).await.map_err(errno)?;
+        commit.await.map_err(errno)?;
         let write_back =
             node.contents_if_used().filter(|_| open.writable).map(|contents| &contents.write_back);
         write_back.and_then(|write_back| write_back.take_error()).map_or(Ok(Reply::Empty), Err)

@@ -162,7 +162,9 @@ impl Calls {
             Opcode::Lseek => self.seek(node, request).await,
             Opcode::Opendir => self.opendir(node).await,
             Opcode::Readdir => self.readdir(node, request).await,
-            Opcode::Fsyncdir => self.fs.sync().await.map(|()| Reply::Empty).map_err(errno),
+            Opcode::Fsyncdir => {
+                self.fs.fsync_directory(node.file).await.map(|()| Reply::Empty).map_err(errno)
+            }
             Opcode::Getxattr => self.getxattr(node, request).await,
             Opcode::Setxattr => self.setxattr(node, request).await,
             Opcode::Listxattr => self.listxattr(node, request).await,
