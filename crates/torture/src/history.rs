@@ -51,6 +51,8 @@ pub enum Object {
     Private(u32),
     /// A client's calls that need only succeed.
     Chores(u32),
+    /// An advisory lock, which is held while its name 0 exists.
+    Lock(u32),
 }
 
 /// How a client reached what it read.

@@ -51,4 +51,5 @@ promises! {
     HonestEnospc: "ENOSPC comes only from a full volume, and never from close",
     SpaceReturns: "the space of deleted files and dead nodes' orphans returns",
     FsckClean: "fsck finds no block leaked or owned twice, nor other damage",
+    OneHolder: "a flock or fcntl lock has one holder, and dies with its node",
 }

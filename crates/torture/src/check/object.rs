@@ -104,6 +104,7 @@ fn coherence_promise(op: &Op) -> Promise {
         },
         Call::Lookup { .. } => Promise::FreshName,
         Call::Listed { .. } => Promise::FreshListing,
+        _ if matches!(op.object, Object::Lock(_)) => Promise::OneHolder,
         _ => Promise::OneOrder,
     }
 }

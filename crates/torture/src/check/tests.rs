@@ -131,6 +131,16 @@ fn a_race_has_one_winner() {
 }
 
 #[test]
+fn a_lock_passes_on_only_when_it_is_released_or_its_holder_dies() {
+    let held = on(Object::Lock(0)).at(0, 0, Create { name: 0, stamp: 5 }, Done);
+    let taken = |story: Story| story.at(1, 700, Create { name: 0, stamp: 6 }, Done);
+    taken(held.at(0, 800, Remove { name: 0 }, Done)).breaks(OneHolder);
+    taken(held.at(0, 600, Remove { name: 0 }, Done)).keeps(OneHolder);
+    taken(held.during(0, 0, 110, Remove { name: 0 }, Failed(libc::ENOTCONN)).crash(0, 100, 600))
+        .keeps(OneHolder);
+}
+
+#[test]
 fn racing_appends_may_land_in_any_order_but_all_land() {
     let story = on(FILE).during(0, 0, 9, Append(5), Done).during(1, 0, 9, Append(6), Done);
     story.at(2, 20, READ, Pieces(vec![6, 5])).keeps(FreshOpen);

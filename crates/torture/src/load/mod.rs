@@ -8,6 +8,7 @@ mod attribute;
 mod client;
 mod frames;
 mod grown;
+mod lock;
 mod names;
 mod overwritten;
 mod ring;
@@ -34,6 +35,7 @@ use crate::timeline::{Clock, LifeId, Micros};
 
 const WORKERS_PER_NODE: usize = 4;
 const NODES_PER_RELAY: usize = 3;
+const LOCKERS: usize = 8;
 /// Enough ways of looking at an object to take each path once.
 const WAYS: u32 = 16;
 
@@ -146,6 +148,9 @@ impl Load {
             self.spawn(move |load| roles::bystander(load, node));
             if node.is_multiple_of(NODES_PER_RELAY) {
                 self.spawn(move |load| roles::relay(load, node));
+            }
+            if node < LOCKERS {
+                self.spawn(move |load| roles::locker(load, node));
             }
         }
     }

@@ -71,6 +71,16 @@ pub fn bystander(load: &Arc<Load>, node: usize) {
     });
 }
 
+/// Queues for the locks.
+pub fn locker(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut client| {
+        while client.is_current() {
+            client.visit(Client::take_lock);
+            sleep(if client.saw_failure { AFTER_FAILURE } else { IDLE });
+        }
+    });
+}
+
 /// Reads on one node, changes on another, and at once reads on the first again: the shortest path to a stale
 /// cache, which independent workers take only by chance.
 pub fn relay(load: &Arc<Load>, node: usize) {
