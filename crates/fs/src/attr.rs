@@ -41,6 +41,11 @@ impl Fs {
                 _ => Box::pin(self.shared(file)).await?,
             },
         };
+        if !self.journal.is_durable(locked.last_swap.get()) {
+            let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
+            drop(locked);
+            return self.await_swaps(&inode).await.map(|_| (attr, None));
+        }
         Ok((self.attr(&locked), Some(locked)))
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct Inode {
     pub recent_nodes: RefCell<Vec<Block>>,
     /// The last transaction that changed it on this node.
     pub last_change: Cell<Lsn>,
+    /// The last that changed it for another node.
+    pub last_swap: Cell<Lsn>,
     /// The last transaction that shortened the file.
     pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
@@ -59,6 +61,7 @@ impl Inode {
             buffer_gate: OnceCell::new(),
             recent_nodes: RefCell::default(),
             last_change: Cell::default(),
+            last_swap: Cell::default(),
             shortened: Cell::default(),
             contended_until,
             is_cached_above: Cell::new(false),

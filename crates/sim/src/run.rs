@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Sim};
-use allmend_env::{Bug, spawn};
+use allmend_env::{Bug, sleep, spawn};
 use allmend_fs::Plan;
 
 use crate::client::Client;
@@ -111,6 +111,12 @@ async fn live(farm: &Rc<Farm>) {
     let exhausts =
         farm.scenario.volume_bytes < 1024 * MIB && (farm.scenario.free_blocks.is_some() || one_in(4));
     if exhausts {
+        // Or the last crash might undo what took the space.
+        for mount in farm.running() {
+            let fs = mount.fs().expect("it is running");
+            mount.host.spawn(async move { fs.sync().await });
+        }
+        sleep(Duration::from_millis(20)).await;
         on_any_node(farm, "the volume is full", async |farm, mount, fs| {
             Client::new(&farm, &mount, &fs).exhaust(farm.layout().ballast).await
         })
@@ -151,7 +157,7 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
     farm.hosts.iter().for_each(|host| host.kill());
     farm.check_fences();
     // A heartbeat that is still on its way would pass for a living node's.
-    allmend_env::sleep(Duration::from_millis(10)).await;
+    sleep(Duration::from_millis(10)).await;
     let disk = farm.connect("iqn.2027-01.sim:fsck").await.expect("the disk is up");
     let report =
         allmend_fsck::check(&disk, Default::default()).await.unwrap_or_else(|error| panic!("fsck: {error}"));

@@ -95,10 +95,11 @@ impl Fs {
         }
     }
 
-    /// Makes every transaction so far durable. Fails if a fence has kept a write from becoming one.
+    /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
     pub(super) async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
-        if self.buffered.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
+        let has_stopped = self.buffered.met_fence.get() || self.cluster.why_stopped().is_some();
+        if has_stopped { Err(Error::Stopped) } else { Ok(()) }
     }
 
     pub(crate) fn handle(&self, locked: &Shared) -> Handle {

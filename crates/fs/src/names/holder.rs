@@ -5,7 +5,8 @@
 //! its *holder*. The others then ask the holder, which answers many of them with one commit. Any
 //! node can be a holder, for any number of directories, and file data never passes through it.
 //!
-//! A holder answers only with what is durable. Nothing that it says may be cached, since no recall
+//! A holder answers only with what is durable, and its own callers with no change of another's that is not.
+//! Nothing that it says may be cached, since no recall
 //! would come. Whoever needs the lock itself still gets it, and that ends the arrangement.
 
 use std::cell::RefCell;
@@ -125,10 +126,34 @@ impl Fs {
     ) -> Result<(Q::Answer, Option<Rc<Inode>>)> {
         match self.consult(file, question).await? {
             Consulted::Here(locked) => {
-                Ok((question.answer(self, &locked).await?, Some(locked.inode.clone())))
+                let (answer, inode) = (question.answer(self, &locked).await?, locked.inode.clone());
+                drop(locked);
+                Ok((answer, (!self.await_swaps(&inode).await?).then_some(inode)))
             }
             Consulted::There(answer) => Ok((answer, None)),
         }
+    }
+
+    /// Waits until what other nodes had changed in `dir` is durable, and says whether that took a wait.
+    /// A holder's own callers must not see it sooner than anyone else's. They wait without the lock.
+    pub(crate) async fn await_swaps(&self, dir: &Inode) -> Result<bool> {
+        let is_durable = self.journal.is_durable(dir.last_swap.get());
+        if !is_durable {
+            env::reached("a holder's own caller waited for a swap");
+            Box::pin(self.journal.durable(dir.last_swap.get())).await?;
+        }
+        Ok(!is_durable)
+    }
+
+    /// Holds back the outcome of a change to `dirs`, which tells something of their entries.
+    pub(super) async fn after_swaps<T>(&self, dirs: &[FileId], outcome: Result<T>) -> Result<T> {
+        for dir in dirs {
+            let inode = self.inodes.borrow().get(dir).cloned();
+            if let Some(inode) = inode {
+                self.await_swaps(&inode).await?;
+            }
+        }
+        outcome
     }
 
     /// Takes the lock of `dir`, or names the node that is thought to hold it.

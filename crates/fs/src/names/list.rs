@@ -35,7 +35,10 @@ impl Fs {
                 Consulted::There(answer) => answer,
                 Consulted::Here(locked) => {
                     list_locked(self, &locked, from, take).await?;
-                    return Ok(if is_whole { self.valid_until(&locked) } else { Instant::ZERO });
+                    let inode = locked.inode.clone();
+                    drop(locked);
+                    is_whole &= !self.await_swaps(&inode).await?;
+                    return Ok(if is_whole { self.valid_until(&inode) } else { Instant::ZERO });
                 }
             };
             if !unpack(&batch).inspect(|listed| from = listed.next).all(&mut take) || is_last {

@@ -77,6 +77,7 @@ impl Fs {
         }
         self.with_space(async |space| {
             let (child, parent) = self.lock_pair(file, dir).await?;
+            self.await_swaps(&parent).await?;
             self.expect_vacant(&parent, name).await?;
             match child.kind() {
                 FileKind::Directory => return Err(Error::NotPermitted),
@@ -119,7 +120,7 @@ impl Fs {
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
         }
-        self.with_space(async |space| {
+        let make = self.with_space(async |space| {
             let mut races = if new.kind == FileKind::Directory { RACES_MAX } else { 0 };
             let parent = loop {
                 if races == RACES_MAX {
@@ -143,9 +144,17 @@ impl Fs {
             let child = self.newborn(file);
             failpoint("fs.create.after_commit").await;
             self.hints.note(dir, name, Some(Target { file, kind: new.kind }));
-            Ok(answer(self.entry(&parent, &child), &child))
-        })
-        .await
+            let (mut entry, inode) = (self.entry(&parent, &child), parent.inode.clone());
+            drop(parent);
+            if self.await_swaps(&inode).await? {
+                (entry.attr, entry.valid_until) = (Some(self.attr(&child)), allmend_env::Instant::ZERO);
+            }
+            Ok(answer(entry, &child))
+        });
+        match make.await {
+            refused @ Err(_) => self.after_swaps(&[dir], refused).await,
+            made => made,
+        }
     }
 
     async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {

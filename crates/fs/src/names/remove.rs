@@ -12,12 +12,12 @@ use crate::{Error, Fs, Result};
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`.
     pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<()> {
-        self.remove(dir, name, false).await
+        self.after_swaps(&[dir], self.remove(dir, name, false).await).await
     }
 
     /// Removes the empty directory `name` from `dir`.
     pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<()> {
-        self.remove(dir, name, true).await
+        self.after_swaps(&[dir], self.remove(dir, name, true).await).await
     }
 
     async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {

@@ -34,7 +34,7 @@ impl Fs {
     ) -> Result<()> {
         let names = [(from_dir, from), (to_dir, to)];
         self.room_to_unlink().await?;
-        self.with_space(async |space| {
+        let rename = self.with_space(async |space| {
             let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
@@ -50,8 +50,8 @@ impl Fs {
                 (_moves, scope) = (Some(moves), locked);
             }
             self.rename_locked(&scope, names, rule, space).await
-        })
-        .await
+        });
+        self.after_swaps(&[from_dir, to_dir], rename.await).await
     }
 
     async fn rename_locked(

@@ -87,6 +87,10 @@ impl Fs {
             let is_complete = self.complete(&mut scope).await?;
             let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
             if is_complete && doubted.is_none() {
+                // Whether a directory is empty may decide the call.
+                for target in scope.targets.into_iter().flatten().filter(|target| target.is_directory()) {
+                    self.await_swaps(scope.inode(target.file)).await?;
+                }
                 return Ok(scope);
             }
             guesses = scope.targets;

@@ -160,7 +160,8 @@ impl Fs {
         let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
         match swapped {
             // This node's own kernel must forget the old entries before anyone can see the new.
-            Ok(Some(_)) => {
+            Ok(Some(lsn)) => {
+                locked.last_swap.set(lsn);
                 locked.swapped_until.set(env::now() + LULL);
                 self.recall_directory(&locked).await;
             }

@@ -104,6 +104,31 @@ fn a_change_happens_whole_or_not_at_all_when_the_asker_dies() {
 }
 
 #[test]
+fn a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
+    for kind in 0..AFTER.len() {
+        on_volume(256 * MIB, async |rig| {
+            let (holder, asker, dir) = held_directory(rig).await;
+            let reached = Rc::new(Cell::new(false));
+            let flag = reached.clone();
+            sim::on_failpoint(move |_, step| {
+                let is_due = step == "fs.swap.holder_before_durable" && !flag.replace(true);
+                is_due.then_some(Fault::Delay(std::time::Duration::from_secs(1)))
+            });
+            asker.run(async move |fs| change(fs, dir, kind).await);
+            while !reached.get() {
+                allmend_env::yield_now().await;
+            }
+            let names = async move |fs: &allmend_fs::Fs| {
+                [fs.resolve(dir, b"a").await.unwrap().0, fs.resolve(dir, b"c").await.unwrap().0]
+            };
+            let seen = holder.run(names).await;
+            [holder, asker].iter().for_each(|node| rig.kill(node));
+            assert_eq!(rig.mount().await.run(names).await, seen);
+        });
+    }
+}
+
+#[test]
 fn of_nodes_that_claim_one_name_by_rename_one_wins() {
     on_volume(256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];

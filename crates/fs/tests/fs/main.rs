@@ -2,6 +2,7 @@
 
 mod advisory;
 mod contents;
+mod hindsight;
 mod holders;
 mod names;
 mod rig;

@@ -1,0 +1,170 @@
+//! What the whole-cluster simulation found, each cut down to the few steps that it takes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim;
+use allmend_env::{self as env, sleep};
+use allmend_fs::{Allocate, FileId, Fs, Handle, KernelCache, Result, WriteAt};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use crate::rig::*;
+
+const BLOCK: u64 = 4096;
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+async fn reserve(fs: &Fs, name: &str, blocks: u64) -> Result<Handle> {
+    let handle = create(fs, fs.root(), name).await?;
+    fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, blocks * BLOCK).await?;
+    Ok(handle)
+}
+
+/// Writes every other block, so that each is an extent.
+async fn scatter(fs: &Fs, handle: &Handle, blocks: u64) {
+    for block in 0..blocks {
+        fs.write(handle, WriteAt::Offset(2 * block * BLOCK), b"x", false).await.unwrap();
+    }
+}
+
+#[derive(Default)]
+struct Recalled(Cell<Option<FileId>>);
+
+impl KernelCache for Recalled {
+    fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
+        self.0.set(Some(file));
+        async {}.boxed_local()
+    }
+}
+
+#[test]
+fn a_holder_tells_its_own_kernel_of_a_change_for_another_node() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker) = (rig.mount().await, rig.mount().await);
+        let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+        let recalled = Rc::new(Recalled::default());
+        let kernel = recalled.clone();
+        let look = holder.run(async move |fs| {
+            fs.set_kernel_cache(kernel);
+            put(fs, find(fs, fs.root(), "hot").await.unwrap(), "a", b"").await.unwrap();
+            assert!(fs.resolve(dir, b"b").await.unwrap().1 > env::now());
+        });
+        look.await;
+        asker.run(async move |fs| put(fs, dir, "b", b"").await.unwrap()).await;
+        assert_eq!(recalled.0.get(), Some(dir));
+    });
+}
+
+#[test]
+fn a_close_on_a_fenced_node_does_not_confirm_a_buffered_write() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, survivor) = (rig.mount().await, rig.mount().await);
+        let write = writer.run(async |fs| {
+            let handle = create(fs, fs.root(), "f").await.unwrap();
+            sleep(ms(1000)).await;
+            fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+            handle
+        });
+        let handle = write.await;
+        writer.host.pause();
+        let read = survivor.run(async |fs| contents(fs, find(fs, fs.root(), "f").await.unwrap()).await);
+        assert_eq!(read.await, b"");
+        writer.host.resume();
+        let confirm = writer.run(async move |fs| (fs.flush(&handle).await, fs.sync().await));
+        assert!(matches!(confirm.await, (Err(_), Err(_))));
+        rig.kill(&writer);
+    });
+}
+
+#[test]
+fn a_sync_does_not_mind_that_a_buffered_file_is_deleted_under_it() {
+    on_volume(256 * MIB, async |rig| {
+        let (syncer, other) = (rig.mount().await, rig.mount().await);
+        let names = || (0..16).map(|number| number.to_string());
+        let open_all = async move |fs: &Fs| {
+            let mut handles = Vec::new();
+            for name in names() {
+                let file = match find(fs, fs.root(), &name).await {
+                    Some(file) => file,
+                    None => put(fs, fs.root(), &name, b"").await.unwrap(),
+                };
+                handles.push(fs.open(file).await.unwrap().0);
+            }
+            handles
+        };
+        let (own, elsewhere) = (syncer.run(open_all).await, other.run(open_all).await);
+        let unlink = syncer.run(async move |fs| {
+            for name in names() {
+                fs.unlink(fs.root(), name.as_bytes()).await.unwrap();
+            }
+        });
+        unlink.await;
+        other.run(async move |_| drop(elsewhere)).await;
+        // A second on, the sweep holds the files while it asks the other node about pins.
+        sleep(ms(900)).await;
+        sim::set_link_delay(syncer.host, other.host, ms(150));
+        let sync = syncer.run(async move |fs| {
+            for handle in own {
+                fs.write(&handle, WriteAt::End, b"x", false).await.unwrap();
+            }
+            sleep(ms(170)).await;
+            fs.sync().await
+        });
+        sync.await.unwrap();
+    });
+}
+
+#[test]
+fn one_preallocation_can_take_nearly_all_of_a_shared_volume() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
+        for (round, node) in nodes.iter().cycle().take(12).enumerate() {
+            let take_all = node.run(async move |fs| {
+                drop(reserve(fs, "all", fs.statfs().await.unwrap().blocks - 64).await.unwrap());
+                fs.unlink(fs.root(), b"all").await.unwrap();
+                sleep(ms(round as u64 * 300)).await;
+            });
+            take_all.await;
+        }
+    });
+}
+
+#[test]
+fn what_another_nodes_buffer_reserved_for_the_worst_case_is_called_in() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, hog) = (rig.mount().await, rig.mount().await);
+        writer.run(async |fs| scatter(fs, &create(fs, fs.root(), "f").await.unwrap(), 100).await).await;
+        hog.run(async |fs| drop(reserve(fs, "rest", fs.statfs().await.unwrap().blocks - 132).await.unwrap()))
+            .await;
+    });
+}
+
+#[test]
+fn a_pin_whose_release_died_with_its_keeper_withholds_no_space() {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, reader, keeper) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        let open = reader.run(async |fs| {
+            let mut handles = Vec::new();
+            for number in 0..16 {
+                handles.push(reserve(fs, &number.to_string(), 3000).await.unwrap());
+            }
+            handles
+        });
+        let handles = open.await;
+        let unlink = remover.run(async |fs| {
+            for number in 0..16 {
+                fs.unlink(fs.root(), number.to_string().as_bytes()).await.unwrap();
+            }
+        });
+        unlink.await;
+        rig.kill(&keeper);
+        reader.run(async move |_| drop(handles)).await;
+        remover
+            .run(async |fs| drop(reserve(fs, "all", fs.statfs().await.unwrap().blocks - 64).await.unwrap()))
+            .await;
+    });
+}
