@@ -30,3 +30,4 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: one unreadable heartbeat sector stopped every recovery,** even a free slot's, since neighbouring sectors are read in one command and an error ended the round. Found by review; the cluster's tests had only I/O errors that pass. Test: `an_unreadable_heartbeat_sector_holds_up_no_recovery`.
 - **File system: `fsync` did not cover what another node had written or renamed.** It committed only the caller's journal, so the writer's crash lost what `fsync` had confirmed. Found by review; `close` and `fsync` were one call, and the simulator's model asked no more of it than of `close`. Tests: `an_fsync_covers_what_another_node_wrote`, and its twin for directories.
 - **File system: a replaced or unlinked file could be opened half deleted, and read as empty.** A file in many extents takes several transactions to free, and its lock is free between them. Found by review; it needs over 128 extents, and an `open` that arrives in that gap. Test: `a_file_that_is_half_deleted_cannot_be_opened`.
+- **FUSE: a cached read came back short, long after a truncate.** The guard against zeros past the end failed reads whenever the kernel *might* hold too large a size, and a failure in mid-call is a short read. It now needs evidence. Found by `allmend torture` with the oldest kernel's features, where busy files stay in the page cache; earlier races never grew a file that had shrunk. Test: `a_read_that_ends_where_the_kernel_was_told_is_never_refused`.

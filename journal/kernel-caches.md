@@ -21,9 +21,10 @@ That request is often waiting for the very lock that is being given up.
    with the directory and drop just the false ones. No other node ever waits for the kernel's directory lock, and a directory that nobody
    visits again costs nothing.
 
-What is left is a caller that holds the directory's lock while it waits at the gate for a drop. It waits the name out, for at most a second, on
-that node and directory only. To keep that rare, names last a tenth as long as the directory has been left alone. Trying to provoke it, with one process creating flat out
-while another node made a name that was cached as absent: 40 drops, none waited out, longest call 12 ms.
+What is left is a caller that holds the directory's lock while it waits at the gate for a drop. We guessed that this would be rare, since names last
+only a tenth as long as their directory has been left alone, and one process creating flat out did not provoke it in 40 drops. But on an overloaded
+machine mutators queue for the lock: `farm` on 16 nodes had 403 waits of up to a second, for 511 drops. Such a caller is now sent back with `ESTALE`,
+which makes it let go; the same run then had 38, for 427. The rest are callers that have had their one retry, or whose call we cannot tell.
 
 A timeout starts when the *caller* next runs, not when we reply, so no deadline of ours says when the kernel's ends. Attributes are therefore expired
 whenever they were ever granted, and names are remembered half a second past their deadline.

@@ -189,11 +189,12 @@ fn names_that_come_go_and_change_show_in_lookups_and_listings() {
     // A fresh directory each time, since names are not cached in one that has just changed.
     for round in 0..ROUNDS {
         let path = |node, name: &str| farm.path(node, format!("{round}/{name}"));
-        fs::create_dir_all(path(0, "inner")).unwrap();
+        let maker = round % 2;
+        fs::create_dir_all(path(maker, "inner")).unwrap();
         for name in ["removed", "replaced", "spare", "kept"] {
-            fs::write(path(0, name), name).unwrap();
+            fs::write(path(maker, name), name).unwrap();
         }
-        put_back_times(&path(0, ""));
+        put_back_times(&path(maker, ""));
         let kept = File::open(path(1, "kept")).unwrap();
         assert!(!path(1, "new").exists() && path(1, "removed").exists() && path(1, "inner").exists());
         assert_eq!(fs::read(path(1, "replaced")).unwrap(), b"replaced");
@@ -257,6 +258,33 @@ fn the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
         assert!(!path(1, "1").exists());
         assert_eq!(list(&path(1, "")), ["0", "name"]);
         served() >= ROUNDS as u64
+    });
+    farm.finish();
+}
+
+#[test]
+fn a_caller_that_keeps_a_false_name_from_being_dropped_is_sent_back() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    let mut dirs = 0..;
+    // The name has to be changed before it times out, which a busy machine may not manage at once.
+    wait_until("a caller to be sent back", || {
+        let dir = dirs.next().unwrap().to_string();
+        let (here, there) = (node.path(&dir), farm.path(0, &dir));
+        // Made here, since no names are cached in a directory that another node has just changed.
+        fs::create_dir(&here).unwrap();
+        assert!(!here.join("name").exists());
+        let (lookups, opened) = (node.counter("/fuse/calls/lookup"), File::open(&here).unwrap());
+        node.set_failpoints("fuse.lookup.begin hold");
+        std::thread::scope(|scope| {
+            // It locks the directory, looks its name up, and only then checks the permissions.
+            scope.spawn(|| rustix::fs::mkdirat(&opened, "made", 0o777.into()).unwrap());
+            wait_until("the lookup to arrive", || node.counter("/fuse/calls/lookup") > lookups);
+            File::create(there.join("name")).unwrap();
+            node.set_failpoints("");
+        });
+        assert!(here.join("name").exists() && there.join("made").exists());
+        node.counter("/fuse/callers_sent_back") > 0
     });
     farm.finish();
 }

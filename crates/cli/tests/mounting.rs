@@ -95,6 +95,8 @@ fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
 fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
     let farm = Farm::new(2);
     let node = farm.node(1);
+    // Made here, since no names are cached in a directory that another node has just changed.
+    farm.shell("mkdir 1/{0..99}");
     node.set_failpoints("fuse.make.begin hold");
     std::thread::scope(|scope| {
         // The name has to be changed before it times out, which a busy machine may not manage at once.
@@ -102,7 +104,6 @@ fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
         wait_until("a drop to block", || {
             let dir = attempts.next().unwrap().to_string();
             let (here, there) = (node.path(&dir), farm.path(0, &dir));
-            fs::create_dir(&there).unwrap();
             assert!(!here.join("name").exists());
             let (held, locker) = (node.counter("/fuse/calls/mkdir"), here.join("locker"));
             scope.spawn(|| assert!(fs::create_dir(locker).is_err()));

@@ -51,6 +51,7 @@ pub struct Counters {
     pub attributes_expired: Cell<u64>,
     pub names_checked: Cell<u64>,
     pub names_dropped: Cell<u64>,
+    pub callers_sent_back: Cell<u64>,
     pub names_waited_out: Cell<u64>,
     pub pages_dropped: Cell<u64>,
 }
@@ -138,12 +139,6 @@ impl Cache {
             attributes: abi::Attr::default(),
             attributes_until: Instant::ZERO,
         }
-    }
-
-    /// Whether all that the kernel has of `file` is a guess. Another would void the `GETATTR` that is
-    /// fetching the truth, and is not needed: with the entry in place, a lookup holds no directory.
-    pub fn is_only_guessed(&self, file: FileId) -> bool {
-        self.nodes.borrow().find(file).is_some_and(|node| node.access.get().is_none())
     }
 
     /// The reply to a lookup whose file's attributes are not to be had yet. Nothing in it has any

@@ -6,6 +6,7 @@
 //! began; if the file has shrunk, it returns zeros that were never there.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep_until};
@@ -108,13 +109,18 @@ impl Size {
         self.deaf_until.set(now() + IN_TRANSIT_MAX);
     }
 
-    /// A read of `pages` pages has come up short, at `end`. Returns whether it can be answered so:
-    /// the kernel fills the rest with zeros, and must not take them for part of the file.
+    /// A read of the pages `asked` has come up short, at `end`. Returns whether it can be answered
+    /// so: the kernel fills the rest with zeros, and must not take them for part of the file.
     ///
     /// If not, it is to be failed. It is nearly always a read-ahead, whose failure no caller sees:
     /// the kernel asks again for the one page that it needs, and that answer does lower the size.
-    pub fn may_end_at(&self, end: u64, pages: usize, arrived: Instant) -> bool {
-        if end >= self.ceiling.get() {
+    /// A caller who does see it gets less than it asked for, so nothing is failed on mere suspicion.
+    pub fn may_end_at(&self, end: u64, asked: Range<u64>, arrived: Instant) -> bool {
+        let page = rustix::param::page_size() as u64;
+        let pages = (asked.end - asked.start).div_ceil(page);
+        // The kernel asks for no page past what it takes to be the end.
+        let kernel_is_wrong = end < self.told.get() || asked.end > end.next_multiple_of(page);
+        if !kernel_is_wrong || end >= self.ceiling.get() {
             return true;
         }
         if pages > 1 || arrived < self.deaf_until.get() {
@@ -152,9 +158,17 @@ mod tests {
         let size = Size::new(100);
         let arrived = now();
         size.invalidated();
-        assert!(!size.may_end_at(5, 1, arrived));
-        assert!(!size.may_end_at(5, 8, now()));
-        assert!(size.may_end_at(5, 1, now()));
-        assert!(size.may_end_at(5, 8, arrived), "the kernel knows by now");
+        assert!(!size.may_end_at(5, 0..4096, arrived));
+        assert!(!size.may_end_at(5, 0..1 << 20, now()));
+        assert!(size.may_end_at(5, 0..4096, now()));
+        assert!(size.may_end_at(5, 0..1 << 20, arrived), "the kernel knows by now");
+    }
+
+    #[test]
+    fn a_read_that_ends_where_the_kernel_was_told_is_never_refused() {
+        let size = Size::new(1 << 20);
+        size.tell(5000);
+        size.invalidated();
+        assert!(size.may_end_at(5000, 0..8192, now()));
     }
 }

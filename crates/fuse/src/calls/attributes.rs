@@ -1,34 +1,28 @@
-//! Reading and changing attributes. Reading a directory's is also the gate to its cached names.
+//! Reading and changing attributes.
 
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, sleep, timeout, wall_clock, yield_now};
+use allmend_env::{Instant, failpoint, sleep, wall_clock};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
 use allmend_fs::SetAttr;
-use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::join_all;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use super::{Answer, Calls, errno};
-use crate::cache::count;
-use crate::cache::names::{Belief, LATE_START_MAX};
-use crate::cache::nodes::{Directory, Node};
+use crate::cache::nodes::Node;
 use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
 
 const RESIZE_POLL: Duration = Duration::from_millis(1);
-const CHECKS_PER_TURN: usize = 256;
 
 impl Calls {
     pub(super) async fn getattr(&self, node: &Node, request: &mut Request) -> Answer {
         let GetattrIn { flags, .. } = request.take()?;
         let (guesses, access) = (node.guesses.get(), node.access.get());
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
-            Box::pin(self.clear_suspects(node, directory)).await;
+            Box::pin(self.pass_gate(node, directory, request)).await?;
         }
         let mut attr = self.fs.getattr(node.file).await.map_err(errno)?;
         while flags & GETATTR_HANDLE != 0 && node.size.is_stuck_above(attr.size) {
@@ -48,50 +42,6 @@ impl Calls {
         }
         node.acl_unguarded.set(false);
         Ok(Reply::Attributes(told, self.cache.grant_attributes(node, &attr)))
-    }
-
-    /// Returns once the kernel can no longer use any name that was false when this was called.
-    async fn clear_suspects(&self, node: &Node, directory: &Directory) {
-        let counters = &self.cache.counters;
-        let suspects = directory.names().suspects();
-        let check = async |(name, believed): (Bytes, Belief)| {
-            count(&counters.names_checked);
-            let (truth, until) = self.truth(node, &name, believed).await;
-            let drop = || {
-                count(&counters.names_dropped);
-                self.cache.notifier.drop_name(node.inode, &name).boxed_local()
-            };
-            let (dropping, until) = directory.names().judge(&name, truth, until > now(), drop)?;
-            Some((name, dropping, until))
-        };
-        let mut false_names = Vec::new();
-        for (index, batch) in suspects.chunks(CHECKS_PER_TURN).enumerate() {
-            if index > 0 {
-                yield_now().await;
-            }
-            // Side by side, since each may be a question to the directory's holder.
-            false_names.extend(join_all(batch.iter().cloned().map(&check)).await.into_iter().flatten());
-        }
-        for (name, dropping, until) in false_names {
-            // A drop needs the directory's lock in the kernel, which this very caller may hold.
-            match timeout((until + LATE_START_MAX).saturating_duration_since(now()), dropping).await {
-                Ok(()) => directory.names().forget_if_dropped(&name),
-                Err(_) => count(&counters.names_waited_out),
-            }
-        }
-    }
-
-    /// What a name stands for, and until when a recall is sure to come before that changes.
-    async fn truth(&self, parent: &Node, name: &[u8], believed: Belief) -> (Belief, Instant) {
-        let unknown = (Belief::Either, Instant::ZERO);
-        match believed {
-            Belief::Either => unknown,
-
-            Belief::Absent | Belief::File(_) => match self.fs.resolve(parent.file, name).await {
-                Ok((file, until)) => (file.map_or(Belief::Absent, Belief::File), until),
-                Err(_) => unknown,
-            },
-        }
     }
 
     /// The kernel lets an owner change attributes without asking who the owner is. If all that it

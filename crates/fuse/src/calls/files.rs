@@ -100,9 +100,8 @@ impl Calls {
         self.settle(node).await;
         let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
         if fills_pages {
-            let (end, pages) =
-                (offset + data.len() as u64, (size as usize).div_ceil(rustix::param::page_size()));
-            if data.len() < size as usize && !node.size.may_end_at(end, pages, arrived) {
+            let (end, asked) = (offset + data.len() as u64, offset..offset + u64::from(size));
+            if end < asked.end && !node.size.may_end_at(end, asked, arrived) {
                 return Err(Errno::INTR);
             }
             node.pages_live.set(true);

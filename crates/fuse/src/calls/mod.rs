@@ -6,6 +6,7 @@
 mod advisory;
 mod attributes;
 mod files;
+mod gate;
 mod listings;
 mod moved;
 mod names;

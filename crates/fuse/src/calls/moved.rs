@@ -6,8 +6,7 @@
 //! directory now is while any rename is under way, which gives `ESTALE`.
 //!
 //! So a renaming thread is told of a *stand-in*: a second inode for the same file, with no validity.
-//! The rename then always reaches the file system, which judges it under the locks. No request says
-//! which system call it is for; that comes from `/proc`, and is read only in these rare cases.
+//! The rename then always reaches the file system, which judges it under the locks.
 
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -21,6 +20,7 @@ use super::Calls;
 use crate::cache::names::LATE_START_MAX;
 use crate::cache::nodes::{Named, Node};
 use crate::kernel::abi::Inode;
+use crate::kernel::caller::{Call, call_of};
 
 const THREADS_MAX: usize = 8192;
 
@@ -91,7 +91,7 @@ impl Calls {
 
     /// Gets ready to tell `thread` of a file that seems to have moved. Returns whether it needs a stand-in.
     pub(super) async fn prepare_for_moved(&self, file: FileId, parent: &Node, thread: u32) -> bool {
-        if tokio::task::spawn_blocking(move || is_renaming(thread)).await.unwrap_or(false) {
+        if call_of(thread).await == Call::Rename {
             return true;
         }
         // Another thread may be renaming. An entry that is gone need not be moved.
@@ -102,27 +102,4 @@ impl Calls {
         }
         false
     }
-}
-
-fn is_renaming(thread: u32) -> bool {
-    const RENAMES: &[libc::c_long] = &[
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename,
-        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-        libc::SYS_renameat,
-        libc::SYS_renameat2,
-    ];
-    // It waits for our answer, but may not have got as far as sleeping.
-    for _ in 0..10_000 {
-        let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
-        if !call.starts_with("running") {
-            return call
-                .split(' ')
-                .next()
-                .and_then(|number| number.parse().ok())
-                .is_some_and(|number| RENAMES.contains(&number));
-        }
-        std::thread::sleep(Duration::from_micros(100));
-    }
-    false
 }

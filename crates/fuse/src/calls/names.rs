@@ -27,6 +27,7 @@ impl Calls {
     pub(super) async fn lookup(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
         let name = request.take_name()?;
         let (thread, arrived) = (request.header.thread, now());
+        failpoint("fuse.lookup.begin").await;
         let retrying = self.retries.is_retrying(request);
         let mut stand_in = None;
         let mut found = loop {
@@ -44,12 +45,8 @@ impl Calls {
         };
         let mut stand_in = stand_in == Some(true);
         let to_hold = retrying && found.kind != FileKind::Directory;
-        if found.attr.is_none()
-            && !to_hold
-            && !stand_in
-            && may_guess(parent, found.kind)
-            && !self.cache.is_only_guessed(found.file)
-        {
+        // A guess can end in `ESTALE`, and a thread that is retrying has had its one.
+        if found.attr.is_none() && !retrying && !stand_in && may_guess(parent, found.kind) {
             self.threads.found(thread, found.file, parent.inode, name.clone());
             return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
         }
@@ -57,6 +54,9 @@ impl Calls {
             let Some(held) = Box::pin(self.find_and_hold(parent, &name, found, request)).await? else {
                 return Err(Errno::NOENT);
             };
+            if retrying && found.attr.is_none() {
+                self.retries.prolong(request);
+            }
             // It may be another file by now.
             if !stand_in
                 && held.file != found.file

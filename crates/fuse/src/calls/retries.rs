@@ -5,7 +5,7 @@
 //! but only once. So what the retrying thread finds next is held open for a moment, and cannot
 //! vanish a second time. Threads that never lose the race pay nothing.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,7 +27,7 @@ const HELD_MAX: usize = 4;
 #[derive(Default)]
 pub struct Retries(Rc<RefCell<FxHashMap<u32, Retry>>>);
 
-struct Retry {
+pub struct Retry {
     stale: Option<Inode>,
     until: Instant,
     held: VecDeque<Handle>,
@@ -37,15 +37,22 @@ impl Retries {
     /// The error for a request on a file that no longer exists. If the walk has led to the same
     /// one again, then it began there: in a working directory that has been removed.
     pub fn report_stale(&self, request: &Request) -> Errno {
-        let thread = request.header.thread;
-        let mut retries = self.0.borrow_mut();
-        let retry = retries.entry(thread).or_insert_with(|| {
-            spawn(expire(self.0.clone(), thread));
-            Retry { stale: None, until: Instant::ZERO, held: VecDeque::new() }
-        });
-        retry.until = now() + RETRY_MAX;
+        let mut retry = self.prolong(request);
         let again = retry.stale.replace(request.inode()) == Some(request.inode());
         if again { Errno::NOENT } else { Errno::STALE }
+    }
+
+    /// Counts the request's thread as retrying for a while from now, however long it has waited.
+    pub fn prolong(&self, request: &Request) -> RefMut<'_, Retry> {
+        let thread = request.header.thread;
+        RefMut::map(self.0.borrow_mut(), |retries| {
+            let retry = retries.entry(thread).or_insert_with(|| {
+                spawn(expire(self.0.clone(), thread));
+                Retry { stale: None, until: Instant::ZERO, held: VecDeque::new() }
+            });
+            retry.until = now() + RETRY_MAX;
+            retry
+        })
     }
 
     /// Has the request's thread hold what it finds next, though the request's own file is sound.

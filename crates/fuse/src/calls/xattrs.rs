@@ -95,6 +95,7 @@ impl Calls {
             "attributes_expired": counters.attributes_expired.get(),
             "names_checked": counters.names_checked.get(),
             "names_dropped": counters.names_dropped.get(),
+            "callers_sent_back": counters.callers_sent_back.get(),
             "names_waited_out": counters.names_waited_out.get(),
             "pages_dropped": counters.pages_dropped.get(),
         });

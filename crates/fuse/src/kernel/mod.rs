@@ -2,6 +2,7 @@
 //! the file system behind it. All of this crate's `unsafe` is here.
 
 pub mod abi;
+pub mod caller;
 pub mod device;
 pub mod mountpoint;
 pub mod notifier;
