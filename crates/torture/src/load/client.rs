@@ -41,7 +41,7 @@ pub struct Client {
     /// Whether a call has failed for any reason but lack of space.
     pub saw_failure: bool,
     /// Descriptors that were opened in an earlier visit, by path.
-    held: Vec<(String, Arc<File>)>,
+    held: Vec<(String, OFlags, Arc<File>)>,
     ops: Vec<Op>,
     /// Where in `ops` this visit began.
     visit: usize,
@@ -175,15 +175,24 @@ impl Client {
 
     /// A descriptor for reading and writing `path`, from an earlier visit if there is one.
     pub fn held(&mut self, path: &str) -> Step<Arc<File>> {
-        if let Some((_, file)) = self.held.iter().find(|(held, _)| held == path) {
+        self.held_as(path, OFlags::RDWR)
+    }
+
+    /// The same for a reader. A file system may cache for one kind of descriptor and not for the other.
+    pub fn held_reader(&mut self, path: &str, way: u32) -> Step<Arc<File>> {
+        self.held_as(path, if way % 16 < 4 { OFlags::RDWR } else { OFlags::RDONLY })
+    }
+
+    fn held_as(&mut self, path: &str, access: OFlags) -> Step<Arc<File>> {
+        if let Some((.., file)) = self.held.iter().find(|held| held.0 == path && held.1 == access) {
             return Ok(file.clone());
         }
         if self.held.len() == HELD_LIMIT {
-            let (_, evicted) = self.held.swap_remove(self.rng.random_range(0..HELD_LIMIT));
+            let (.., evicted) = self.held.swap_remove(self.rng.random_range(0..HELD_LIMIT));
             Arc::into_inner(evicted).map_or(Ok(()), |file| self.close(file))?;
         }
-        let file = Arc::new(self.open(path, OFlags::RDWR)?);
-        self.held.push((path.to_owned(), file.clone()));
+        let file = Arc::new(self.open(path, access)?);
+        self.held.push((path.to_owned(), access, file.clone()));
         Ok(file)
     }
 

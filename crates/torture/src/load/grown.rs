@@ -117,7 +117,7 @@ impl Client {
         };
         match way % 4 {
             0 | 2 => {
-                let file = self.held(&path)?;
+                let file = self.held_reader(&path, way)?;
                 self.call(object, Call::Read(Via::Descriptor), || pieces(&|| read_once(&file, limit_bytes)))
             }
             1 => self.call(object, Call::Read(Via::Open), || pieces(&|| read_at(&root, &path, limit_bytes))),

@@ -51,7 +51,7 @@ impl Client {
 
     pub fn read_overwritten(&mut self, index: u32, way: u32) -> Step {
         let (path, size, root) = (path(index), size_bytes(index), self.root.clone());
-        let held = if way.is_multiple_of(2) { Some(self.held(&path)?) } else { None };
+        let held = if way.is_multiple_of(2) { Some(self.held_reader(&path, way)?) } else { None };
         let (result, span) = self.timed(|| match &held {
             Some(file) => read_once(file, size + WORD_BYTES),
             None => read_once(&open_at(&root, &path, OFlags::RDONLY)?, size + WORD_BYTES),
