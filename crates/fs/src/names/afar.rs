@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::Instant;
+use allmend_env::{Instant, timeout};
 use allmend_format::FileId;
 
 use allmend_locks::Mode;
@@ -24,6 +24,8 @@ use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Result};
 
 /// After losing this many races, a call takes the directory's lock, under which it cannot lose.
 pub const RACES_MAX: u32 = 3;
+/// How long files stay locked for a holder's word on their names.
+const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Fs {
     /// Has `change` made to `names` if another node holds `dir`. False if it is still to be made.
@@ -112,7 +114,7 @@ impl Fs {
         }
         let locked =
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
-        self.write_back(locked(moved)).await?;
+
         if let Some(replaced) = replaced {
             let mut edit = Edit::new(self, locked(replaced), space);
             edit.doubt(dir, to);
@@ -169,8 +171,13 @@ impl Fs {
         let guards = self.locks.lock_all(&keys).await?;
 
         let questions = names.map(|name| Find(name.into()));
-        let answers =
-            futures::future::try_join_all(questions.iter().map(|find| self.answer(dir, find))).await?;
+        let asking = futures::future::try_join_all(questions.iter().map(|find| self.answer(dir, find)));
+        let Ok(answers) = timeout(PATIENCE, asking).await else {
+            // The holder may be dead, and the files need not wait for its recovery with us.
+            drop(guards);
+            return self.answer(dir, &questions[0]).await.map(|_| None);
+        };
+        let answers = answers?;
         let found: [_; N] = std::array::from_fn(|index| answers[index].0);
         names.iter().zip(found).for_each(|(name, target)| self.hints.note(dir, name, target));
         if found[0].is_none() {
@@ -187,6 +194,11 @@ impl Fs {
                 Err(Error::Stale) => return Err(self.diagnose(file).await),
                 Err(error) => return Err(error),
             }
+        }
+        // What is published by a rename must not be seen empty. And if the holder dies in the swap, a
+        // buffer left behind these locks would hold up the write-back of all that are younger.
+        for file in &files {
+            self.write_back(file).await?;
         }
         Ok(Some((found, files)))
     }

@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_fs::{Error, FileId, Rename};
+use allmend_env::{sleep, timeout};
+use allmend_fs::{Error, FileId, Rename, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -84,7 +86,7 @@ fn a_change_happens_whole_or_not_at_all_when_the_asker_dies() {
                     let reached = kill_at(step);
                     asker.run(async move |fs| change(fs, dir, kind).await);
                     while !reached.get() {
-                        allmend_env::sleep(std::time::Duration::from_millis(1)).await;
+                        sleep(Duration::from_millis(1)).await;
                     }
                     rig.kill(&asker);
                     if survivor_looks {
@@ -143,5 +145,47 @@ fn of_nodes_that_claim_one_name_by_rename_one_wins() {
             assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::NotFound))).count(), 3);
         }
         assert!(sim::reached_counts().contains_key("a directory got a holder"));
+    });
+}
+
+/// The holder stays silent for three seconds before it is fenced.
+#[test]
+fn a_change_that_waits_for_a_silent_holder_keeps_no_file_locked() {
+    for kind in 1..AFTER.len() {
+        on_volume(256 * MIB, async |rig| {
+            let bystander = rig.mount().await;
+            let (holder, asker, dir) = held_directory(rig).await;
+            let file = asker.run(async move |fs| put(fs, dir, "c", b"").await.unwrap()).await;
+            asker.run(async move |fs| fs.rename(dir, b"c", dir, b"a", Rename::Replace).await.unwrap()).await;
+            holder.host.pause();
+            let waiting = asker.run(async move |fs| change(fs, dir, kind).await);
+            sleep(Duration::from_millis(10)).await;
+            let stat = bystander.run(async move |fs| fs.getattr(file).await.unwrap());
+            assert!(timeout(Duration::from_secs(2), stat).await.is_ok());
+            rig.kill(&holder);
+            waiting.await;
+        });
+    }
+}
+
+#[test]
+fn writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let log = asker.run(async |fs| put(fs, fs.root(), "log", b"").await.unwrap()).await;
+        sim::on_failpoint(|_, name| (name == "fs.swap.holder_before_answer").then_some(Fault::Pause));
+        let append = async |fs: &allmend_fs::Fs, file| {
+            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"more", false).await.unwrap();
+        };
+        let a = asker.run(async move |fs| find(fs, dir, "a").await.unwrap()).await;
+        asker.run(async move |fs| append(fs, a).await).await;
+        asker.run(async move |fs| fs.unlink(dir, b"a").await);
+        sleep(Duration::from_millis(500)).await;
+        assert!(holder.host.is_paused());
+        asker.run(async move |fs| append(fs, log).await).await;
+        sleep(Duration::from_secs(1)).await;
+        rig.kill(&asker);
+        rig.kill(&holder);
+        assert_eq!(rig.mount().await.run(async move |fs| contents(fs, log).await).await, b"more");
     });
 }
