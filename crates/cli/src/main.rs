@@ -6,10 +6,13 @@ mod disk;
 mod fence;
 mod fsck;
 mod inspect;
+mod manual;
 mod mkfs;
 mod mount;
+mod mount_helper;
 mod size;
 mod status;
+mod top;
 mod torture;
 mod up;
 
@@ -33,9 +36,11 @@ enum Command {
     Fence(fence::Args),
     Fsck(fsck::Args),
     Inspect(inspect::Args),
+    Manual(manual::Args),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
     Status(status::Args),
+    Top(top::Args),
     Torture(torture::Args),
     Up(up::Args),
 }
@@ -48,9 +53,11 @@ impl Command {
             Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Inspect(args) => inspect::run(args),
+            Command::Manual(args) => manual::run(args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
             Command::Status(args) => status::run(args),
+            Command::Top(args) => top::run(args),
             Command::Torture(args) => torture::run(args),
             Command::Up(args) => up::run(args),
         }
@@ -65,6 +72,9 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .with_writer(std::io::stderr)
         .init();
+    if mount_helper::is_called() {
+        return mount_helper::main();
+    }
     Cli::try_parse().unwrap_or_else(|error| refuse(&error)).command.run().unwrap_or_else(|error| {
         eprintln!("allmend: {error:#}");
         ExitCode::FAILURE

@@ -5,10 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use allmend_env::net::Listener;
 use allmend_fs::{Config, Fs};
 use allmend_fuse::{Ending, Session};
-use anyhow::{Context, Result, bail, ensure};
+use allmend_monitor::Reporter;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
@@ -42,7 +45,16 @@ pub struct Args {
     /// The most memory to keep metadata in. File data is cached by the kernel.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
     cache_size: u64,
-    /// How long a node's heartbeat may stand still before this one fences it. Use the same on all nodes. [default: 3s]
+    /// Serve Prometheus at http://ADDR/metrics, to anyone who can reach it.
+    #[arg(long, value_name = "ADDR")]
+    metrics: Option<SocketAddr>,
+    /// How often to write the heartbeat, at most every 250ms. Use the same timeouts on all nodes. [default: 100ms]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    heartbeat_interval: Option<Duration>,
+    /// How long a node may be silent before the others stop relying on it. It loses nothing. [default: 250ms]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    suspect_after: Option<Duration>,
+    /// How long a node's heartbeat may stand still before this one fences it. [default: 3s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     fence_after: Option<Duration>,
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
@@ -66,6 +78,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
+    raise_file_limit();
     prepare(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     allmend_env::block_on(args.serve())?;
     Ok(ExitCode::SUCCESS)
@@ -87,6 +101,12 @@ impl Args {
     async fn serve(&self) -> Result<()> {
         let (url, dir) = (&self.disk.url, self.dir.display());
         let mut quit = std::pin::pin!(quit_signal()?);
+        let metrics = match self.metrics {
+            Some(address) => Some(Listener::bind(address).await.with_context(|| {
+                format!("cannot serve metrics at {address}; give --metrics another address")
+            })?),
+            None => None,
+        };
         let join = async {
             let disk = self.disk.connect().await?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
@@ -111,7 +131,15 @@ impl Args {
                     .with_context(|| format!("cannot mount on {dir}; check that /dev/fuse can be used"));
             }
         };
+        let reporter = Reporter::start(&fs, session.stats_reader());
+        if let Some(listener) = metrics {
+            tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());
+            reporter.serve_metrics(listener);
+        }
         tracing::info!("mounted {url} on {dir} as node {}", fs.cluster().me());
+        if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+            tracing::warn!("cannot tell $NOTIFY_SOCKET that the mount is ready: {error}");
+        }
         match session.serve(quit).await {
             Ending::Left => tracing::info!("unmounted {dir} and left the cluster"),
             Ending::Stopped(reason) => bail!("{reason}; every call on {dir} fails until it is mounted again"),
@@ -125,6 +153,8 @@ impl Args {
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.listen = self.listen;
         let timing = &mut config.cluster.timing;
+        timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);
+        timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);
         timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
         timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
         timing.drain = self.disk_command_timeout.unwrap_or(timing.drain);
@@ -133,6 +163,12 @@ impl Args {
         }
         config
     }
+}
+
+/// A large cluster takes more sockets than the usual 1,024 files.
+pub fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 /// Ready at the first SIGTERM or SIGINT from now on.

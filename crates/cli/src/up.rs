@@ -162,6 +162,7 @@ impl Farm {
             println!("  kill -9 $(cat {dir}/pid/node0); cat {last}/greeting");
         }
         println!("  allmend status {url}");
+        println!("  allmend top {url}");
         println!("  allmend mount {url} {first} --name node0");
         println!("  allmend bench {dir}/mnt/*");
         println!("\nCtrl-C stops everything and keeps the data.");

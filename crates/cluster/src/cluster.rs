@@ -225,4 +225,15 @@ impl Cluster {
     ) {
         self.0.peers.router.serve(channel, Rc::new(server));
     }
+
+    /// Has `server` answer what a [`Visit`](crate::Visit) asks on `channel`. Its future is polled to
+    /// the end, even if the visitor leaves.
+    pub fn serve_visitors(
+        &self,
+        channel: Channel,
+        server: impl Fn(Bytes) -> LocalBoxFuture<'static, Bytes> + 'static,
+    ) {
+        let server = Rc::new(move |_, question| server(question));
+        self.0.peers.router.for_visitors.borrow_mut().insert(channel, server);
+    }
 }

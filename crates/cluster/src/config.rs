@@ -43,6 +43,17 @@ impl Timing {
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
     pub const LEASE_MARGIN: Duration = Duration::from_millis(200);
 
+    /// Says what is wrong with these timeouts, if they would have healthy nodes stall or be fenced.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let rules = [
+            (self.beat >= Duration::from_millis(10), "the heartbeat's interval must be at least 10ms"),
+            (self.beat <= Self::LEASE / 2, "the heartbeat's interval must be at most 250ms, half the lease"),
+            (self.suspect_after >= self.beat * 2, "suspicion must wait for at least two heartbeats"),
+            (self.fence_after >= self.suspect_after, "fencing must wait at least as long as suspicion"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+
     /// How often a node looks around, and acknowledges what it has received.
     pub(crate) fn tick(&self) -> Duration {
         self.beat / 2

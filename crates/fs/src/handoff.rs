@@ -41,9 +41,29 @@ impl Holder for Fs {
         }
         .boxed_local()
     }
+
+    fn describe(&self, key: Key) -> String {
+        Lock::from_key(key).map_or_else(|| key.to_string(), |lock| self.describe_lock(lock))
+    }
 }
 
 impl Fs {
+    /// What `lock` covers, with the path if this node's kernel has used one. It waits for nothing.
+    pub fn describe_lock(&self, lock: Lock) -> String {
+        match self.path_of_lock(lock) {
+            Some(path) => format!("{path} ({lock})"),
+            None => lock.to_string(),
+        }
+    }
+
+    /// The path by which this node last reached the file that `lock` covers. It may be out of date.
+    pub fn path_of_lock(&self, lock: Lock) -> Option<String> {
+        let Lock::File(file) = lock else { return None };
+        let path = self.kernel.borrow().as_ref()?.path(file)?;
+        // A name may hold anything, and this goes to logs and terminals.
+        Some(String::from_utf8_lossy(&path).escape_debug().to_string())
+    }
+
     /// Makes what was changed under `lock` durable, and safe from this node's journal.
     async fn release(&self, lock: Lock, inode: Option<&Rc<Inode>>) {
         failpoint("fs.handoff.before_write_back").await;

@@ -7,6 +7,8 @@
 //! Space is outside this order. A call draws on its node's pool, which needs no lock; if that is
 //! short it drops every lock before it looks for more (see `space::shortage`).
 
+use std::fmt;
+
 use allmend_format::{BlockAddr, FileId, GroupId, Owner, Slot};
 use allmend_locks::Key;
 
@@ -26,6 +28,20 @@ pub enum Lock {
     Group(GroupId),
     /// The turn to add a `flock` or `fcntl` lock to the file with this inode. It is held alone.
     Advisory(BlockAddr),
+}
+
+impl fmt::Display for Lock {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Moves => write!(f, "moving directories"),
+            Self::Advisory(inode) => write!(f, "the advisory locks of inode {inode}"),
+            Self::File(dir) if Self::is_directory(dir) => write!(f, "directory inode {dir}"),
+            Self::File(file) => write!(f, "file inode {file}"),
+            Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
+            Self::Shortage => write!(f, "the last free space"),
+            Self::Group(group) => write!(f, "allocation group {}", group.0),
+        }
+    }
 }
 
 impl Lock {

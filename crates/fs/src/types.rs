@@ -19,6 +19,11 @@ pub trait KernelCache {
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
+
+    /// The path from the volume's root by which `file` was last reached, for people to read.
+    fn path(&self, _file: FileId) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// A file's attributes.

@@ -87,6 +87,12 @@ impl Session {
         Ok(Self { calls, mountpoint: Arc::new(mountpoint), buffer, _watchdog: watchdog.ok() })
     }
 
+    /// A way to read the counters of every layer, which asks nothing of the kernel.
+    pub fn stats_reader(&self) -> impl Fn() -> serde_json::Value + use<> {
+        let calls = Rc::downgrade(&self.calls);
+        move || calls.upgrade().map(|calls| calls.stats(0)).unwrap_or_default()
+    }
+
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
         let Self { calls, mountpoint, buffer, _watchdog } = self;

@@ -36,6 +36,15 @@ pub enum Mode {
     Exclusive,
 }
 
+impl fmt::Display for Mode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Shared => "shared",
+            Self::Exclusive => "exclusive",
+        })
+    }
+}
+
 impl Mode {
     /// The most that another node can keep while one holds this mode.
     pub(crate) fn tolerates(self) -> Level {

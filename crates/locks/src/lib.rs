@@ -66,4 +66,9 @@ pub trait Holder {
         held: Mode,
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>>;
+
+    /// What the lock covers, in words for the log.
+    fn describe(&self, key: Key) -> String {
+        key.to_string()
+    }
 }

@@ -205,9 +205,9 @@ impl Locks {
         self.node.with(|state| state.cache.waits(&state.post, now()))
     }
 
-    /// The locks that this node has lately handed on most often.
-    pub fn hottest(&self) -> Vec<Hot> {
-        self.node.with(|state| state.cache.hottest())
+    /// The locks that this node has handed on most often since the last call.
+    pub fn take_hottest(&self) -> Vec<Hot> {
+        self.node.with(|state| state.cache.take_hottest())
     }
 
     /// Counters and gauges.

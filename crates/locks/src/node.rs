@@ -15,7 +15,7 @@ use crate::cache::Job;
 use crate::message::{self, Call, Reply};
 use crate::placement::Placement;
 use crate::state::State;
-use crate::{Config, Holder, takeover};
+use crate::{Config, Holder, Wait, takeover};
 
 const MESSAGES: Channel = Channel(8);
 const CALLS: Channel = Channel(9);
@@ -204,11 +204,25 @@ impl Node {
     async fn tick(self: Rc<Self>) {
         loop {
             self.ticks.wait(TICK).await;
-            self.with(|state| {
+            let long_waits = self.with(|state| {
                 state.post.tick();
-                state.cache.tick(&mut state.post, now());
+                let long_waits = state.cache.tick(&mut state.post, now());
+                state.post.stats.long_waits += long_waits.len() as u64;
+                long_waits
             });
+            long_waits.into_iter().for_each(|wait| self.report(wait));
         }
+    }
+
+    fn report(&self, Wait { key, mode, waited, on, stalled }: Wait) {
+        let Some(holder) = self.holder.upgrade() else { return };
+        let whom = match on {
+            None => "its keepers".to_owned(),
+            Some(node) if node == self.cluster.me() => "this node itself".to_owned(),
+            Some(node) if stalled => format!("node {node}, which is suspected or dead"),
+            Some(node) => format!("node {node}"),
+        };
+        tracing::warn!("the {mode} lock on {} has waited {waited:.1?} for {whom}", holder.describe(key));
     }
 
     /// Goes one partition at a time, so that no request waits for more than that.

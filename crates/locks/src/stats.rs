@@ -15,6 +15,8 @@ pub struct Stats {
     pub hits: u64,
     /// Calls that had to wait.
     pub waits: u64,
+    /// Waits that were logged for their length.
+    pub long_waits: u64,
     /// Grants accepted.
     pub grants: u64,
     /// Those that brought a value.

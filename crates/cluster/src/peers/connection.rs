@@ -22,6 +22,7 @@ use super::frame::{Frame, Malformed};
 use super::handshake::{self, Failure};
 use super::link::{Caller, ConnectionId, Link, STALL};
 use super::sequence::Cursor;
+use super::visitor::VISITOR;
 use crate::slots::Reading;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,6 +39,7 @@ impl Peers {
             self.me.spawn(self.clone(), async move |peers| {
                 let shake = handshake::answer(&mut stream, &peers.me.superblock, peers.id);
                 match timeout(HANDSHAKE_TIMEOUT, shake).await {
+                    Ok(Ok(VISITOR)) => drop(peers.receive_visitor(stream).await),
                     Ok(Ok(peer)) => {
                         if let Some(link) = peers.link(peer) {
                             peers.adopt(peer, link, stream, peer);

@@ -11,6 +11,7 @@ mod handshake;
 mod link;
 mod router;
 mod sequence;
+mod visitor;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use self::frame::{Item, PAYLOAD_BYTES_MAX};
 pub use self::fuzz::fuzz_peer_bytes;
 use self::link::{Link, STALL};
 use self::router::{Arrival, Routed, Router};
+pub use self::visitor::Visit;
 use crate::Gone;
 use crate::registrant::Registrant;
 use crate::ring::Ring;

@@ -49,6 +49,7 @@ impl Route {
 #[derive(Default)]
 pub(crate) struct Router {
     routes: RefCell<BTreeMap<Channel, Route>>,
+    pub for_visitors: RefCell<BTreeMap<Channel, Server>>,
     /// Something that was kept may now be handed over.
     pub(super) has_work: Notify,
 }
@@ -79,6 +80,6 @@ impl Router {
 
     /// Lets go of the listeners, which hold the cluster in turn.
     pub(super) fn clear(&self) {
-        drop(self.routes.take());
+        drop((self.routes.take(), self.for_visitors.take()));
     }
 }

@@ -43,6 +43,8 @@ pub(super) struct Holder {
     pub node: NodeId,
     /// What the directory handed down when this node last made a file in it.
     pub heritage: Option<Rc<Heritage>>,
+    /// How often this node has turned to it, since [`Fs::take_busy_holders`] was last called.
+    uses: u64,
 }
 
 impl Default for Holders {
@@ -53,7 +55,10 @@ impl Default for Holders {
 
 impl Holders {
     pub(super) fn get(&self, dir: FileId) -> Option<Holder> {
-        self.0.borrow_mut().get(&dir).cloned()
+        let mut holders = self.0.borrow_mut();
+        let holder = holders.get_mut(&dir)?;
+        holder.uses += 1;
+        Some(holder.clone())
     }
 
     pub(super) fn note_heritage(&self, dir: FileId, heritage: Option<Rc<Heritage>>) {
@@ -90,6 +95,13 @@ pub(crate) enum Consulted<A> {
 }
 
 impl Fs {
+    /// The directories whose holders this node has turned to since the last call, and how often.
+    pub fn take_busy_holders(&self) -> Vec<(FileId, u64)> {
+        let mut holders = self.holders.0.borrow_mut();
+        let used = holders.iter_mut().filter(|(_, holder)| holder.uses > 0);
+        used.map(|(dir, holder)| (*dir, std::mem::take(&mut holder.uses))).collect()
+    }
+
     /// Locks `file` to read it, unless it is a directory whose holder answers `question` instead.
     pub(crate) async fn consult<Q: Question>(
         &self,
@@ -181,7 +193,7 @@ impl Fs {
                 Ok(Reach::Here(locked.into_guard()))
             }
             Err(node) => {
-                self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None });
+                self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None, uses: 0 });
                 Ok(Reach::There(node))
             }
         }

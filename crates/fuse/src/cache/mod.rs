@@ -323,7 +323,9 @@ fn while_quiet(parent: &Node, until: Instant) -> Instant {
 }
 
 fn note_name(node: &Node, parent: &Node, name: &Bytes, until: Instant) {
-    if node.directory().is_some() || until != Instant::ZERO {
+    // A name that is not cached is only for the log, and must not hide one that is.
+    let none_cached = || node.named.borrow().as_ref().is_none_or(|named| named.until == Instant::ZERO);
+    if node.directory().is_some() || until != Instant::ZERO || none_cached() {
         node.named.replace(Some(Named { parent: parent.inode, name: name.clone(), until }));
     }
 }

@@ -134,6 +134,17 @@ impl Nodes {
         self.by_file.get(&file).cloned()
     }
 
+    /// The names last used on the way from the root to `file`. Being old, they may go in a circle.
+    pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
+        let (mut node, mut path) = (self.find(file)?, Vec::new());
+        while node.inode != Inode::ROOT && path.len() < libc::PATH_MAX as usize {
+            let Named { parent, name, .. } = node.named.borrow().clone()?;
+            path = [b"/", &name[..], &path].concat();
+            node = self.get(parent)?;
+        }
+        (node.inode == Inode::ROOT).then(|| if path.is_empty() { b"/".to_vec() } else { path })
+    }
+
     /// Counts a reply that names `file`.
     pub fn introduce(&mut self, file: FileId, kind: FileKind, size: u64) -> Rc<Node> {
         if let Some(node) = self.find(file) {

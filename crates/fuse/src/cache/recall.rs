@@ -21,6 +21,10 @@ const RETRY: Duration = Duration::from_millis(1);
 const BACKLOG_TURNS_MAX: usize = 50;
 
 impl KernelCache for Cache {
+    fn path(&self, file: FileId) -> Option<Vec<u8>> {
+        self.nodes.borrow().path(file)
+    }
+
     fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
         let cache = self.this.upgrade().filter(|cache| !cache.unmounted.get());
         let node = self.nodes.borrow().find(file).filter(|_| !planted(Bug::NoInvalidation));

@@ -45,6 +45,7 @@ pub struct Calls {
     lock_waits: LockWaits,
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
+    io_errors: Cell<u64>,
     closing: Cell<bool>,
     all_answered: Notify,
 }
@@ -80,6 +81,7 @@ impl Calls {
             lock_waits: LockWaits::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
+            io_errors: Cell::default(),
             closing: Cell::default(),
             all_answered: Notify::new(),
         }
@@ -97,6 +99,7 @@ impl Calls {
         self.unanswered.update(|count| count + 1);
         let answer = match self.dispatch(&mut request).await {
             Err(Errno::STALE) => Err(self.retries.report_stale(&request)),
+            Err(Errno::IO) => Err(Errno::IO).inspect_err(|_| count(&self.io_errors)),
             answer => answer,
         };
         self.cache.device.reply(request.header.unique, answer);

@@ -21,7 +21,7 @@ impl Calls {
         let XattrIn { size, .. } = request.take()?;
         let name = request.take_name()?;
         if is_stats(node, &name) {
-            let stats = self.stats().to_string().into_bytes();
+            let stats = self.stats(1).to_string().into_bytes();
             return if size == 0 { Ok(length(stats.len() + STATS_SLACK_BYTES)) } else { sized(stats, size) };
         }
         let value = self.fs.getxattr(node.file, &name).await;
@@ -77,8 +77,8 @@ impl Calls {
         Ok(Reply::Empty)
     }
 
-    /// The file system's counters, with ours under `fuse`.
-    fn stats(&self) -> Value {
+    /// The file system's counters, with ours under `fuse`. They leave out the `own_calls` that ask for them.
+    pub fn stats(&self, own_calls: usize) -> Value {
         let calls: Map<_, _> = (0..)
             .zip(&self.counts)
             .filter_map(|(number, count)| Some((Opcode::from_number(number)?, count.get())))
@@ -90,8 +90,8 @@ impl Calls {
             "calls": calls,
             "inodes": self.cache.nodes.borrow().len(),
             "open": self.open.borrow().len(),
-            // Not counting this one.
-            "unanswered": self.unanswered.get() - 1,
+            "unanswered": self.unanswered.get() - own_calls,
+            "io_errors": self.io_errors.get(),
             "attributes_expired": counters.attributes_expired.get(),
             "names_checked": counters.names_checked.get(),
             "names_dropped": counters.names_dropped.get(),

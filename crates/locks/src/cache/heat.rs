@@ -23,8 +23,8 @@ impl Heat {
         *self.0.entry(key).or_default() += 1;
     }
 
-    pub(super) fn hottest(&self) -> Vec<Hot> {
-        let mut all: Vec<_> = self.0.iter().map(|(&key, &handoffs)| Hot { key, handoffs }).collect();
+    pub(super) fn take_hottest(&mut self) -> Vec<Hot> {
+        let mut all: Vec<_> = self.0.drain().map(|(key, handoffs)| Hot { key, handoffs }).collect();
         all.sort_by_key(|hot| (Reverse(hot.handoffs), hot.key));
         all.truncate(SHOWN);
         all

@@ -259,17 +259,20 @@ impl Cache {
         !self.books.busy.is_empty() || !self.forgotten.is_empty()
     }
 
-    pub(crate) fn tick(&mut self, post: &mut Post, now: Instant) {
+    /// Returns the waits that have newly grown long, one for each lock.
+    pub(crate) fn tick(&mut self, post: &mut Post, now: Instant) -> Vec<Wait> {
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(FORGET_TICKS) {
             std::mem::take(&mut self.forgotten).into_iter().for_each(|key| self.evict(post, key));
         }
+        let mut long_waits = Vec::new();
         for key in self.busy_keys() {
             self.update(post, key, |lock| {
                 repeat_request(lock);
-                report_long_waits(lock, now);
+                long_waits.extend(newly_long_wait(lock, now));
             });
         }
+        long_waits
     }
 
     fn busy_keys(&self) -> Vec<Key> {
@@ -286,8 +289,8 @@ impl Cache {
         waits
     }
 
-    pub(crate) fn hottest(&self) -> Vec<Hot> {
-        self.books.heat.hottest()
+    pub(crate) fn take_hottest(&mut self) -> Vec<Hot> {
+        self.books.heat.take_hottest()
     }
 
     pub(crate) fn gauge(&self, stats: &mut Stats) {
@@ -307,18 +310,12 @@ fn repeat_request(lock: &mut Lock) {
     }
 }
 
-fn report_long_waits(lock: &mut Lock, now: Instant) {
+fn newly_long_wait(lock: &mut Lock, now: Instant) -> Option<Wait> {
     let is_long = |waiter: &Waiter| !waiter.reported && now - waiter.since >= LONG_WAIT;
-    let Some(waiter) = lock.entry.waiters().find(|waiter| is_long(waiter)) else { return };
-    let Wait { key, mode, waited, on, stalled } = describe(lock.post, lock.key, lock.entry, waiter, now);
-    let whom = match on {
-        None => "its keepers".to_owned(),
-        Some(node) if node == lock.post.me => "this node itself".to_owned(),
-        Some(node) if stalled => format!("node {node}, which is suspected or dead"),
-        Some(node) => format!("node {node}"),
-    };
-    tracing::warn!("lock {key} ({mode:?}) has waited {waited:.1?} for {whom}");
+    let waiter = lock.entry.waiters().find(|waiter| is_long(waiter))?;
+    let wait = describe(lock.post, lock.key, lock.entry, waiter, now);
     lock.traffic().waiters.iter_mut().for_each(|waiter| waiter.reported |= is_long(waiter));
+    Some(wait)
 }
 
 fn describe(post: &Post, key: Key, entry: &Entry, waiter: &Waiter, now: Instant) -> Wait {

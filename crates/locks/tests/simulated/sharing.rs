@@ -214,6 +214,6 @@ fn a_long_wait_names_its_cause() {
         );
         drop(held);
         waiting.await;
-        assert_eq!(nodes[0].locks.hottest()[0].key, key(1));
+        assert_eq!(nodes[0].locks.take_hottest()[0].key, key(1));
     });
 }

@@ -1,0 +1,161 @@
+//! `mount.allmend`: what this program is when `mount` calls it by that name, for `/etc/fstab`.
+//!
+//! It starts `allmend mount` in the background, and returns once the node has said, as it would to
+//! systemd, that the mount is ready.
+
+use std::fs::{self, File};
+use std::os::unix::net::UnixDatagram;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::{CommandFactory, Parser};
+
+use crate::Cli;
+
+const NAME: &str = "mount.allmend";
+
+const EXAMPLES: &str = "\
+Examples:
+  mount -t allmend -o name=render17,cache-size=1G iscsi://san1:3260 /mnt/farm
+
+In /etc/fstab:
+  iscsi://san1:3260  /mnt/farm  allmend  _netdev,chap-file=/etc/allmend/chap  0 0
+
+A node that is fenced stays down until it is mounted again. The systemd unit allmend@.service does that.";
+
+/// What `mount` takes to mean that the mount failed.
+const MOUNT_FAILURE: u8 = 32;
+
+const POLL: Duration = Duration::from_millis(50);
+
+/// Options that are meant for `mount` or systemd, or that ask for what a node does anyway.
+const IGNORED: [&str; 14] = [
+    "_netdev",
+    "async",
+    "auto",
+    "comment",
+    "defaults",
+    "exec",
+    "noatime",
+    "noauto",
+    "nodev",
+    "nodiratime",
+    "nofail",
+    "nosuid",
+    "nouser",
+    "rw",
+];
+
+/// Mount an Allmend volume in the background, for mount(8) and /etc/fstab.
+#[derive(Parser)]
+#[command(name = NAME, version, after_help = EXAMPLES)]
+pub struct Args {
+    /// The disk: iscsi://HOST:PORT[/TARGET/LUN].
+    url: String,
+    /// Where to mount it.
+    dir: PathBuf,
+    /// Any long options of `allmend mount`, without their dashes, and log=FILE, which by default is named
+    /// after DIR and lies in /var/log/allmend.
+    #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
+    options: Vec<String>,
+    /// Ignore unknown options.
+    #[arg(short)]
+    sloppy: bool,
+    /// Check the options, and mount nothing.
+    #[arg(short)]
+    fake: bool,
+    /// Show the node's command line.
+    #[arg(short)]
+    verbose: bool,
+    /// Ignored: the kernel keeps the table of mounts.
+    #[arg(short)]
+    no_mtab: bool,
+}
+
+pub fn is_called() -> bool {
+    std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with(NAME))
+}
+
+pub fn main() -> ExitCode {
+    Args::parse().mount().map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+        eprintln!("{NAME}: {error:#}");
+        ExitCode::from(MOUNT_FAILURE)
+    })
+}
+
+impl Args {
+    fn mount(&self) -> Result<()> {
+        let dir = std::path::absolute(&self.dir)?;
+        let (flags, log) = self.translate_options()?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg0("allmend").args(["mount", &self.url]).arg(&dir).args(flags);
+        Cli::try_parse_from(["allmend".as_ref()].into_iter().chain(command.get_args()))?;
+        if self.verbose {
+            println!("{NAME}: {command:?}");
+        }
+        if self.fake {
+            return Ok(());
+        }
+        let log = log.unwrap_or_else(|| {
+            format!("/var/log/allmend/{}.log", dir.to_string_lossy().trim_matches('/').replace('/', "-"))
+                .into()
+        });
+        start(command, &log)
+    }
+
+    /// The flags for `allmend mount`, and where its log should go.
+    fn translate_options(&self) -> Result<(Vec<String>, Option<PathBuf>)> {
+        let cli = Cli::command();
+        let known = cli.find_subcommand("mount").expect("it is one of ours");
+        let (mut flags, mut log) = (Vec::new(), None);
+        for option in &self.options {
+            match option.split_once('=').unwrap_or((option, "")) {
+                ("log", file) => log = Some(file.into()),
+                (key, _) if known.get_arguments().any(|flag| flag.get_long() == Some(key)) => {
+                    flags.push(format!("--{option}"));
+                }
+                // Even a sloppy caller must not get a writable mount in place of these.
+                ("ro" | "remount", _) => bail!("`{option}` is not supported; leave it out"),
+                (key, _) if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => {}
+                _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
+            }
+        }
+        Ok((flags, log))
+    }
+}
+
+fn start(mut command: Command, log: &Path) -> Result<()> {
+    let open = || {
+        log.parent().map_or(Ok(()), fs::create_dir_all)?;
+        File::options().create(true).append(true).open(log)
+    };
+    let output =
+        open().with_context(|| format!("cannot write {}; give another with -o log=", log.display()))?;
+    let earlier_bytes = output.metadata()?.len() as usize;
+    let private = tempfile::tempdir()?;
+    let address = private.path().join("notify");
+    let socket = UnixDatagram::bind(&address)?;
+    socket.set_read_timeout(Some(POLL))?;
+
+    command.env("NOTIFY_SOCKET", address).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
+    // In a group of its own, it hears nothing of the terminal; in `/`, it keeps no directory busy.
+    let mut node = command.process_group(0).current_dir("/").spawn()?;
+    if !becomes_ready(&mut node, &socket)? {
+        let said = fs::read(log)?;
+        bail!("{}", String::from_utf8_lossy(said.get(earlier_bytes..).unwrap_or_default()).trim_end());
+    }
+    Ok(())
+}
+
+fn becomes_ready(node: &mut Child, socket: &UnixDatagram) -> Result<bool> {
+    while node.try_wait()?.is_none() {
+        let mut message = [0; 64];
+        if socket.recv(&mut message).is_ok() && message.starts_with(b"READY=1") {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

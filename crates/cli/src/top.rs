@@ -1,0 +1,81 @@
+//! `allmend top`: a live view of every node.
+
+use std::io::{ErrorKind, IsTerminal, Write, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use allmend_env::sleep;
+use allmend_monitor::{Screen, Survey};
+use anyhow::{Result, ensure};
+
+use crate::connect::DiskArgs;
+use crate::mount::quit_signal;
+
+const INTERVAL_MIN: Duration = Duration::from_millis(500);
+
+/// Watch every node's rate, waits, journal and lease, the hottest locks, and who waits for whom
+///
+/// It finds the nodes from the disk and asks each at its ordinary port, so it works from any machine that
+/// reaches both. It takes no slot and no lock. The arrow keys scroll, and q quits.
+///
+/// CALLS counts what the kernel could not answer from its caches. A hot lock either moves between nodes
+/// (HANDOFFS), or is a directory's and stays with one node, to which the others turn (ASKS). A path is the
+/// one by which a node last reached the file, and a rename elsewhere may have changed it since.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  allmend top iscsi://127.0.0.1:3260
+  allmend top iscsi://127.0.0.1:3260 --json | jq '.waits[] | select(.waited_seconds > 1)'")]
+pub struct Args {
+    #[command(flatten)]
+    disk: DiskArgs,
+    /// How long to measure rates over.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "1s")]
+    interval: Duration,
+    /// Print one picture as text, and exit. This is the default unless the output is a terminal.
+    #[arg(long)]
+    once: bool,
+    /// Print one picture as JSON, with volume, trouble, nodes, hot and waits, and exit.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(args.interval >= INTERVAL_MIN, "give an --interval of at least {INTERVAL_MIN:?}");
+    // It keeps a connection to every node.
+    crate::mount::raise_file_limit();
+    allmend_env::block_on(args.watch())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    async fn watch(&self) -> Result<()> {
+        let (disk, superblock) = self.disk.open_volume().await?;
+        let mut survey = Survey::start(disk, superblock).await?;
+        let mut next = async || {
+            sleep(self.interval).await;
+            survey.look().await
+        };
+        let mut picture = next().await;
+        if self.once || self.json || !stdout().is_terminal() {
+            let text = match self.json {
+                true => serde_json::to_string_pretty(&picture)?,
+                false => allmend_monitor::as_text(&picture),
+            };
+            return match writeln!(stdout(), "{text}") {
+                Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+                _ => Ok(()),
+            };
+        }
+        let mut quit = std::pin::pin!(quit_signal()?);
+        let mut screen = Screen::open()?;
+        // A log line would be drawn over the tables.
+        let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
+        loop {
+            picture = tokio::select! {
+                shown = screen.show(&picture) => return Ok(shown?),
+                () = &mut quit => return Ok(()),
+                picture = next() => picture,
+            };
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the package installs: the helper for `/etc/fstab`, the systemd unit, and the manual.
+
+mod common;
+
+use std::fs;
+use std::os::unix::net::UnixDatagram;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use common::{Farm, Outcome, allmend, wait_until};
+
+const UNIT: &str = include_str!("../../../packaging/allmend@.service");
+const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
+
+/// A volume that nobody has mounted, and a directory for it.
+fn volume() -> (Farm, PathBuf) {
+    let farm = Farm::new(0);
+    let dir = farm.dir().join("mnt/0");
+    fs::create_dir_all(&dir).unwrap();
+    (farm, dir)
+}
+
+/// Runs the real `mount` on an fstab with these options, and then `script`, in a mount namespace
+/// that has the helper in `/sbin`.
+fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outcome {
+    let dir = farm.dir().display();
+    let line =
+        format!("{url} {dir}/mnt/0 allmend _netdev,x-systemd.x=1,log={dir}/log/helper,{options} 0 0\n");
+    fs::write(farm.dir().join("fstab"), line).unwrap();
+    let script = format!(
+        "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; mount --fstab fstab {dir}/mnt/0; {script}"
+    );
+    let mut command = Command::new("unshare");
+    // With a process namespace of its own too, the node cannot outlive the test.
+    command.args(["--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", &script]);
+    command.current_dir(farm.dir());
+    farm.run_command(command)
+}
+
+#[test]
+fn a_line_in_fstab_mounts_with_its_options_and_umount_leaves_cleanly() {
+    let (farm, _) = volume();
+    let script = format!(
+        "echo pixels > mnt/0/frame; findmnt mnt/0; {PROGRAM} status {}; umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done",
+        farm.url()
+    );
+    let output =
+        mount_from_fstab(&farm, &farm.url(), "name=render17,cache-size=64M", &script).expect_success();
+    assert!(output.contains("render17") && output.contains("nosuid,nodev"), "{output}");
+    assert_eq!(fs::read(farm.mount(0).path("frame")).unwrap(), b"pixels\n");
+    farm.finish();
+}
+
+#[test]
+fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() {
+    let (farm, _) = volume();
+    let refusal = |url: &str, options| mount_from_fstab(&farm, url, options, "");
+    refusal(&farm.url(), "colour=red").expect_refusal("`colour=red` is not an option");
+    refusal(&farm.url(), "ro").expect_refusal("`ro` is not supported");
+    refusal(&farm.url(), "cache-size=lots").expect_refusal("such as 256M");
+    refusal(&farm.url(), "heartbeat-interval=1s").expect_refusal("half the lease");
+    refusal(&farm.url(), "suspect-after=5s").expect_refusal("at least as long as suspicion");
+    refusal("iscsi://127.0.0.1:1", "defaults").expect_refusal("127.0.0.1:1");
+}
+
+/// The test plays systemd's part, by the unit's own settings.
+#[test]
+fn the_units_command_says_when_it_is_ready_fails_when_fenced_and_then_mounts_again() {
+    let (farm, dir) = volume();
+    let setting = |key| UNIT.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    assert_eq!((setting("Type="), setting("Restart=")), ("notify", "on-failure"));
+    let address = farm.dir().join("notify");
+    let socket = UnixDatagram::bind(&address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let start = || {
+        let mut command = Command::new("bash");
+        command.args(["-c", &format!("exec {}", setting("ExecStart=").replace("/usr/bin/allmend", PROGRAM))]);
+        command.env("URL", farm.url()).env("DIR", &dir).env("OPTIONS", "--name render17");
+        command.env("NOTIFY_SOCKET", &address);
+        let (node, mut message) = (farm.start(command), [0; 64]);
+        assert!(socket.recv(&mut message).is_ok() && message.starts_with(b"READY=1"), "{}", node.log());
+        node
+    };
+
+    let first = start();
+    fs::write(dir.join("frame"), "pixels").unwrap();
+    farm.must(["fence", &farm.url(), "render17"]);
+    let code = first.wait().code().unwrap().to_string();
+    assert!(code != "0" && code != setting("RestartPreventExitStatus="));
+    wait_until("the dead mount to fail", || fs::read(dir.join("frame")).is_err());
+
+    let second = start();
+    assert_eq!(fs::read(dir.join("frame")).unwrap(), b"pixels");
+    second.wait_for_log("as node 0.2");
+    assert!(second.terminate().success());
+    farm.finish();
+}
+
+#[test]
+fn every_command_has_a_man_page_with_an_example_and_bash_completes_it() {
+    let (farm, _) = volume();
+    let manual = farm.dir().join("manual");
+    let mut command = allmend(["manual"]);
+    command.arg(&manual);
+    farm.run_command(command).expect_success();
+    for name in ["allmend-mount", "allmend-disk-serve", "mount.allmend"] {
+        assert!(manual.join(format!("man8/{name}.8")).exists(), "{name} has no page");
+    }
+    for page in fs::read_dir(manual.join("man8")).unwrap().map(|entry| entry.unwrap().path()) {
+        let text = fs::read_to_string(&page).unwrap();
+        assert!(text.contains("Example") || text.contains(".SH SUBCOMMANDS"), "{page:?} has no example");
+    }
+    let complete = "set +u; source ../manual/allmend.bash; COMP_WORDS=(allmend mount --metr) COMP_CWORD=2
+        _allmend allmend --metr mount; echo $COMPREPLY";
+    assert_eq!(farm.shell(complete), "--metrics\n");
+}

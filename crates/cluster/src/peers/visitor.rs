@@ -1,0 +1,66 @@
+//! Questions to a node from a tool that is no member, such as `allmend top`.
+//!
+//! A visitor calls the node's ordinary port and proves, as a peer does, that it can read the volume's
+//! secret. Then the two take turns: a channel (1 byte), a length (4) and a question; a length and an
+//! answer. A visitor has no slot and no key, and nothing in the cluster ever waits for one.
+
+use std::io;
+use std::net::SocketAddr;
+
+use allmend_env::net::{self, Stream};
+use allmend_format::{NodeId, Slot, Superblock};
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{Channel, Peers, handshake};
+
+/// What a visitor calls itself. No volume has this slot.
+pub(super) const VISITOR: NodeId = NodeId { slot: Slot(u16::MAX), generation: 0 };
+
+const PAYLOAD_BYTES_MAX: u32 = 1 << 20;
+
+/// A connection to one node. After an error, or an [`ask`](Visit::ask) that was dropped, make a new one.
+pub struct Visit(Stream);
+
+impl Visit {
+    /// Calls `node` at `address`. A node that is paused never answers, so put a time limit on it.
+    pub async fn open(volume: &Superblock, node: NodeId, address: SocketAddr) -> io::Result<Self> {
+        let mut stream = net::connect(address, None).await?;
+        handshake::call(&mut stream, volume, VISITOR, node).await.map_err(io::Error::other)?;
+        Ok(Self(stream))
+    }
+
+    /// Asks whoever serves visitors on `channel`. If nobody does, the node hangs up.
+    pub async fn ask(&mut self, channel: Channel, question: &[u8]) -> io::Result<Bytes> {
+        self.0.write_all(&[&[channel.0], &framed(question)[..]].concat()).await?;
+        read_payload(&mut self.0).await
+    }
+}
+
+impl Peers {
+    /// Answers a visitor until it leaves.
+    pub(super) async fn receive_visitor(&self, mut stream: Stream) -> io::Result<()> {
+        loop {
+            let channel = Channel(stream.read_u8().await?);
+            let question = read_payload(&mut stream).await?;
+            let Some(server) = self.router.for_visitors.borrow().get(&channel).cloned() else {
+                return Ok(());
+            };
+            stream.write_all(&framed(&server(VISITOR, question).await)).await?;
+        }
+    }
+}
+
+fn framed(payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_le_bytes(), payload].concat()
+}
+
+async fn read_payload(stream: &mut Stream) -> io::Result<Bytes> {
+    let length = stream.read_u32_le().await?;
+    if length > PAYLOAD_BYTES_MAX {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut payload = vec![0; length as usize];
+    stream.read_exact(&mut payload).await?;
+    Ok(payload.into())
+}

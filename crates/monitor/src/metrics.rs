@@ -1,0 +1,77 @@
+//! A node's counters in Prometheus's text format.
+//!
+//! Dashboards and alerts depend on these names, so they are listed here and not derived from the
+//! layers' own counters, which are free to change. A name that ends in `_total` is a counter.
+
+use serde_json::Value;
+
+/// The name, where the value is among the node's counters, and the help. A name with a label in
+/// braces has one series for each field of an object.
+#[rustfmt::skip]
+const METRICS: &[(&str, &str, &str)] = &[
+    ("mounted_seconds", "/node/mounted_seconds", "How long this incarnation has been mounted."),
+    ("calls_total{call}", "/fuse/calls", "Requests from the kernel. What it answers from its caches is not seen."),
+    ("calls_in_progress", "/fuse/unanswered", "Requests from the kernel that are not answered yet."),
+    ("io_errors_total", "/fuse/io_errors", "Requests that failed with EIO, for a disk error or corrupt metadata."),
+    ("open_files", "/fs/open_files", "Files that are open on this node."),
+    ("cached_inodes", "/fs/cached_inodes", "Inodes in this node's cache."),
+    ("orphans", "/fs/orphans", "Deleted files whose space this node has yet to free."),
+    ("space_shortages_total", "/fs/call_ins", "Times that space was so short that all nodes were asked for their spare."),
+
+    ("lock_hits_total", "/locks/hits", "Locks that were taken at once."),
+    ("lock_waits_total", "/locks/waits", "Locks that had to be waited for."),
+    ("lock_long_waits_total", "/locks/long_waits", "Waits that were logged for taking over three seconds."),
+    ("lock_handoffs_total", "/locks/handoffs", "Locks given up to another node."),
+    ("lock_evictions_total", "/locks/evictions", "Locks given up unasked."),
+    ("locks_cached", "/locks/cached", "Locks that this node holds."),
+    ("lock_waiters", "/node/waiting", "Callers that are waiting for a lock."),
+    ("lock_longest_wait_seconds", "/node/longest_wait_seconds", "How long the first of them has waited."),
+
+    ("journal_transactions_total", "/journal/transactions", "Transactions logged."),
+    ("journal_commits_total", "/journal/commits", "Writes to the journal."),
+    ("journal_committed_bytes_total", "/journal/committed_bytes", "Bytes in those writes."),
+    ("journal_checkpoints_total", "/journal/checkpoints", "Checkpoints finished."),
+    ("journal_full_total", "/journal/waits_for_room", "Transactions that had to wait for room in the journal."),
+    ("journal_used_bytes", "/journal/used_bytes", "How much a replay would read."),
+    ("journal_capacity_bytes", "/journal/capacity_bytes", "The size of the journal."),
+
+    ("lease_seconds", "/node/lease_seconds", "What is left of the lease. At zero the node answers no call."),
+    ("lease_lapses_total", "/cluster/lease_lapses", "Times that the lease ran out before it was renewed."),
+    ("heartbeats_total", "/cluster/heartbeats", "Heartbeats written to the disk."),
+    ("members", "/node/members", "Nodes in the cluster."),
+    ("members_doubted", "/node/doubted_members", "Those that are suspected, or are being recovered."),
+    ("suspected_total", "/cluster/suspicions_cleared", "Times that this node was suspected, and cleared itself."),
+    ("recoveries_total", "/cluster/recoveries", "Dead nodes that this one has recovered."),
+    ("peer_messages_sent_total", "/cluster/messages_sent", "Messages to other nodes."),
+    ("peer_sent_bytes_total", "/cluster/bytes_sent", "Bytes to other nodes."),
+    ("peer_strangers_total", "/cluster/strangers", "Callers dropped for a wrong secret or protocol version."),
+
+    ("disk_commands_total", "/disk/commands", "Commands to the disk."),
+    ("disk_read_bytes_total", "/disk/read_bytes", "Bytes read from the disk."),
+    ("disk_written_bytes_total", "/disk/written_bytes", "Bytes written to the disk."),
+    ("disk_retries_total", "/disk/retries", "Commands that had to be sent again."),
+    ("disk_reconnects_total", "/disk/reconnects", "Logins to the disk after the first."),
+];
+
+pub(crate) fn render(stats: &Value) -> String {
+    let (volume, id, version) = (&stats["node"]["volume"], &stats["node"]["id"], env!("CARGO_PKG_VERSION"));
+    let mut lines = heading("node_info", "Which volume this is, and which incarnation.").to_vec();
+    lines.push(format!("allmend_node_info{{volume={volume},node={id},version=\"{version}\"}} 1"));
+    for &(name, pointer, help) in METRICS {
+        let (name, label) = name.trim_end_matches('}').split_once('{').unwrap_or((name, ""));
+        lines.extend(heading(name, help));
+        match stats.pointer(pointer) {
+            Some(Value::Number(value)) => lines.push(format!("allmend_{name} {value}")),
+            Some(Value::Object(fields)) => lines.extend(
+                fields.iter().map(|(field, value)| format!("allmend_{name}{{{label}=\"{field}\"}} {value}")),
+            ),
+            _ => {}
+        }
+    }
+    lines.join("\n") + "\n"
+}
+
+fn heading(name: &str, help: &str) -> [String; 2] {
+    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+    [format!("# HELP allmend_{name} {help}"), format!("# TYPE allmend_{name} {kind}")]
+}

@@ -1,0 +1,144 @@
+//! What a node says of itself. It travels as JSON, so that tools and nodes need not be of one version.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_cluster::{Channel, Standing};
+use allmend_env::net::Listener;
+use allmend_env::{Instant, now};
+use allmend_fs::{Fs, Lock};
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{http, metrics};
+
+pub(crate) const REPORT: Channel = Channel(64);
+
+/// The most waits, and the most hot locks, in one report.
+const LISTED_MAX: usize = 20;
+
+/// Heat is measured over at least this long, so that several watchers do not spoil each other's figures.
+const WINDOW_MIN: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Report {
+    /// The counters of every layer, with this crate's gauges under `node`.
+    pub stats: Value,
+    /// The longest first.
+    pub waits: Vec<Waiting>,
+    pub hot: Vec<Hot>,
+}
+
+/// What a lock covers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    /// The same on every node.
+    pub lock: String,
+    pub path: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Waiting {
+    #[serde(flatten)]
+    pub subject: Subject,
+    pub mode: String,
+    pub waited_seconds: f64,
+    /// The node that is in the way, if that is known yet.
+    pub on: Option<String>,
+    /// Whether that node is suspected or dead.
+    pub stalled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hot {
+    #[serde(flatten)]
+    pub subject: Subject,
+    pub handoffs_per_second: f64,
+    /// For a directory whose lock stays with a holder: how often other nodes turn to it.
+    pub asks_per_second: f64,
+}
+
+/// Reports on one node.
+pub struct Reporter {
+    fs: Weak<Fs>,
+    stats: Box<dyn Fn() -> Value>,
+    mounted: Instant,
+    /// When the last window ended, and what was hot in it.
+    heat: RefCell<(Instant, Vec<Hot>)>,
+}
+
+impl Reporter {
+    /// Starts to answer `allmend top`. `stats` gives the counters of every layer.
+    pub fn start(fs: &Rc<Fs>, stats: impl Fn() -> Value + 'static) -> Rc<Self> {
+        let heat = RefCell::new((now(), Vec::new()));
+        let reporter = Rc::new(Self { fs: Rc::downgrade(fs), stats: Box::new(stats), mounted: now(), heat });
+        let this = reporter.clone();
+        fs.cluster().serve_visitors(REPORT, move |_| {
+            let report = this.fs.upgrade().map(|fs| this.report(&fs));
+            std::future::ready(json!(report).to_string().into()).boxed_local()
+        });
+        reporter
+    }
+
+    /// Starts to answer Prometheus on `listener`.
+    pub fn serve_metrics(self: Rc<Self>, listener: Listener) {
+        let page = move || Some(metrics::render(&self.stats(&*self.fs.upgrade()?)));
+        allmend_env::spawn(http::serve(listener, Rc::new(page)));
+    }
+
+    fn report(&self, fs: &Fs) -> Report {
+        let waits = fs.locks().waits().into_iter().take(LISTED_MAX).filter_map(|wait| {
+            Some(Waiting {
+                subject: subject(fs, Lock::from_key(wait.key)?),
+                mode: wait.mode.to_string(),
+                waited_seconds: wait.waited.as_secs_f64(),
+                on: wait.on.map(|node| node.to_string()),
+                stalled: wait.stalled,
+            })
+        });
+        Report { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs) }
+    }
+
+    fn stats(&self, fs: &Fs) -> Value {
+        let (waits, view) = (fs.locks().waits(), fs.cluster().view());
+        let is_doubted = |standing| matches!(standing, Standing::Suspect | Standing::Expired);
+        let mut stats = (self.stats)();
+        stats["node"] = json!({
+            "volume": fs.cluster().superblock().volume.to_string(),
+            "id": fs.cluster().me().to_string(),
+            "mounted_seconds": self.mounted.elapsed().as_secs_f64(),
+            "lease_seconds": fs.cluster().lease_end().saturating_duration_since(now()).as_secs_f64(),
+            "members": view.members.len(),
+            "doubted_members": view.members.iter().filter(|member| is_doubted(member.standing)).count(),
+            "waiting": waits.len(),
+            "longest_wait_seconds": waits.first().map_or(0.0, |wait| wait.waited.as_secs_f64()),
+        });
+        stats
+    }
+
+    fn hot(&self, fs: &Fs) -> Vec<Hot> {
+        let (ended, hot) = &mut *self.heat.borrow_mut();
+        if ended.elapsed() >= WINDOW_MIN {
+            let seconds = std::mem::replace(ended, now()).elapsed().as_secs_f64();
+            let handed_on = fs.locks().take_hottest().into_iter();
+            let handed_on = handed_on.filter_map(|hot| Some((Lock::from_key(hot.key)?, hot.handoffs, 0)));
+            let asked = fs.take_busy_holders().into_iter().map(|(dir, asks)| (Lock::File(dir), 0, asks));
+            let mut counts: Vec<_> = handed_on.chain(asked).collect();
+            counts.sort_by_key(|(_, handoffs, asks)| std::cmp::Reverse(handoffs + asks));
+            let rates = counts.into_iter().take(LISTED_MAX).map(|(lock, handoffs, asks)| Hot {
+                subject: subject(fs, lock),
+                handoffs_per_second: handoffs as f64 / seconds,
+                asks_per_second: asks as f64 / seconds,
+            });
+            *hot = rates.collect();
+        }
+        hot.clone()
+    }
+}
+
+fn subject(fs: &Fs, lock: Lock) -> Subject {
+    Subject { lock: lock.to_string(), path: fs.path_of_lock(lock) }
+}
