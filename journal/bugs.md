@@ -33,3 +33,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a cached read came back short, long after a truncate.** The guard against zeros past the end failed reads whenever the kernel *might* hold too large a size, and a failure in mid-call is a short read. It now needs evidence. Found by `allmend torture` with the oldest kernel's features, where busy files stay in the page cache; earlier races never grew a file that had shrunk. Test: `a_read_that_ends_where_the_kernel_was_told_is_never_refused`.
 - **File system: an unlink or rename kept its files locked while it asked a silent holder about their names,** so files that the dead node never touched waited for its recovery. Found by review; the holders' tests had no third node. A holder that falls silent in the swap itself still holds those files up, since their names are then in doubt. Test: `a_change_that_waits_for_a_silent_holder_keeps_no_file_locked`.
 - **File system: writes could stay undurable for as long as another node's recovery.** The timed write-back goes in rounds, and a round waited for a buffered file whose unlink was waiting for a silent holder. Found by review; it takes two failures, the second within the first's recovery. Test: `writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder`.
+- **File system: on a full volume, writes waited for over 30 s.** Each call that starved queued for the one lock to call in space, and then made at least two rounds of every node for a verdict of its own. Found by `torture` with 16 nodes; the simulator's full volumes have few nodes and short queues. Test: `a_whole_farm_that_starves_is_refused_in_good_time`, which counts the rounds.

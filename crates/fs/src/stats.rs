@@ -11,8 +11,9 @@ pub(crate) struct Counters {
     pub transactions: Cell<u64>,
     /// Transactions that moved space between the pool and a group.
     pub trades: Cell<u64>,
-    /// Times that every node was asked for its spare space.
+    /// Calls that the groups had too little for, and times that every node was asked for its spare space.
     pub call_ins: Cell<u64>,
+    pub call_in_rounds: Cell<u64>,
     /// Times that this node became a directory's holder, and what it did for others as one.
     pub holderships: Cell<u64>,
     pub questions_answered: Cell<u64>,

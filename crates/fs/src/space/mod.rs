@@ -15,6 +15,7 @@ mod pool;
 mod shortage;
 mod tend;
 mod usage;
+mod verdict;
 
 pub(crate) use ledger::Ledger;
 pub(crate) use orphan::Orphans;

@@ -13,6 +13,7 @@ use allmend_format::{BlockAddr, Extent, GroupId, Owner};
 use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
+use super::verdict::Verdicts;
 use crate::{Error, Result};
 
 /// A request of at least this many blocks should not have to be met in pieces.
@@ -40,6 +41,7 @@ pub(crate) struct Pool {
     pub(super) lacks_runs: Cell<bool>,
     /// Signalled when the pool may want tending.
     pub(super) stirred: Notify,
+    pub(super) verdicts: Verdicts,
 }
 
 /// Blocks in quarantine.
@@ -64,6 +66,7 @@ impl Pool {
             home_group: Cell::new(home_group),
             lacks_runs: Cell::new(false),
             stirred: Notify::new(),
+            verdicts: Verdicts::default(),
         })
     }
 

@@ -3,13 +3,13 @@
 //! The call has dropped all its locks by then, so whatever it waits for here cannot be waiting for
 //! it. It first asks the groups. If they have too little, every node is asked to free its closed
 //! orphans and to return its pool, and the ledgers of the dead are adopted. `NoSpace` comes only
-//! after two rounds in a row in which no node had anything to return.
+//! after two rounds in a row in which all that was returned would not have been enough.
 
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::Standing;
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
 use allmend_format::NodeId;
 use allmend_locks::Mode;
 use futures::future::join_all;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reservation;
 use super::groups::Busy;
+use super::verdict::{Round, Verdict};
 use crate::peers::CALL_IN;
 use crate::{Error, Fs, Lock, Result};
 
@@ -28,6 +29,13 @@ const POLL: Duration = Duration::from_millis(25);
 
 /// What each further try is given on top of the last, since a tree is refused one node at a time.
 const TREE_SLACK_BLOCKS: u64 = 2;
+
+/// What the node whose turn it is tells the others.
+#[derive(Serialize, Deserialize)]
+enum Notice {
+    CallIn(Round),
+    Full(Verdict),
+}
 
 /// What a node did when it was called in.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -100,16 +108,22 @@ impl Fs {
 
     /// Calls in everybody's spare space until `space` has `blocks`, or nobody waits for it any more.
     async fn call_in(self: Rc<Self>, space: Weak<Reservation>, blocks: u64) -> Result<()> {
+        let began = env::now();
         let _turn = self.locks.lock(Lock::Shortage.key(), Mode::Exclusive).await?;
-        let mut barren_rounds = 0;
+        if self.is_settled_by_others(&space, blocks, began).await? {
+            return Ok(());
+        }
+        let mut barren_since = None;
         while space.strong_count() > 0 {
             self.pool.frugal_until.set(env::now() + FRUGAL);
-            let members = self.members();
+            let (members, round) = (self.members(), self.pool.verdicts.next_round(self.cluster.me()));
+            self.counters.call_in_rounds.update(|count| count + 1);
             let others = members.iter().filter(|node| **node != self.cluster.me());
-            let answers = join_all(others.map(|node| self.call_in_from(*node))).await;
+            let answers = join_all(others.map(|node| self.call_in_from(*node, round))).await;
             let (Some(space), Some(_turn)) = (space.upgrade(), self.background_turn()) else {
                 return Err(Error::Stopped);
             };
+            let had_blocks = space.blocks();
             let tending = self.pool.tending.lock().await;
             let adopted_all = self.adopt_all().await?;
             let open_here = self.free_what_can_be().await;
@@ -123,9 +137,12 @@ impl Fs {
                 answers.iter().flatten().map(field).fold(0, u64::saturating_add)
             };
             tracing::debug!("has {} of {blocks} blocks after calling in {answers:?}", space.blocks());
-            let is_barren = adopted_all && sum(|returned| returned.blocks) == 0 && members == self.members();
-            barren_rounds = if is_barren { barren_rounds + 1 } else { 0 };
-            if barren_rounds == 2 {
+            // Some of what was returned may have gone to other nodes, and it counts all the same.
+            let found = space.blocks().max(had_blocks.saturating_add(sum(|returned| returned.blocks)));
+            if !(adopted_all && found < blocks && members == self.members()) {
+                barren_since = None;
+            } else if let Some(first) = barren_since.replace(round) {
+                self.announce(Verdict { first, blocks: found });
                 return Err(Error::NoSpace);
             }
             // A program's `close` returns a moment before its node hears that the file is closed.
@@ -136,9 +153,37 @@ impl Fs {
         Ok(())
     }
 
+    /// Whether the rounds of those who came first have left enough in the groups. `NoSpace` if they have
+    /// shown that there cannot be.
+    async fn is_settled_by_others(
+        &self,
+        space: &Weak<Reservation>,
+        blocks: u64,
+        began: Instant,
+    ) -> Result<bool> {
+        let (Some(space), Some(_turn)) = (space.upgrade(), self.background_turn()) else {
+            return Err(Error::Stopped);
+        };
+        let is_met = self.gather_nearby(&space, blocks, Busy::Skip).await?;
+        if !is_met && self.pool.verdicts.rule_out(blocks, began) {
+            env::reached("a verdict on space was shared");
+            return Err(Error::NoSpace);
+        }
+        Ok(is_met)
+    }
+
+    /// Nobody waits for the answers. A node that hears of it late only makes its own rounds.
+    fn announce(&self, verdict: Verdict) {
+        self.pool.verdicts.note_verdict(verdict);
+        for node in self.members().into_iter().filter(|node| *node != self.cluster.me()) {
+            let fs = self.strong();
+            env::spawn(async move { fs.ask::<Returned>(node, CALL_IN, &Notice::Full(verdict)).await });
+        }
+    }
+
     /// `None` if the node died or left. It is out of the view by then, and its ledger can be adopted.
-    async fn call_in_from(&self, node: NodeId) -> Option<Returned> {
-        if let Some(returned) = self.ask(node, CALL_IN, &()).await {
+    async fn call_in_from(&self, node: NodeId, round: Round) -> Option<Returned> {
+        if let Some(returned) = self.ask(node, CALL_IN, &Notice::CallIn(round)).await {
             return Some(returned);
         }
         let mut views = self.cluster.views();
@@ -151,7 +196,14 @@ impl Fs {
     }
 
     pub(crate) fn serve_call_ins(&self) {
-        self.serve(CALL_IN, async |fs, _, (): ()| {
+        self.serve(CALL_IN, async |fs, _, notice| {
+            match notice {
+                Notice::CallIn(round) => fs.pool.verdicts.note_round(round),
+                Notice::Full(verdict) => {
+                    fs.pool.verdicts.note_verdict(verdict);
+                    return Returned::default();
+                }
+            }
             // A node that is leaving says nothing: the caller learns that it has gone.
             let Some(_turn) = fs.background_turn() else { return std::future::pending().await };
             fs.return_everything().await.unwrap_or_default()
