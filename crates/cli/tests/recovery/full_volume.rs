@@ -6,11 +6,12 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::common::{Setup, contents, wait_until};
-use crate::rig::{Life, Rig, Trap, crash, setup};
+use crate::common::{Setup, contents, in_parallel, wait_until};
+use crate::rig::{Life, RECOVERY_MAX, Rig, Trap, crash, setup, whole_farm};
 use crate::worker::{Call, close, put};
 
 const MIB: usize = 1 << 20;
@@ -121,4 +122,43 @@ fn nodes_may_die_holding_a_group_that_the_starving_need() {
     trap.wait();
     crash(&famine.victims);
     famine.finish(writers);
+}
+
+/// Every call that starves needs the same lock to call in space, so the last must not wait for a verdict each.
+#[test]
+fn a_whole_farm_that_starves_is_refused_in_good_time() {
+    const WRITERS_PER_NODE: usize = 8;
+    let nodes = whole_farm() / 2;
+    let rig =
+        Rig::unshared(nodes, Setup { size: "512M", slots: nodes as u16, journal_size: "4M", ..setup() });
+    // The load would be refused too, and rightly.
+    rig.stop_load();
+    let lives = rig.living();
+    let create = |number: usize| File::create(lives[number % nodes].path(format!("filler{number}"))).unwrap();
+    let files: Vec<_> = (0..nodes * WRITERS_PER_NODE).map(create).collect();
+    let ballast_bytes = lives[0].free_bytes() - (nodes * WRITERS_PER_NODE * MIB / 4) as u64;
+    fallocate(File::create(lives[0].path("ballast")).unwrap(), FallocateFlags::empty(), 0, ballast_bytes)
+        .unwrap();
+
+    let waits = in_parallel(files.len(), |number| {
+        let mut longest = Duration::ZERO;
+        loop {
+            let began = Instant::now();
+            let written = (&files[number]).write_all(&[1; 64 << 10]);
+            longest = longest.max(began.elapsed());
+            if let Err(refusal) = written {
+                assert_eq!(refusal.kind(), ErrorKind::StorageFull);
+                return longest;
+            }
+        }
+    });
+    let longest = waits.into_iter().max().unwrap();
+    let rounds: u64 = lives.iter().map(|life| life.counter("/fs/call_in_rounds")).sum();
+    eprintln!("{} writers were refused in {rounds} rounds; the longest write took {longest:?}", files.len());
+    assert!(rounds < 2 * files.len() as u64, "a verdict takes two rounds, and none was shared");
+    assert!(longest < RECOVERY_MAX, "a write waited for {longest:?}");
+    files.into_iter().for_each(|file| close(file).unwrap());
+    let free_bytes = lives[0].free_bytes();
+    assert!(free_bytes < MIB as u64, "ENOSPC came with {free_bytes} bytes free");
+    rig.finish();
 }

@@ -9,7 +9,8 @@ const STALL: Duration = Duration::from_secs(60);
 
 #[test]
 fn a_disk_that_stalls_for_a_minute_costs_only_time() {
-    let rig = Rig::new(4, setup());
+    let mut rig = Rig::new(4, setup());
+    rig.outage = STALL;
     let changes = || rig.living().iter().map(|life| life.worker.changes()).sum::<u64>();
     rig.disk().stall(2 * STALL).unwrap();
     let before = changes();
@@ -57,7 +58,7 @@ fn a_replay_outlives_a_crash_of_the_disk() {
 
 #[test]
 fn after_a_total_crash_the_first_mount_recovers_every_slot() {
-    let nodes = whole_farm() / 2;
+    let nodes = whole_farm();
     let rig = Rig::new(nodes, Setup { slots: nodes as u16 + 1, ..setup() });
     // First one of the dead comes back, and then a stranger.
     for first in [0, nodes] {

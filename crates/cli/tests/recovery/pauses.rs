@@ -5,8 +5,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::Arc;
 
-use allmend_disk::Counters;
-
 use crate::common::{contents, wait_until};
 use crate::recoverer::SHORT_PAUSE;
 use crate::rig::{Life, Rig, Trap, setup};
@@ -81,17 +79,11 @@ impl Scene {
     }
 }
 
-/// What the disk has done for the session with this reservation key.
-fn counters(rig: &Rig, key: &str) -> Counters {
-    let key = u64::from_str_radix(key.trim_start_matches("0x"), 16).unwrap();
-    rig.disk().report().unwrap().initiators.into_iter().find(|session| session.key == key).unwrap().counters
-}
-
 fn pause_until_fenced(has_successor: bool) {
     let rig = Rig::new(4, setup());
     for (round, step) in STEPS.into_iter().enumerate() {
         let (victim, survivors) = rig.victim_and_survivors();
-        let key = rig.status()["slots"][victim.slot]["key"].as_str().unwrap().to_owned();
+        let session = rig.session(&victim);
         let scene = Scene::cached_on(&victim);
         Trap::set(std::slice::from_ref(&victim), &format!("{step} stop")).wait();
         victim.doom();
@@ -103,7 +95,7 @@ fn pause_until_fenced(has_successor: bool) {
             (what, Call::start(move || probe(&scene)))
         });
         rig.await_recovery(&victim);
-        let fenced = counters(&rig, &key);
+        let fenced = session();
         assert!(fenced.admitted > 0 && fenced.preempted == 1);
         if has_successor {
             let (index, name) = (100 + round, rig.status()["slots"][victim.slot]["name"].clone());
@@ -116,7 +108,7 @@ fn pause_until_fenced(has_successor: bool) {
         for (what, call) in probes {
             assert!(call.wait().unwrap_or(true), "a stale answer for {what}, at {step}");
         }
-        let last = counters(&rig, &key);
+        let last = session();
         assert_eq!(last.admitted, fenced.admitted, "the disk accepted a write from a fenced node");
         assert!(last.conflicts > fenced.conflicts, "the node never tried to write");
         assert!(fs::read(survivors[1].path(&scene.name).join("changed")).unwrap() == contents(2, BYTES));
@@ -131,7 +123,7 @@ fn a_node_that_wakes_fenced_writes_nothing_and_serves_nothing_stale() {
 }
 
 #[test]
-fn nor_does_it_when_a_successor_of_the_same_name_has_its_slot() {
+fn a_node_that_wakes_fenced_cannot_pass_for_its_successor_of_the_same_name() {
     pause_until_fenced(true);
 }
 

@@ -68,7 +68,6 @@ fn an_owner_does_not_wait_for_ever_on_a_slow_replay() {
     let trap = Trap::set(&survivors, "journal.replay.before_close hold");
     victim.crash();
     trap.wait();
-    // Mounting reads the root, which the dead node must not be keeping from it.
     let heir = rig.mount(victim.index);
     assert_ne!(heir.slot, victim.slot);
     assert_eq!(rig.status()["slots"][victim.slot]["state"], "recovering");

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use allmend_disk::Counters;
 use allmend_disk::control::Control;
 use rustix::io::Errno;
 use serde_json::Value;
@@ -172,6 +173,8 @@ impl Trap {
 
 pub struct Rig {
     pub farm: Farm,
+    /// For how long the test has kept the disk from working. Callers may wait that much longer.
+    pub outage: Duration,
     lives: Mutex<Vec<Arc<Life>>>,
     library: Option<Library>,
     pace: Duration,
@@ -196,7 +199,15 @@ impl Rig {
         let pace = Duration::from_millis(2 * nodes as u64);
         let farm = Farm::with(nodes, setup);
         fs::create_dir(farm.path(0, HOT)).unwrap();
-        let rig = Self { farm, lives: Mutex::default(), library, pace, workers: 0.into(), tenants: 0.into() };
+        let rig = Self {
+            farm,
+            outage: Duration::ZERO,
+            lives: Mutex::default(),
+            library,
+            pace,
+            workers: 0.into(),
+            tenants: 0.into(),
+        };
         (0..nodes).for_each(|index| drop(rig.admit(index, rig.farm.node(index))));
         rig.work(5);
         rig
@@ -244,6 +255,14 @@ impl Rig {
 
     pub fn disk(&self) -> Control {
         Control::new(self.farm.dir().join("disk"))
+    }
+
+    /// A way to read what the disk has done for `life`, which still works when that is over.
+    pub fn session(&self, life: &Life) -> impl Fn() -> Counters + use<> {
+        let (disk, status) = (self.disk(), self.status());
+        let key = status["slots"][life.slot]["key"].as_str().unwrap().trim_start_matches("0x");
+        let key = u64::from_str_radix(key, 16).unwrap();
+        move || disk.report().unwrap().initiators.into_iter().find(|it| it.key == key).unwrap().counters
     }
 
     pub fn status(&self) -> Value {
@@ -312,6 +331,8 @@ impl Rig {
         in_parallel(lives.len(), |index| self.audit(&lives[index]));
         for life in &living {
             assert_eq!(life.exit_status(), None, "node {} should still be mounted", life.id());
+            let longest = life.worker.longest_turn();
+            assert!(longest < RECOVERY_MAX + self.outage, "node {} kept a caller for {longest:?}", life.id());
         }
 
         let named = count_files(living[0].root());

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use allmend_disk::Faults;
 
-use crate::common::{Setup, wait_for};
+use crate::common::{Setup, wait_until};
 use crate::full_journal::Churn;
-use crate::rig::{Rig, Trap, setup};
+use crate::rig::{Rig, Trap, crash, setup};
 
 /// Longer than a change waits in memory for a commit.
 const COMMIT_TIME: Duration = Duration::from_millis(500);
@@ -97,6 +97,23 @@ fn a_change_in_a_hot_directory_happens_once_when_its_holder_dies() {
 }
 
 #[test]
+fn a_name_in_doubt_is_settled_when_its_asker_and_its_holder_die_together() {
+    let rig = Rig::new(5, setup());
+    for step in ["fs.swap.holder_before_durable", "fs.swap.holder_before_answer"].repeat(2) {
+        let trap = Trap::set(&rig.living(), &format!("{step} hold"));
+        let holder = trap.wait();
+        // All but one die, once the others have had time to ask as well.
+        let mut dead = rig.living();
+        dead.remove(dead.iter().position(|life| life.index != holder.index).unwrap());
+        std::thread::sleep(COMMIT_TIME);
+        crash(&dead);
+        trap.release();
+        rig.recover_and_remount(&dead);
+    }
+    rig.finish();
+}
+
+#[test]
 fn a_checkpoint_that_is_cut_short_loses_nothing() {
     let rig = Rig::new(3, Setup { journal_size: "4M", ..setup() });
     for step in ["begin", "before_tail", "after_tail"] {
@@ -114,24 +131,29 @@ fn a_checkpoint_that_is_cut_short_loses_nothing() {
     rig.finish();
 }
 
-/// A failpoint lies between two writes. To die *in* one, the node is killed just after one, on a slow disk.
+/// A failpoint lies between two writes. To die *in* one, the node goes on from it to a disk that has
+/// turned slow, and is killed once the first sectors have landed.
 #[test]
 fn a_torn_commit_home_or_data_write_shows_nowhere() {
+    /// A write of one sector cannot tear, so it may take a few.
+    const TRIES_MAX: usize = 40;
     let rig = Rig::new(3, setup());
-    let torn_writes = || rig.disk().report().unwrap().total.torn_writes;
+    let slow = Faults { latency_us: 1_000_000, ..Faults::default() };
     for step in ["journal.commit.before_write", "journal.home.before_write", "fs.write_back.before_data"] {
-        let before = torn_writes();
-        wait_for("a write to be torn", || {
-            let slow = Faults { latency_us: 40_000, late_writes_ms: 5_000, ..Faults::nasty() };
+        let tear = |_| {
+            let (victim, _) = rig.victim_and_survivors();
+            let session = rig.session(&victim);
+            Trap::set(std::slice::from_ref(&victim), &format!("{step} stop")).wait().wait_until_paused();
             rig.disk().set_faults(&slow).unwrap();
-            let trap = Trap::set(&rig.living(), &format!("{step} sleep:0"));
-            let victim = trap.wait();
+            let before = session();
+            victim.resume();
+            wait_until("a write to begin to land", || session().admitted > before.admitted);
             victim.crash();
             rig.disk().set_faults(&Faults::nasty()).unwrap();
-            trap.release();
             rig.recover_and_remount(&[victim]);
-            (torn_writes() > before).then_some(())
-        });
+            session().torn_writes > before.torn_writes
+        };
+        assert!((0..TRIES_MAX).any(tear), "no write was torn after {step}");
     }
     rig.finish();
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, OFlags};
 
@@ -65,6 +65,7 @@ pub struct Worker {
 #[derive(Default)]
 struct Dials {
     changes: AtomicU64,
+    longest_turn_ms: AtomicU64,
     must_stop: AtomicBool,
 }
 
@@ -78,8 +79,10 @@ impl Worker {
         let call = Call::start(move || {
             fs::create_dir(job.root.path(job.book.home()))?;
             while !shared.must_stop.load(Relaxed) {
+                let began = Instant::now();
                 job.change()?;
                 job.peek()?;
+                shared.longest_turn_ms.fetch_max(began.elapsed().as_millis() as u64, Relaxed);
                 shared.changes.fetch_add(1, Relaxed);
                 std::thread::sleep(pace);
             }
@@ -91,6 +94,11 @@ impl Worker {
     /// How many changes have been confirmed.
     pub fn changes(&self) -> u64 {
         self.dials.changes.load(Relaxed)
+    }
+
+    /// The longest that a change and the read after it have taken.
+    pub fn longest_turn(&self) -> Duration {
+        Duration::from_millis(self.dials.longest_turn_ms.load(Relaxed))
     }
 
     pub fn has_ended(&self) -> bool {
