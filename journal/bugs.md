@@ -34,3 +34,4 @@ What it was, what found it, and why earlier tests had not.
 - **File system: an unlink or rename kept its files locked while it asked a silent holder about their names,** so files that the dead node never touched waited for its recovery. Found by review; the holders' tests had no third node. A holder that falls silent in the swap itself still holds those files up, since their names are then in doubt. Test: `a_change_that_waits_for_a_silent_holder_keeps_no_file_locked`.
 - **File system: writes could stay undurable for as long as another node's recovery.** The timed write-back goes in rounds, and a round waited for a buffered file whose unlink was waiting for a silent holder. Found by review; it takes two failures, the second within the first's recovery. Test: `writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder`.
 - **File system: on a full volume, writes waited for over 30 s.** Each call that starved queued for the one lock to call in space, and then made at least two rounds of every node for a verdict of its own. Found by `torture` with 16 nodes; the simulator's full volumes have few nodes and short queues. Test: `a_whole_farm_that_starves_is_refused_in_good_time`, which counts the rounds.
+- **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; it takes a far higher rate of flips than the campaigns draw. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.

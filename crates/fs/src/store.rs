@@ -11,8 +11,9 @@ use bytes::Bytes;
 
 use crate::{Error, Fs, Result};
 
-/// How often a block that fails its checksum is read, in case the fault was on the way.
-const READS_MAX: u32 = 3;
+/// A block that fails its checksum is read until it reads the same twice, in case the fault was on
+/// the way. One that keeps changing for this long has been freed, and is being written as data.
+const READS_MAX: u32 = 16;
 
 impl Fs {
     pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
@@ -29,10 +30,17 @@ impl Fs {
         owner: Owner,
     ) -> Result<Result<Block, Damage>> {
         let mut found = self.journal.dirty(addr).ok_or(Damage::Checksum);
+        let mut last_read = Bytes::new();
         for _ in 0..READS_MAX {
-            if matches!(found, Err(Damage::Checksum | Damage::Magic)) {
-                found = Block::verify(&self.read_extent(addr.into()).await?, self.superblock.volume, addr);
+            if !matches!(found, Err(Damage::Checksum | Damage::Magic)) {
+                break;
             }
+            let bytes = self.read_extent(addr.into()).await?;
+            if bytes == last_read {
+                break;
+            }
+            found = Block::verify(&bytes, self.superblock.volume, addr);
+            last_read = bytes;
         }
         Ok(found.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced)))
     }

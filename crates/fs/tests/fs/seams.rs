@@ -1,9 +1,10 @@
-//! Calls on one node that meet the unfinished work of another.
+//! Calls that meet the unfinished work of another node, or a fault in a layer below.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault};
 use allmend_fs::{Error, Rename, WriteAt};
 use futures::future::join_all;
@@ -70,5 +71,29 @@ fn a_file_that_is_half_deleted_cannot_be_opened() {
         for opened in join_all([reader.run(open), deleter.run(open)]).await {
             assert!(matches!(opened, Err(Error::Stale)), "{opened:?}");
         }
+    });
+}
+
+/// To be told that a file has gone is no harmless error: orphans and names in doubt are settled by it.
+#[test]
+fn bits_that_flip_on_the_way_make_no_file_look_deleted() {
+    on_volume(256 * MIB, async |rig| {
+        let writer = rig.mount().await;
+        let make = writer.run(async |fs| {
+            let mut files = Vec::new();
+            for name in 0..500 {
+                files.push(put(fs, fs.root(), &name.to_string(), b"").await.unwrap());
+            }
+            fs.unmount().await.unwrap();
+            files
+        });
+        let files = make.await;
+        rig.kill(&writer);
+        let reader = rig.mount().await;
+        rig.disk.set_faults(Faults { flip_rate: 0.25, ..Faults::default() });
+        for file in files {
+            reader.run(async move |fs| fs.getattr(file).await.unwrap()).await;
+        }
+        rig.disk.set_faults(Faults::default());
     });
 }
