@@ -32,3 +32,10 @@ its node is struck the others must be consistent both with the shadow and withou
   commit what a client meant to leave open and block on a stopped node. Each client thread has its own table.
 - *Steady load finds stale kernel caches.* A worker on a stopped node blocks at its first miss and asks nothing more. So each fault
   is surrounded by an ambush: read on the victim, fault, change on a witness, read on the victim again.
+- *One kind of open descriptor is as good as another.* With invalidation planted out, 12 s gave 36 stale attributes and names but no
+  stale page. Every held descriptor was read-write. With most of them read-only, the same run gave 9 stale reads through a descriptor.
+- *A node reaches the disk from its `--listen` address.* It does not, so the first cut from the disk cut nothing, and the run failed because
+  nobody was fenced. Each node now has its own address for the disk.
+- *Space that returns goes to the client that is waiting for it.* The load's new frames compete for it, and a slow round of writes was
+  counted only when it ended. Both are counted now, against the same bar.
+- *A frame is one call.* Its create, writes and close together passed 30 s on a full volume, though none did alone. Each is timed by itself.
