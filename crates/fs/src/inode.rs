@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::inode::{self, FileKind, Flag, PERMISSION_BITS, Time};
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId, NodeId};
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
@@ -47,6 +47,8 @@ pub(crate) struct Inode {
     pub is_cached_above: Cell<bool>,
     /// Until when other nodes are expected to have this directory changed here, so that no answer may be.
     pub swapped_until: Cell<Instant>,
+    /// The last node to have it changed here, the version that made, and how many it has made in a row.
+    pub swapper: Cell<Option<(NodeId, u64, u32)>>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -66,6 +68,7 @@ impl Inode {
             contended_until,
             is_cached_above: Cell::new(false),
             swapped_until: Cell::new(Instant::ZERO),
+            swapper: Cell::new(None),
             evicted: Cell::new(false),
         })
     }

@@ -34,6 +34,9 @@ use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
 use crate::{Error, Fs, Lock, Result, peers};
 
+/// A node that makes this many changes in a row is better off with the lock.
+const MONOPOLY_SWAPS: u32 = 16;
+
 /// Entries of one directory to change as one, provided that all are as expected.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Swap<'a> {
@@ -164,6 +167,9 @@ impl Fs {
                 locked.last_swap.set(lsn);
                 locked.swapped_until.set(env::now() + LULL);
                 self.recall_directory(&locked).await;
+                if is_monopoly(&locked, asker) {
+                    locked.guard().set_sticky(false);
+                }
             }
             Ok(None) => {}
             Err(_) => locked.guard().set_sticky(false),
@@ -223,4 +229,13 @@ impl Fs {
             fs.swap_for(asker, dir, &swap).await
         });
     }
+}
+
+/// Counts the change that `asker` has just had made, and says whether nobody else makes any.
+fn is_monopoly(dir: &Exclusive, asker: NodeId) -> bool {
+    let version = dir.block().version();
+    let run = dir.swapper.get().filter(|(last, before, _)| *last == asker && before + 1 == version);
+    let swaps = run.map_or(1, |(_, _, swaps)| swaps + 1);
+    dir.swapper.set(Some((asker, version, swaps)));
+    swaps >= MONOPOLY_SWAPS
 }

@@ -189,3 +189,18 @@ fn writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder() 
         assert_eq!(rig.mount().await.run(async move |fs| contents(fs, log).await).await, b"more");
     });
 }
+
+#[test]
+fn a_node_that_makes_all_the_changes_gets_the_lock() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let flood = asker.run(async move |fs| {
+            for number in 0..200 {
+                create(fs, dir, &number.to_string()).await.unwrap();
+            }
+        });
+        flood.await;
+        let stats = holder.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
+        assert!(matches!(stats["fs"]["swaps_served"].as_u64(), Some(1..50)), "{}", stats["fs"]);
+    });
+}
