@@ -10,7 +10,7 @@ What it was, what found it, and why earlier tests had not.
 - **Locks: a refused `try_lock` could leave an entry in the table for good.** The keeper assumed that a suspected creator held its key, refused the try, and so never asked. Found by the campaign's check that nothing is left, in 1 of 4,000 seeds; it needs a wrong suspicion, a forgotten key and no later request. Test: `a_refused_try_for_a_suspects_born_key_leaves_nothing_behind`.
 - **Locks: a peer's claim that the current epoch was outdated stalled the partition until the next view.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.
 - **FUSE: a rename returned success and did nothing.** Another node's identical rename came between the kernel's two lookups, so both names had one inode and the kernel never sent the request. Found by `allmend torture` with no fault at all; no earlier test had two nodes race the *same* rename. Test: `a_claim_by_the_same_rename_has_exactly_one_winner`.
-- **FUSE: a cached name was trusted on the word of a directory's holder.** Such an answer comes without the lock, so no recall followed and the name stayed after it was renamed. Found by `a_name_made_or_moved_here_follows_changes_elsewhere` when holders were added; the simulator has no kernel.
+- **FUSE: a cached name was trusted on the word of a directory's holder.** Such an answer comes without the lock, so no recall followed and the name stayed after it was renamed. Found by `a_name_made_or_moved_here_follows_changes_elsewhere` when holders were added; the whole-cluster simulation, whose stand-in kernel found it too in its first five seeds, did not exist yet.
 - **FUSE: a follower of a growing file read short.** The kernel discards the size in a reply that an invalidation has overtaken. Foreseen, but the first remedy (storing no bytes at the end) does nothing; found by racing a reader against appends. Test: `followers_of_a_growing_file_never_fall_behind_a_confirmed_append`.
 - **Locks: a peer's claim that the current epoch was outdated restarted the takeover without end.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.
 - **Initiator: on Linux's LIO a fenced session could write again.** LIO checks writes by initiator name, and every session had the same one. Found by `scripts/test-against-lio`; our own target follows the standard and goes by ISID too. Test: `a_preempted_initiator_is_refused_and_the_other_goes_on`.
@@ -35,3 +35,9 @@ What it was, what found it, and why earlier tests had not.
 - **File system: writes could stay undurable for as long as another node's recovery.** The timed write-back goes in rounds, and a round waited for a buffered file whose unlink was waiting for a silent holder. Found by review; it takes two failures, the second within the first's recovery. Test: `writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder`.
 - **File system: on a full volume, writes waited for over 30 s.** Each call that starved queued for the one lock to call in space, and then made at least two rounds of every node for a verdict of its own. Found by `torture` with 16 nodes; the simulator's full volumes have few nodes and short queues. Test: `a_whole_farm_that_starves_is_refused_in_good_time`, which counts the rounds.
 - **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; it takes a far higher rate of flips than the campaigns draw. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.
+- **File system: `close` returned success on a fenced node whose buffered write was lost.** It ignored a failure to lock the file, and an empty journal is durable at once. `sync` did the same by a second path, found 10,000 seeds later. Found by the whole-cluster simulation; earlier tests killed nodes, and never resumed one with a dirty buffer. Test: `a_close_on_a_fenced_node_does_not_confirm_a_buffered_write`.
+- **File system: a holder's own callers saw another node's change before it was durable,** so a crash of both took back what had been read. Found by the simulation, once in 20,000 seeds; the holders' tests killed one side only. Test: `a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo`.
+- **File system: `sync` and unmount failed with `ESTALE`** when the sweep deleted an unlinked file whose buffer they were waiting for. Found by the simulation; it needs a write to an orphan just before its grace ends. Test: `a_sync_does_not_mind_that_a_buffered_file_is_deleted_under_it`.
+- **File system: a large request got `ENOSPC` with most of its space free.** The pool's tending gave back, as surplus, what the request had just gathered; and a call-in did not wait for a trade that was under way. Found by the simulation; earlier tests asked for 1 MiB at a time. Test: `one_preallocation_can_take_nearly_all_of_a_shared_volume`.
+- **File system: a call-in left out what buffers had reserved for the worst case.** Found by the simulation's last step, which fills the volume and asks `fsck`; earlier tests closed every file first. Test: `what_another_nodes_buffer_reserved_for_the_worst_case_is_called_in`.
+- **Locks: a pin whose release died with its keeper held an orphan's space until the next audit,** a second later, and a writer got `ENOSPC` meanwhile. A listed pin's node is now asked. Found by the simulation; to the locks' own tests a late "no" is allowed. Test: `a_pin_whose_release_died_with_its_keeper_withholds_no_space`.

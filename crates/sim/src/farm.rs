@@ -12,6 +12,7 @@ use allmend_env::sleep;
 use allmend_iscsi::{Disk, Options};
 use tokio::sync::Notify;
 
+use crate::client::Tenure;
 use crate::history::{Event, History, Op};
 use crate::model::{Outcome, file};
 use crate::mount::Mount;
@@ -34,6 +35,8 @@ pub struct Farm {
     pub history: History,
     pub registry: Registry,
     pub budget: Budget,
+    /// Every advisory lock that was ever asked for.
+    pub tenures: RefCell<Vec<Rc<Tenure>>>,
     pub watch: watch::Watch,
     /// Starts a rush.
     pub bell: Notify,
@@ -65,6 +68,7 @@ impl Farm {
             history: History::default(),
             registry: Registry::default(),
             budget: Budget::default(),
+            tenures: RefCell::default(),
             watch: watch::Watch::default(),
             bell: Notify::new(),
             is_calm: Cell::new(false),

@@ -1,6 +1,7 @@
 //! What is done to the cluster: blows in the middle of a rush, and faults at failpoints.
 
 use std::cell::RefCell;
+use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::dice::{self, one_in, pick, pick_any, up_to_ms};
 use crate::farm::Farm;
+use crate::mount::Mount;
 use crate::scenario::Weather;
 
 /// Within a lease, past it, and long enough to be fenced and recovered.
@@ -25,6 +27,8 @@ pub enum Blow {
     KillAll,
     Unmount,
     Pause,
+    /// A pause, during which another machine mounts under the same name.
+    Replace,
     Partition,
     CutLink,
     CutFromDisk,
@@ -43,6 +47,7 @@ impl Blow {
             Self::KillAll => "total crash",
             Self::Unmount => "unmount and mount",
             Self::Pause => "pause",
+            Self::Replace => "pause with a successor",
             Self::Partition => "partition",
             Self::CutLink => "cut one link, one way",
             Self::CutFromDisk => "cut from the disk",
@@ -60,7 +65,7 @@ impl Farm {
         self.disk.set_faults(self.scenario.disk.clone());
         sim::set_network(self.scenario.network.clone());
         self.aim_at_failpoints();
-        let blows_in_four = pick(&[1, 2, 4]);
+        let blows_in_four = pick(&[1, 3, 4, 4]);
         for _ in 0..self.scenario.rushes {
             self.bell.notify_waiters();
             // Time passes only where tasks wait, so this lands on any await of the calls under way.
@@ -82,7 +87,12 @@ impl Farm {
         sim::on_failpoint(|_, _| None);
         sim::mend_all();
         sim::set_network(Default::default());
-        self.hosts.iter().for_each(|host| host.resume());
+        for mount in self.mounts.borrow().iter() {
+            mount.host.resume();
+            if !self.hosts.contains(&mount.host) {
+                mount.tell_to_leave(self);
+            }
+        }
         self.disk.set_faults(Default::default());
         self.disk.stall(Duration::ZERO);
         self.start_disk();
@@ -122,6 +132,13 @@ impl Farm {
             Blow::Pause => {
                 host.pause();
                 after(outage, move || host.resume());
+            }
+            Blow::Replace => {
+                host.pause();
+                after(outage, move || host.resume());
+                let ip = Ipv4Addr::from_bits(0x0a02_0000 + self.mounts.borrow().len() as u32);
+                let (farm, successor) = (self.clone(), Mount::start(self, Host::new(host.name(), ip.into())));
+                after(outage + up_to_ms(&[1000]), move || successor.tell_to_leave(&farm));
             }
             Blow::Partition => {
                 let side: Vec<_> =
@@ -166,6 +183,7 @@ impl Farm {
         let (farm, passes) = (self.clone(), RefCell::new(FxHashMap::<&str, u64>::default()));
         sim::on_failpoint(move |_, step| {
             let passes = *passes.borrow_mut().entry(step).and_modify(|passes| *passes += 1).or_insert(1);
+            let rarity = if step.starts_with(farm.scenario.focus) { rarity / 10 } else { rarity };
             if !one_in(rarity * passes) {
                 return None;
             }

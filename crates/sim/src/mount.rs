@@ -51,7 +51,7 @@ pub async fn supervise(farm: Rc<Farm>, host: Host) {
 }
 
 impl Mount {
-    fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
+    pub fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
         let mount = Rc::new(Self {
             number: farm.mounts.borrow().len(),
             host,
@@ -142,6 +142,10 @@ impl Mount {
     /// The file system, from when it is mounted until the process ends.
     pub fn fs(&self) -> Option<Rc<Fs>> {
         self.fs.borrow().clone()
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.fs().is_some_and(|fs| self.host.now() < fs.cluster().lease_end())
     }
 
     pub fn is_member(&self) -> bool {

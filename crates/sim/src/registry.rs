@@ -17,23 +17,31 @@ pub struct Known {
     pub plot: Option<usize>,
 }
 
+struct Made {
+    kind: Kind,
+    plot: Option<usize>,
+    /// Once it has been seen.
+    id: Option<FileId>,
+}
+
 #[derive(Default)]
 pub struct Registry {
-    /// By serial: every file that anyone has tried to make, and its id if it has been seen.
-    made: RefCell<Vec<(Kind, Option<usize>, Option<FileId>)>>,
+    /// By serial: every file that anyone has tried to make.
+    made: RefCell<Vec<Made>>,
     aliases: RefCell<FxHashMap<FileId, Alias>>,
 }
 
 impl Registry {
     pub fn new_ident(&self, kind: Kind, plot: Option<usize>) -> Ident {
         let mut made = self.made.borrow_mut();
-        made.push((kind, plot, None));
+        made.push(Made { kind, plot, id: None });
         Ident { serial: made.len() as u32 - 1, kind }
     }
 
     pub fn regular_files(&self, plot: usize) -> Vec<Ident> {
         let made = self.made.borrow();
-        let found = (0..).zip(&*made).filter(|(_, made)| (made.0, made.1) == (Kind::Regular, Some(plot)));
+        let found =
+            (0..).zip(&*made).filter(|(_, made)| (made.kind, made.plot) == (Kind::Regular, Some(plot)));
         found.map(|(serial, _)| Ident { serial, kind: Kind::Regular }).collect()
     }
 
@@ -43,7 +51,9 @@ impl Registry {
 
     pub fn recognise(&self, attr: &Attr) -> Known {
         let mut made = self.made.borrow_mut();
-        let Some((kind, plot, id)) = made.get_mut(attr.uid as usize) else { panic!("nobody made {attr:?}") };
+        let Some(Made { kind, plot, id }) = made.get_mut(attr.uid as usize) else {
+            panic!("nobody made {attr:?}")
+        };
         let ident = Ident { serial: attr.uid, kind: *kind };
         assert_eq!(attr.kind, kind.real(), "{ident:?} has changed its kind");
         assert_eq!(*id.get_or_insert(attr.file), attr.file, "one call made {ident:?} twice");

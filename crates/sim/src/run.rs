@@ -101,7 +101,11 @@ async fn live(farm: &Rc<Farm>) {
     tracing::info!("the faults end");
     farm.calm();
     let is_idle = |mount: &&Rc<mount::Mount>| mount.is_member() && mount.clients.get() == 0;
-    let all_are_idle = || farm.running().iter().filter(is_idle).count() == farm.hosts.len();
+    let all_are_idle = || {
+        let mounts = farm.mounts.borrow();
+        let living = || mounts.iter().filter(|mount| !mount.has_ended());
+        living().count() == farm.hosts.len() && living().all(|mount| is_idle(&mount))
+    };
     farm.until("every node is mounted and every call has ended", all_are_idle).await;
 
     let files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {

@@ -11,6 +11,19 @@ use crate::faults::Blow;
 
 pub const MIB: u64 = 1 << 20;
 
+const FOCUSES: &[&str] = &[
+    "nothing",
+    "cluster.recover.",
+    "cluster.leave.",
+    "journal.replay.",
+    "journal.home.",
+    "journal.checkpoint.",
+    "locks.takeover.",
+    "fs.adopt.",
+    "fs.orphan.",
+    "fs.write_back.",
+];
+
 /// How much may go wrong. The milder the weather, the more is promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -52,6 +65,8 @@ pub struct Scenario {
     pub blows: Vec<(u64, Blow)>,
     /// The chance of a fault at the first pass of a failpoint is one in this; at the nth, n times less.
     pub failpoint_one_in: Option<u64>,
+    /// The failpoints that begin with this are struck ten times as often.
+    pub focus: &'static str,
     pub disk: Faults,
     pub network: Network,
     pub drift_ppm_max: u64,
@@ -81,7 +96,7 @@ impl Scenario {
             names: pick(&[1, 2, 3, 3, 5]),
             name_bytes: pick(&[8, 8, 120, 255]),
             fixed_names: weighted(&[(12, 0), (4, 12), (1, 60)]),
-            activities: client::draw_activities(is_hot, free_blocks.is_some_and(|blocks| blocks > 1000)),
+            activities: client::draw_activities(is_hot, free_blocks),
             rushes: between(4..=if nodes > 9 { 8 } else { 20 }),
             rush_length: pick(&[3, 6, 12]),
             rest_ms: pick(&[30, 600, 600, 1500]),
@@ -89,6 +104,7 @@ impl Scenario {
             blows: draw_blows(weather),
             failpoint_one_in: pick(&[None, Some(150), Some(60), Some(25)])
                 .filter(|_| weather != Weather::Outages),
+            focus: if is_hot && !one_in(3) { "fs.swap." } else { pick(FOCUSES) },
             disk: draw_disk(weather),
             network: Network {
                 latency_max: Duration::from_micros(pick(&[30, 120, 1000])),
@@ -127,7 +143,8 @@ fn draw_blows(weather: Weather) -> Vec<(u64, Blow)> {
         Weather::Outages => [&outages[..], &[(2, Blow::Unmount)]].concat(),
         Weather::Deaths => [&deaths[..], &[(2, Blow::BreakConnections), (1, Blow::KillAll)]].concat(),
         Weather::Storm => {
-            [&outages[..], &deaths, &others, &[(1, Blow::KillAll), (1, Blow::StepClock)]].concat()
+            [&outages[..], &deaths, &others, &[(1, Blow::KillAll), (1, Blow::StepClock), (1, Blow::Replace)]]
+                .concat()
         }
     });
     blows.push((1, if weather == Weather::Outages { Blow::BreakConnections } else { Blow::Kill }));

@@ -12,6 +12,8 @@ pub struct Budget {
     /// What no file had when the clients started.
     pub free_blocks: Cell<u64>,
     charged_blocks: Cell<u64>,
+    /// How many clients have begun the work that fills a ledger.
+    pub heavy_jobs: Cell<u64>,
     pub hogs: RefCell<Vec<Rc<Hog>>>,
 }
 

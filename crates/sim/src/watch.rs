@@ -70,7 +70,7 @@ impl Farm {
     pub fn holders(&self, lock: Lock) -> Vec<(usize, Mode)> {
         let mounts = self.mounts.borrow();
         let holders = mounts.iter().filter_map(|mount| {
-            let fs = mount.fs().filter(|fs| mount.host.now() < fs.cluster().lease_end())?;
+            let fs = mount.fs().filter(|_| mount.has_lease())?;
             Some((mount.number, mount.host.enter(|| fs.locks().holds(lock.key()))?))
         });
         let holders: Vec<_> = holders.collect();

@@ -208,6 +208,23 @@ impl Client {
         Some(())
     }
 
+    pub(super) async fn fsync(&mut self) -> Option<()> {
+        let open = self.any_open().await?;
+        let (span, ()) = self.look(open.known, "fsync", self.fs.fsync(&open.handle)).await?;
+        self.saw(span, Op::File(open.known.ident, File::Fsync));
+        self.saw(span, Op::Names(open.known.plot?, names::Op::Confirm(Some(open.known.ident))));
+        Some(())
+    }
+
+    pub(super) async fn fsync_directory(&self) -> Option<()> {
+        let dir = self.any_dir();
+        let (span, ()) = self.look(dir, "fsync", self.fs.fsync_directory(dir.id)).await?;
+        for plot in dir.plot.map_or(0..self.farm.scenario.plots, |plot| plot..plot + 1) {
+            self.saw(span, Op::Names(plot, names::Op::Fsync(dir.ident)));
+        }
+        Some(())
+    }
+
     pub(super) async fn read(&mut self) -> Option<()> {
         let open = self.any_open().await?;
         let (offset, length) = if one_in(2) { (0, 64 << 10) } else { (any_offset(), any_length()) };

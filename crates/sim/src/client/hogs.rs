@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use allmend_fs::{Allocate, Error, FileKind, IfExists, NewFile};
+use allmend_fs::{Allocate, Error, FileKind, IfExists, NewFile, SetAttr, WriteAt};
 
 use super::Client;
 use crate::dice::{between, one_in, pick_any};
@@ -11,6 +11,10 @@ use crate::space::Hog;
 
 /// What a hog needs for its inode, its name and its tree.
 const OVERHEAD_BLOCKS: u64 = 32;
+
+/// About how many the smallest ledger has. Orphans may take a quarter, and extents half.
+const LEDGER_CELLS: u64 = 12_000;
+const HEAVY_JOBS_MAX: u64 = 2;
 
 impl Client {
     pub(super) async fn statfs(&self) -> Option<()> {
@@ -58,6 +62,47 @@ impl Client {
         let hogs = self.farm.budget.hogs.borrow().clone();
         self.unlink_hog(&*pick_any(hogs.into_iter().filter(|hog| !hog.is_unlinked.get() && is_settled(hog)))?)
             .await
+    }
+
+    pub(super) async fn churn(&self) -> Option<()> {
+        let (name, yard) = (self.begin_heavy_job()?, self.farm.layout().yard);
+        let churn = async {
+            for _ in 0..LEDGER_CELLS / 3 {
+                self.fs.make(yard, name.as_bytes(), NewFile::of(FileKind::Regular, 0)).await?;
+                self.fs.unlink(yard, name.as_bytes()).await?;
+            }
+            Ok(())
+        };
+        unless_full(self.call("churn", churn).await?.1)
+    }
+
+    /// Two files grow in turn, so that their blocks alternate. Then one is emptied, and written again.
+    pub(super) async fn shred(&self) -> Option<()> {
+        let (name, yard) = (self.begin_heavy_job()?, self.farm.layout().yard);
+        let shred = async {
+            let mut files = Vec::new();
+            for name in [format!("{name}a"), format!("{name}b")] {
+                let new = NewFile::of(FileKind::Regular, 0);
+                files.push(self.fs.create(yard, name.as_bytes(), new, IfExists::Fail).await?.1);
+            }
+            for (block, file) in (0..LEDGER_CELLS * 3 / 2).zip(files.iter().cycle()) {
+                self.fs.allocate(file, Allocate::Reserve { keep_size: true }, block * 4096, 4096).await?;
+            }
+            self.fs.setattr(files[0].file(), SetAttr { size: Some(0), ..SetAttr::default() }).await?;
+            self.fs.write(&files[0], WriteAt::Offset(8192), b"x", false).await?;
+            self.fs.unlink(yard, format!("{name}b").as_bytes()).await
+        };
+        unless_full(self.call("shred", shred).await?.1)
+    }
+
+    /// A name for its files, unless the seed has had enough of such jobs.
+    fn begin_heavy_job(&self) -> Option<String> {
+        let budget = &self.farm.budget;
+        budget.heavy_jobs.update(|jobs| jobs + 1);
+        (budget.heavy_jobs.get() <= HEAVY_JOBS_MAX).then(|| {
+            budget.charge(LEDGER_CELLS * 2);
+            format!("hog-{}", budget.heavy_jobs.get())
+        })
     }
 
     async fn unlink_hog(&self, hog: &Hog) -> Option<()> {

@@ -1,5 +1,6 @@
 //! A program on a node, making random calls and recording what it asked and what it was told.
 
+mod advisory;
 mod audit;
 mod call;
 mod files;
@@ -11,12 +12,16 @@ use std::rc::Rc;
 use allmend_env::{sleep, yield_now};
 use allmend_fs::{Fs, Handle};
 
+pub use self::advisory::Tenure;
 use crate::dice::{self, below, one_in};
 use crate::farm::Farm;
 use crate::mount::Mount;
 use crate::registry::Known;
 
 const OPEN_FILES_MAX: usize = 3;
+
+/// How seldom a seed has the work that fills a ledger, which costs as much as many seeds.
+const HEAVY_ONE_IN: u64 = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Activity {
@@ -45,14 +50,20 @@ pub enum Activity {
     Allocate,
     Seek,
     Flush,
+    Fsync,
+    Lock,
 
     Statfs,
     Hog,
     Reap,
+    /// Deletes more files at once than a ledger can list.
+    Churn,
+    /// Frees more extents at once than a ledger can hold.
+    Shred,
 }
 
 /// With `is_hot`, most of the work is on names.
-pub fn draw_activities(is_hot: bool, has_hogs: bool) -> Vec<(u64, Activity)> {
+pub fn draw_activities(is_hot: bool, free_blocks: Option<u64>) -> Vec<(u64, Activity)> {
     use Activity::*;
     let names = [
         (10, Lookup),
@@ -67,10 +78,14 @@ pub fn draw_activities(is_hot: bool, has_hogs: bool) -> Vec<(u64, Activity)> {
     let names =
         names.into_iter().chain([(4, Publish)]).map(|(weight, it)| (weight * if is_hot { 8 } else { 1 }, it));
     let files = [(6, Getattr), (4, Setattr), (6, Xattr), (6, Open), (5, Close), (16, Read), (24, Write)];
-    let others = [(6, Truncate), (4, Allocate), (2, Seek), (4, Flush), (2, Sync), (1, Statfs)];
+    let others =
+        [(6, Truncate), (4, Allocate), (2, Seek), (3, Flush), (3, Fsync), (3, Lock), (2, Sync), (1, Statfs)];
     let mut activities = dice::skewed(&names.chain(files).chain(others).collect::<Vec<_>>());
     activities.extend([(3, Create), (3, Lookup), (u64::from(!is_hot && one_in(6)), Scatter)]);
-    if has_hogs {
+    if free_blocks.is_none() && one_in(HEAVY_ONE_IN) {
+        activities.push((8, dice::pick(&[Churn, Shred])));
+    }
+    if free_blocks.is_some_and(|blocks| blocks > 1000) {
         let weight = activities.iter().map(|(weight, _)| weight).sum::<u64>() / 12;
         activities.extend([(weight, Hog), (weight * 2, Reap)]);
     }
@@ -150,8 +165,13 @@ impl Client {
                 let open = self.any_open().await?;
                 self.flush(&open).await
             }
+            Activity::Fsync if one_in(2) => self.fsync_directory().await,
+            Activity::Fsync => self.fsync().await,
+            Activity::Lock => self.lock().await,
             Activity::Statfs => self.statfs().await,
             Activity::Hog => self.hog().await,
+            Activity::Churn => self.churn().await,
+            Activity::Shred => self.shred().await,
             Activity::Reap => self.reap().await,
         }
     }

@@ -51,6 +51,7 @@ pub enum Op {
     /// It has been deleted, and so nothing can be done to it ever after.
     SeesGone,
     Confirm,
+    Fsync,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +83,7 @@ impl State for File {
     fn role(op: &Op, outcome: &Outcome) -> Role {
         match (op, outcome) {
             (Op::Confirm, _) => Role::Confirmation,
+            (Op::Fsync, _) => Role::Fsync,
             (Op::SeesAttr { .. } | Op::SeesBytes { .. } | Op::SeesSeek(..) | Op::SeesGone, _) => {
                 Role::Observation
             }

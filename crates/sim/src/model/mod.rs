@@ -85,8 +85,10 @@ pub enum Role {
     Change,
     /// It only tells of the state, so the first moment that agrees with it is as good as any.
     Observation,
-    /// A `close` or a sync.
+    /// A `close` or a sync, which covers what its own node did.
     Confirmation,
+    /// An `fsync`, which covers what any node did.
+    Fsync,
 }
 
 /// The state of one subject.

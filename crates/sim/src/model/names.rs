@@ -33,6 +33,8 @@ pub enum Op {
     SeesParent(Ident, Alias),
     /// Of the names that lead to one file, or of all.
     Confirm(Option<Ident>),
+    /// Of the names in one directory.
+    Fsync(Ident),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -44,6 +46,7 @@ impl State for Names {
     fn role(op: &Op, outcome: &Outcome) -> Role {
         match (op, outcome) {
             (Op::Confirm(_), _) => Role::Confirmation,
+            (Op::Fsync(_), _) => Role::Fsync,
             (Op::Sees(..) | Op::SeesIrregular(_) | Op::SeesLinks(..) | Op::SeesParent(..), _) => {
                 Role::Observation
             }
@@ -84,12 +87,16 @@ impl State for Names {
             ),
             Op::SeesLinks(file, links) => Step::same_if(self.links(*file) == *links),
             Op::SeesParent(dir, seen) => Step::same_if(self.parent(*dir).is_some_and(|it| seen.may_be(it))),
-            Op::Confirm(_) => Step::Same,
+            Op::Confirm(_) | Op::Fsync(_) => Step::Same,
         }
     }
 
     fn upholds(&self, seen: &Self, op: &Op) -> bool {
-        let Op::Confirm(Some(file)) = op else { return self == seen };
+        let file = match op {
+            Op::Confirm(Some(file)) => file,
+            Op::Fsync(dir) => return self.entries(*dir).eq(seen.entries(*dir)),
+            _ => return self == seen,
+        };
         let leads_to_file = |target: Ident| {
             target == *file || seen.names_of(*file).any(|name| seen.is_within(name.dir, target))
         };
@@ -145,6 +152,10 @@ impl Names {
 
     fn get(&self, name: &Name) -> Option<Ident> {
         self.0.get(name).copied()
+    }
+
+    fn entries(&self, dir: Ident) -> impl Iterator<Item = (&Name, &Ident)> {
+        self.0.iter().filter(move |(name, _)| name.dir == dir)
     }
 
     fn names_of(&self, file: Ident) -> impl Iterator<Item = &Name> {

@@ -133,6 +133,7 @@ impl<S: State> Search<'_, S> {
         match (S::role(call.op, call.outcome), world.view(call.mount)) {
             (Role::Change, _) => false,
             (Role::Confirmation, view) => view.is_none_or(|view| world.kept.upholds(view, call.op)),
+            (Role::Fsync, _) => world.views.iter().all(|(_, view)| world.kept.upholds(view, call.op)),
             (Role::Observation, Some(view)) => agrees(view),
             (Role::Observation, None) => {
                 agrees(&world.kept) && world.views.iter().all(|view| agrees(&view.1))
@@ -149,7 +150,7 @@ impl<S: State> Search<'_, S> {
         let mut next = world.clone();
         next.open.retain(|open| *open != index);
         match choice / count {
-            _ if S::role(call.op, call.outcome) == Role::Confirmation => return None,
+            _ if matches!(S::role(call.op, call.outcome), Role::Confirmation | Role::Fsync) => return None,
             0 if self.loses_in_order && world.view(call.mount).is_some() => return None,
             0 => next.keep(call)?,
             1 if call.is_losable && call.buried.is_some() => next.doom(call)?,

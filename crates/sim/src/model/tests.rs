@@ -1,1 +1,125 @@
+//! That the search passes the histories that the documents allow, and no others.
 
+use allmend_fs::Rename;
+
+use super::contents::{Noise, Seen};
+use super::file::{self, File};
+use super::names::{self, Alias, Name, Names};
+use super::search::{Call, Tick, check};
+use super::{Ident, Kind, Outcome, State};
+
+/// The mount that dies, and when it is known to be recovered.
+const DYING: usize = 0;
+const BURIAL: Tick = 100;
+const LIVING: usize = 1;
+
+const FILE: Ident = Ident { serial: 1, kind: Kind::Regular };
+const A: Name = Name { dir: Ident { serial: 0, kind: Kind::Common }, number: 0 };
+const B: Name = Name { number: 1, ..A };
+
+const OLD: Noise = Noise { from: 1000, length: 1024 };
+const NEW: Noise = Noise { from: 5000, length: 1024 };
+
+/// Each call is its mount, when it began, when it ended unless that is zero, and what it was.
+fn is_allowed<S: State>(history: &[(usize, Tick, Tick, S::Op)]) -> bool {
+    let calls = history.iter().map(|(mount, began, ended, op)| Call {
+        op,
+        outcome: if *ended == 0 { &Outcome::Unanswered } else { &Outcome::Done },
+        mount: *mount,
+        began: *began,
+        ended: Some(*ended).filter(|ended| *ended != 0),
+        buried: (*mount == DYING).then_some(BURIAL),
+        is_losable: true,
+    });
+    check::<S>(&calls.collect::<Vec<_>>(), |_| String::new()).is_ok()
+}
+
+fn sees(mount: usize, at: Tick, name: Name, exists: bool) -> (usize, Tick, Tick, names::Op) {
+    (mount, at, at + 1, names::Op::Sees(name, exists.then(Alias::default)))
+}
+
+fn made(mount: usize, ended: Tick) -> (usize, Tick, Tick, names::Op) {
+    (mount, 1, ended, names::Op::Make(A, FILE))
+}
+
+fn reads(at: Tick, sectors: [Noise; 2]) -> (usize, Tick, Tick, file::Op) {
+    let seen = Seen([&sectors[0].bytes()[..512], &sectors[1].bytes()[512..]].concat().into());
+    (LIVING, at, at + 1, file::Op::SeesBytes { offset: 0, asked: 4096, seen })
+}
+
+#[test]
+fn a_call_that_overlaps_a_change_sees_either_state_but_never_goes_back() {
+    let history = |first, second| [made(LIVING, 20), sees(2, 5, A, first), sees(3, 10, A, second)];
+    assert!(is_allowed::<Names>(&history(false, true)));
+    assert!(!is_allowed::<Names>(&history(true, false)));
+}
+
+#[test]
+fn a_change_may_vanish_with_its_node_and_not_before() {
+    assert!(is_allowed::<Names>(&[made(DYING, 2), sees(DYING, 5, A, true), sees(LIVING, 110, A, false)]));
+    assert!(!is_allowed::<Names>(&[made(DYING, 2), sees(LIVING, 10, A, false)]));
+    assert!(!is_allowed::<Names>(&[made(2, 2), sees(LIVING, 110, A, false)]));
+}
+
+#[test]
+fn a_change_that_was_seen_elsewhere_or_confirmed_may_not_vanish() {
+    assert!(!is_allowed::<Names>(&[made(DYING, 2), sees(LIVING, 5, A, true), sees(LIVING, 110, A, false)]));
+    let closes =
+        |file| [made(DYING, 2), (DYING, 5, 6, names::Op::Confirm(file)), sees(LIVING, 110, A, false)];
+    assert!(!is_allowed::<Names>(&closes(Some(FILE))));
+    assert!(!is_allowed::<Names>(&closes(None)));
+    assert!(is_allowed::<Names>(&closes(Some(Ident { serial: 2, ..FILE }))));
+}
+
+#[test]
+fn an_unanswered_rename_is_whole_or_absent_by_the_time_of_the_recovery() {
+    let history = |(a, b), later_b| {
+        let rename = (DYING, 5, 0, names::Op::Rename(A, B, Rename::Replace));
+        [
+            made(LIVING, 2),
+            rename,
+            sees(LIVING, 110, A, a),
+            sees(LIVING, 120, B, b),
+            sees(LIVING, 130, B, later_b),
+        ]
+    };
+    assert!(is_allowed::<Names>(&history((true, false), false)));
+    assert!(is_allowed::<Names>(&history((false, true), true)));
+    assert!(!is_allowed::<Names>(&history((false, false), false)));
+    assert!(!is_allowed::<Names>(&history((true, false), true)));
+}
+
+#[test]
+fn an_fsync_covers_another_nodes_change_and_a_close_does_not() {
+    let history = |op| [made(DYING, 2), (LIVING, 5, 6, op), sees(LIVING, 110, A, false)];
+    assert!(is_allowed::<Names>(&history(names::Op::Confirm(None))));
+    assert!(!is_allowed::<Names>(&history(names::Op::Fsync(A.dir))));
+}
+
+#[test]
+fn a_recovered_node_gives_no_answer() {
+    assert!(!is_allowed::<Names>(&[sees(DYING, 110, A, false)]));
+}
+
+#[test]
+fn a_lost_overwrite_may_be_torn_but_stays_as_it_was_first_read() {
+    let history = |first, second| {
+        let writes = [(LIVING, 1, 2, file::Op::Write(0, OLD)), (DYING, 5, 6, file::Op::Write(0, NEW))];
+        [&writes[..], &[reads(110, first), reads(120, second)]].concat()
+    };
+    assert!(is_allowed::<File>(&history([NEW, OLD], [NEW, OLD])));
+    assert!(!is_allowed::<File>(&history([NEW, OLD], [OLD, OLD])));
+    assert!(!is_allowed::<File>(&history([NEW, Noise { from: 9000, ..OLD }], [NEW, OLD])));
+}
+
+#[test]
+fn a_lost_append_is_never_torn() {
+    let append = (DYING, 5, 6, file::Op::Append(Some(0), NEW));
+    let read = |bytes: Vec<u8>| {
+        (LIVING, 110, 111, file::Op::SeesBytes { offset: 0, asked: 4096, seen: Seen(bytes.into()) })
+    };
+    assert!(is_allowed::<File>(&[append.clone(), read(Vec::new())]));
+    assert!(is_allowed::<File>(&[append.clone(), read(NEW.bytes().into())]));
+    assert!(!is_allowed::<File>(&[append.clone(), read(NEW.bytes()[..512].into())]));
+    assert!(!is_allowed::<File>(&[append, read(vec![0; 1024])]));
+}
