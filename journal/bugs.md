@@ -34,10 +34,10 @@ What it was, what found it, and why earlier tests had not.
 - **File system: an unlink or rename kept its files locked while it asked a silent holder about their names,** so files that the dead node never touched waited for its recovery. Found by review; the holders' tests had no third node. A holder that falls silent in the swap itself still holds those files up, since their names are then in doubt. Test: `a_change_that_waits_for_a_silent_holder_keeps_no_file_locked`.
 - **File system: writes could stay undurable for as long as another node's recovery.** The timed write-back goes in rounds, and a round waited for a buffered file whose unlink was waiting for a silent holder. Found by review; it takes two failures, the second within the first's recovery. Test: `writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder`.
 - **File system: on a full volume, writes waited for over 30 s.** Each call that starved queued for the one lock to call in space, and then made at least two rounds of every node for a verdict of its own. Found by `torture` with 16 nodes; the simulator's full volumes have few nodes and short queues. Test: `a_whole_farm_that_starves_is_refused_in_good_time`, which counts the rounds.
-- **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; it takes a far higher rate of flips than the campaigns draw. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.
 - **File system: `close` returned success on a fenced node whose buffered write was lost.** It ignored a failure to lock the file, and an empty journal is durable at once. `sync` did the same by a second path, found 10,000 seeds later. Found by the whole-cluster simulation; earlier tests killed nodes, and never resumed one with a dirty buffer. Test: `a_close_on_a_fenced_node_does_not_confirm_a_buffered_write`.
 - **File system: a holder's own callers saw another node's change before it was durable,** so a crash of both took back what had been read. Found by the simulation, once in 20,000 seeds; the holders' tests killed one side only. Test: `a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo`.
 - **File system: `sync` and unmount failed with `ESTALE`** when the sweep deleted an unlinked file whose buffer they were waiting for. Found by the simulation; it needs a write to an orphan just before its grace ends. Test: `a_sync_does_not_mind_that_a_buffered_file_is_deleted_under_it`.
 - **File system: a large request got `ENOSPC` with most of its space free.** The pool's tending gave back, as surplus, what the request had just gathered; and a call-in did not wait for a trade that was under way. Found by the simulation; earlier tests asked for 1 MiB at a time. Test: `one_preallocation_can_take_nearly_all_of_a_shared_volume`.
 - **File system: a call-in left out what buffers had reserved for the worst case.** Found by the simulation's last step, which fills the volume and asks `fsck`; earlier tests closed every file first. Test: `what_another_nodes_buffer_reserved_for_the_worst_case_is_called_in`.
 - **Locks: a pin whose release died with its keeper held an orphan's space until the next audit,** a second later, and a writer got `ENOSPC` meanwhile. A listed pin's node is now asked. Found by the simulation; to the locks' own tests a late "no" is allowed. Test: `a_pin_whose_release_died_with_its_keeper_withholds_no_space`.
+- **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; the simulator's campaigns flip no bits, since file data has no checksum. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.
