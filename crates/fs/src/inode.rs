@@ -49,6 +49,8 @@ pub(crate) struct Inode {
     pub swapped_until: Cell<Instant>,
     /// The last node to have it changed here, the version that made, and how many it has made in a row.
     pub swapper: Cell<Option<(NodeId, u64, u32)>>,
+    /// How many questions other nodes have asked about it since it last changed.
+    pub questions: Cell<u32>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -69,6 +71,7 @@ impl Inode {
             is_cached_above: Cell::new(false),
             swapped_until: Cell::new(Instant::ZERO),
             swapper: Cell::new(None),
+            questions: Cell::new(0),
             evicted: Cell::new(false),
         })
     }
@@ -80,6 +83,7 @@ impl Inode {
 
     pub fn set_block(&self, block: Block) {
         self.block.replace(block);
+        self.questions.set(0);
     }
 
     /// The attributes as of the last transaction.

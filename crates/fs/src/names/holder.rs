@@ -32,6 +32,9 @@ const DEMAND: Duration = Duration::from_millis(20);
 /// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
 pub const LULL: Duration = Duration::from_millis(250);
 
+/// Or when it is asked this much between two changes, which costs as much as giving everyone a copy.
+const QUESTIONS_MAX: u32 = 128;
+
 /// After being sent on this often, a node insists on the lock.
 const REDIRECTS_MAX: u32 = 4;
 
@@ -214,7 +217,8 @@ impl Fs {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
             let answer = question.answer(&fs, &locked).await.ok();
-            if answer.is_none() || locked.unchanged_for() > LULL {
+            locked.questions.update(|questions| questions + 1);
+            if answer.is_none() || locked.unchanged_for() > LULL || locked.questions.get() > QUESTIONS_MAX {
                 locked.guard().set_sticky(false);
             }
             let lsn = locked.last_change.get();
