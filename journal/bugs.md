@@ -41,3 +41,5 @@ What it was, what found it, and why earlier tests had not.
 - **File system: a call-in left out what buffers had reserved for the worst case.** Found by the simulation's last step, which fills the volume and asks `fsck`; earlier tests closed every file first. Test: `what_another_nodes_buffer_reserved_for_the_worst_case_is_called_in`.
 - **Locks: a pin whose release died with its keeper held an orphan's space until the next audit,** a second later, and a writer got `ENOSPC` meanwhile. A listed pin's node is now asked. Found by the simulation; to the locks' own tests a late "no" is allowed. Test: `a_pin_whose_release_died_with_its_keeper_withholds_no_space`.
 - **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; the simulator's campaigns flip no bits, since file data has no checksum. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.
+- **File system: a large preallocation hung for good on a fragmented volume.** It reserved more single blocks than the ledger may list, then waited for room that only giving them back could make. Found by the simulation, once in 7,000 seeds, after it learned to fill a ledger; no earlier test had thousands of free extents. Test: `a_large_preallocation_gets_through_free_space_in_single_blocks`.
+- **File system: one file that waited on a dead node kept all later buffers from being written back,** so a write over a second old was lost with its node. Found by the simulation, once in 30,000 seeds; it needs deaths on both sides of that second. Test: `a_file_that_is_held_up_keeps_no_other_from_becoming_durable`.

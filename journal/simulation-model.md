@@ -36,6 +36,7 @@ The first 300 seeds found three bugs; see `bugs.md`. The planted bugs are caught
   attributes are now one answer, dropped whole.
 - A `create` with `O_TRUNC` was thought to reach only files that existed when it began.
 - The last total crash undid unsynced work, so `fsck` found fewer files, or more space, than the clients had. They now sync first.
+- The last read-back began while a dead node was still being recovered, and gave up on lookups without attributes. It now waits for that.
 
 **Pinned seeds were a wrong guess.** Any change to any crate gives every seed another meaning, within minutes. Each bug has a
 test of a few steps instead (`crates/fs/tests/fs/hindsight.rs`).

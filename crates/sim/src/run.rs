@@ -100,13 +100,16 @@ async fn live(farm: &Rc<Farm>) {
     farm.storm().await;
     tracing::info!("the faults end");
     farm.calm();
-    let is_idle = |mount: &&Rc<mount::Mount>| mount.is_member() && mount.clients.get() == 0;
+    let is_idle = |mount: &&Rc<mount::Mount>| {
+        let sees_no_dead = |fs: Rc<allmend_fs::Fs>| fs.cluster().view().members.len() == farm.hosts.len();
+        mount.is_member() && mount.clients.get() == 0 && mount.fs().is_some_and(sees_no_dead)
+    };
     let all_are_idle = || {
         let mounts = farm.mounts.borrow();
         let living = || mounts.iter().filter(|mount| !mount.has_ended());
         living().count() == farm.hosts.len() && living().all(|mount| is_idle(&mount))
     };
-    farm.until("every node is mounted and every call has ended", all_are_idle).await;
+    farm.until("every node is mounted, the dead are recovered and every call has ended", all_are_idle).await;
 
     let files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
         Client::new(&farm, &mount, &fs).read_everything().await

@@ -4,7 +4,7 @@
 //! blocks, zero past the file's size, and the space that writing them back can take at worst.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use allmend_env::{self as env, Instant};
@@ -37,6 +37,8 @@ pub(crate) struct Buffered {
     pub new_blocks: Cell<u64>,
     /// When each was started, oldest first. Most have been written back before their turn comes.
     pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
+    /// Those whose turn has come, until they have been written back.
+    pub(super) due: RefCell<BTreeSet<(Instant, FileId)>>,
     /// Set once one was lost because this node had been fenced.
     pub(super) met_fence: Cell<bool>,
     pub(super) stirred: Notify,

@@ -104,7 +104,9 @@ impl Fs {
             return Ok(None);
         }
         let hole_end = next.map_or(end, |next| next.index.min(end));
-        let claim = space.claim_run((hole_end - index).min(STEP_BLOCKS), None)?;
+        // Each block that is gathered may take a cell of the ledger, and cannot be given back while it is reserved.
+        let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
+        let claim = space.claim_run(blocks, None)?;
         let mapping = Mapping { index, extent: claim.extent(), written: false };
         edit.take(claim);
         edit.map(mapping).await?;

@@ -42,7 +42,9 @@ impl Fs {
 
     /// Empties every buffer, which also ends its reservation for the worst case.
     pub(crate) async fn write_back_all(&self) -> Result<()> {
-        let files: Vec<_> = self.buffered.started.borrow().iter().map(|(_, file)| *file).collect();
+        let (due, started) = (&self.buffered.due, &self.buffered.started);
+        let files: Vec<_> =
+            due.borrow().iter().chain(started.borrow().iter()).map(|(_, file)| *file).collect();
         join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await.into_iter().collect()
     }
 
@@ -55,25 +57,29 @@ impl Fs {
             };
             env::sleep_until(since + BUFFERED_MAX).await;
             // Those that are halfway there go too, which keeps the rounds few.
-            let is_due = |since: env::Instant| since.elapsed() >= BUFFERED_MAX / 2;
-            let due: Vec<_> = self
-                .buffered
-                .started
-                .borrow()
-                .iter()
-                .copied()
-                .take_while(|(since, _)| is_due(*since))
-                .collect();
-            join_all(due.iter().map(|(_, file)| self.write_back_if_buffered(*file))).await;
-            self.buffered.started.borrow_mut().drain(..due.len());
+            let is_due = |(since, _): &mut (env::Instant, FileId)| since.elapsed() >= BUFFERED_MAX / 2;
+            let mut started = self.buffered.started.borrow_mut();
+            while let Some(due @ (_, file)) = started.pop_front_if(is_due) {
+                // Each goes apart, since a file's guard may be with a call that waits on a dead node.
+                if self.has_unwritten(file) && self.buffered.due.borrow_mut().insert(due) {
+                    let fs = self.clone();
+                    env::spawn(async move {
+                        fs.write_back_if_buffered(file).await.ok();
+                        fs.buffered.due.borrow_mut().remove(&due);
+                    });
+                }
+            }
         }
+    }
+
+    fn has_unwritten(&self, file: FileId) -> bool {
+        self.inodes.borrow().get(&file).is_some_and(|inode| inode.has_unwritten())
     }
 
     /// Also waits for a write-back of `file` that is under way. With neither, the file's lock is
     /// left where it is.
     pub(super) async fn write_back_if_buffered(&self, file: FileId) -> Result<()> {
-        let is_busy = self.inodes.borrow().get(&file).is_some_and(|inode| inode.has_unwritten());
-        if !is_busy {
+        if !self.has_unwritten(file) {
             return Ok(());
         }
         match self.written_back(file).await {

@@ -56,8 +56,9 @@ impl Fs {
     ) -> Result<T> {
         let space = Reservation::empty(&self.pool);
         let mut wanted = 0;
+        // Only once: making room means giving blocks back, which a reservation would stand in the way of.
+        self.room_to_free().await?;
         loop {
-            self.room_to_free().await?;
             match attempt(&space).await {
                 Err(Error::NoSpace) if space.refused_blocks() > 0 => {}
                 other => return other,

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::sim;
+use allmend_env::sim::{self, Fault};
 use allmend_env::{self as env, sleep};
 use allmend_fs::{Allocate, FileId, Fs, Handle, KernelCache, Result, WriteAt};
 use futures::FutureExt;
@@ -166,5 +166,44 @@ fn a_pin_whose_release_died_with_its_keeper_withholds_no_space() {
         remover
             .run(async |fs| drop(reserve(fs, "all", fs.statfs().await.unwrap().blocks - 64).await.unwrap()))
             .await;
+    });
+}
+
+#[test]
+fn a_large_preallocation_gets_through_free_space_in_single_blocks() {
+    on_volume(256 * MIB, async |rig| {
+        let shred = rig.mount().await.run(async |fs| {
+            let files = [reserve(fs, "a", 1).await.unwrap(), reserve(fs, "b", 1).await.unwrap()];
+            for (block, file) in (1..40_000).zip(files.iter().cycle()) {
+                fs.allocate(file, Allocate::Reserve { keep_size: true }, block * BLOCK, BLOCK).await.unwrap();
+            }
+            drop(files);
+            fs.unlink(fs.root(), b"a").await.unwrap();
+            sleep(ms(5000)).await;
+            drop(reserve(fs, "all", fs.statfs().await.unwrap().free_blocks - 500).await.unwrap());
+        });
+        shred.await;
+    });
+}
+
+#[test]
+fn a_file_that_is_held_up_keeps_no_other_from_becoming_durable() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, reader) = (rig.mount().await, rig.mount().await);
+        let is_first = Cell::new(true);
+        sim::on_failpoint(move |_, step| {
+            (step == "fs.write_back.before_data" && is_first.take()).then_some(Fault::Delay(ms(5000)))
+        });
+        let write = writer.run(async |fs| {
+            for name in ["slow", "other"] {
+                let handle = create(fs, fs.root(), name).await.unwrap();
+                fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+                sleep(ms(1000)).await;
+            }
+        });
+        write.await;
+        rig.kill(&writer);
+        let read = reader.run(async |fs| contents(fs, find(fs, fs.root(), "other").await.unwrap()).await);
+        assert_eq!(read.await, noise(0, 9000));
     });
 }
