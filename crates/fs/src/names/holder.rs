@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::make::Heritage;
-use crate::inode::{Inode, Shared};
+use crate::inode::{Exclusive, Inode, Shared};
 use crate::{Fs, Lock, Result};
 
 /// A directory is in demand if a node has to fetch its lock to change it this soon after the last change.
@@ -36,7 +36,7 @@ pub const LULL: Duration = Duration::from_millis(250);
 const QUESTIONS_MAX: u32 = 128;
 
 /// After being sent on this often, a node insists on the lock.
-const REDIRECTS_MAX: u32 = 4;
+pub(super) const REDIRECTS_MAX: u32 = 8;
 
 /// The holders that this node has heard of.
 pub(crate) struct Holders(RefCell<LruCache<FileId, Holder, FxBuildHasher>>);
@@ -177,22 +177,20 @@ impl Fs {
         if let Some(guard) = self.locks.lock_cached(key, mode) {
             return Ok(Reach::Here(guard));
         }
-        if redirects >= REDIRECTS_MAX {
-            return Ok(Reach::Here(self.locks.lock(key, mode).await?));
-        }
-        if let Some(holder) = self.holders.get(dir).filter(|_| self.locks.holds(key).is_none()) {
+        let insists = redirects >= REDIRECTS_MAX;
+        if let Some(holder) = self.holders.get(dir).filter(|_| !insists && self.locks.holds(key).is_none()) {
             return Ok(Reach::There(holder.node));
         }
-        let was_here = self.locks.holds(key) == Some(Mode::Exclusive);
-        match self.locks.lock_or_holder(key, mode).await? {
+        let was_here = self.is_here(dir);
+        let taken = match insists {
+            true => Ok(self.locks.lock(key, mode).await?),
+            false => self.locks.lock_or_holder(key, mode).await?,
+        };
+        match taken {
             Ok(guard) if mode == Mode::Shared || was_here => Ok(Reach::Here(guard)),
             Ok(guard) => {
                 let locked = self.load_exclusive(dir, guard).await?;
-                if locked.unchanged_for() < DEMAND && locked.expect_directory().is_ok() {
-                    env::reached("a directory got a holder");
-                    self.counters.holderships.update(|count| count + 1);
-                    locked.guard().set_sticky(true);
-                }
+                self.hold_if_in_demand(&locked);
                 Ok(Reach::Here(locked.into_guard()))
             }
             Err(node) => {
@@ -200,6 +198,19 @@ impl Fs {
                 Ok(Reach::There(node))
             }
         }
+    }
+
+    /// For a directory whose lock has just been fetched in order to change it.
+    pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
+        if dir.unchanged_for() < DEMAND && dir.expect_directory().is_ok() {
+            env::reached("a directory got a holder");
+            self.counters.holderships.update(|count| count + 1);
+            dir.guard().set_sticky(true);
+        }
+    }
+
+    pub(super) fn is_here(&self, dir: FileId) -> bool {
+        self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive)
     }
 
     /// The lock of `dir`, for another node's request, if this node is its holder.

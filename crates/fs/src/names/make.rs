@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::afar::RACES_MAX;
 use super::entries::{Target, check_name};
-use super::holder::{Question, Reach};
+use super::holder::{Question, REDIRECTS_MAX, Reach};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
@@ -123,10 +123,8 @@ impl Fs {
         let make = self.with_space(async |space| {
             let mut races = if new.kind == FileKind::Directory { RACES_MAX } else { 0 };
             let parent = loop {
-                if races == RACES_MAX {
-                    break self.exclusive(dir).await?;
-                }
-                if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, 0).await? {
+                let redirects = if races == RACES_MAX { REDIRECTS_MAX } else { 0 };
+                if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
                     break self.load_exclusive(dir, guard).await?;
                 }
                 if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {

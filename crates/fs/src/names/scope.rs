@@ -77,11 +77,15 @@ impl Fs {
                 dirs.chain(locks_of(guesses)).map(|lock| (lock.key(), Mode::Exclusive)).collect();
             keys.sort_unstable_by_key(|(key, _)| *key);
             keys.dedup();
+            let were_here = names.map(|(dir, _)| self.is_here(dir));
             let guards = self.locks.lock_all(&keys).await?;
             let mut scope = Scope { targets: [None; N], inodes: Vec::new(), guards };
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 self.load_into(&mut scope, dir).await?;
                 scope.inode(dir).expect_directory()?;
+                if !were_here[index] {
+                    self.hold_if_in_demand(scope.inode(dir));
+                }
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
             let is_complete = self.complete(&mut scope).await?;

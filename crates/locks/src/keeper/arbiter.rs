@@ -22,6 +22,9 @@ use crate::message::{
 use crate::placement::Placement;
 use crate::post::Post;
 
+/// How often a request lets a later one go first.
+const PASSED_MAX: u8 = 8;
+
 pub(crate) struct Arbiter {
     pub epoch: Epoch,
     queues: FxHashMap<Key, Queue>,
@@ -36,10 +39,27 @@ struct Queue {
     sticky: Option<NodeId>,
 }
 
+impl Queue {
+    /// A request that insists goes ahead of those that would be content with a sticky holder. It may
+    /// well become one, and then they are all answered at once; behind them, it would keep each of
+    /// them from sticking, and the queue would never drain.
+    fn join(&mut self, waiter: Waiter) {
+        let yields = |other: &&mut Waiter| {
+            waiter.request.urge == Urge::Always
+                && other.request.urge == Urge::UnlessSticky
+                && other.passed < PASSED_MAX
+        };
+        let passed = self.waiters.iter_mut().rev().take_while(yields).map(|other| other.passed += 1).count();
+        self.waiters.insert(self.waiters.len() - passed, waiter);
+    }
+}
+
 struct Waiter {
     node: NodeId,
     request: Request,
     stalled: bool,
+    /// How many later requests have gone ahead of it.
+    passed: u8,
 }
 
 impl Waiter {
@@ -155,9 +175,9 @@ impl Lock<'_> {
                 self.replica.tell(self.post, creator, self.key, news);
             }
         }
-        let waiter = Waiter { node, request, stalled: false };
+        let waiter = Waiter { node, request, stalled: false, passed: 0 };
         match self.queue.waiters.iter().position(|waiter| waiter.node == node) {
-            None => self.queue.waiters.push_back(waiter),
+            None => self.queue.join(waiter),
             Some(place) if self.queue.waiters[place].request.ticket < request.ticket => {
                 self.queue.waiters[place] = waiter;
             }
