@@ -69,6 +69,12 @@ need_promtool() {
     rm -rf "$work"
 }
 
+# need_crate NAME VERSION: a program from crates.io.
+need_crate() {
+    grep -qs "^\"$1 $2 " "$target/tools/.crates.toml" ||
+        cargo install --quiet --root "$target/tools" --version "=$2" "$1"
+}
+
 need_fuse() {
     [[ -c /dev/fuse ]] || as_root modprobe fuse || {
         echo "There is no /dev/fuse. In a container, add: --device /dev/fuse --cap-add SYS_ADMIN" >&2
