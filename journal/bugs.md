@@ -43,3 +43,5 @@ What it was, what found it, and why earlier tests had not.
 - **File system: three reads in a row with a flipped bit made a file look deleted,** an answer on which orphans and names in doubt are settled. A block is now read until it verifies or reads the same twice. Found by review; the simulator's campaigns flip no bits, since file data has no checksum. Test: `bits_that_flip_on_the_way_make_no_file_look_deleted`.
 - **File system: a large preallocation hung for good on a fragmented volume.** It reserved more single blocks than the ledger may list, then waited for room that only giving them back could make. Found by the simulation, once in 7,000 seeds, after it learned to fill a ledger; no earlier test had thousands of free extents. Test: `a_large_preallocation_gets_through_free_space_in_single_blocks`.
 - **File system: one file that waited on a dead node kept all later buffers from being written back,** so a write over a second old was lost with its node. Found by the simulation, once in 30,000 seeds; it needs deaths on both sides of that second. Test: `a_file_that_is_held_up_keeps_no_other_from_becoming_durable`.
+- **FUSE: `fallocate` by an ordinary user left the set-ID bits, and a write left file capabilities.** We had told the kernel that we clear them, and did so only where a request carries a flag; a write that bypasses the page cache also bypasses the kernel's own removal of capabilities. Found by trying each way of changing a file as a user; pjdfstest tries only `write`. Test: `sticky_and_set_id_bits_do_their_work`.
+- **FUSE: extended attributes were accepted in any namespace.** The kernel leaves that to the file system, and checks no permission at all for `system.*`. Found by comparing with ext4's errors. Test: `extended_attributes_keep_their_flags_sizes_and_privacy`.

@@ -115,13 +115,14 @@ fn extended_attributes_keep_their_flags_sizes_and_privacy() {
         assert_eq!(get("user.a", 65536).unwrap(), value);
     }
     assert_eq!(get("user.a", 99), Err(Errno::RANGE));
-    assert_eq!(getxattr(&there, "user.a", &mut [0u8; 0][..]), Ok(100));
+    assert_eq!(farm.shell("getfattr --only-values -n user.a 1/file | wc -c"), "100\n");
     assert_eq!(setxattr(&there, "user.a", b"", XattrFlags::CREATE), Err(Errno::EXIST));
     assert_eq!(setxattr(&there, "unknown.a", b"", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
     assert_eq!(listxattr(&there, &mut [0u8; 3][..]), Err(Errno::RANGE));
 
     setxattr(&here, "trusted.b", b"root's", XattrFlags::CREATE).unwrap();
-    let names = |user| farm.shell(&format!("setpriv --reuid {user} getfattr -m - 1/file 2>&1 | tail -n +2 | xargs"));
+    let names =
+        |user| farm.shell(&format!("setpriv --reuid {user} getfattr -m - 1/file 2>&1 | tail -n +2 | xargs"));
     assert_eq!([names(0), names(1001)], ["trusted.b user.a\n", "user.a\n"]);
     farm.shell("! setpriv --reuid 1001 setfattr -n user.c -v 1 1/file");
     removexattr(&here, "user.a").unwrap();

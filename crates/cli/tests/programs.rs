@@ -32,19 +32,23 @@ fn pjdfstest_passes() {
         utimensat = {}
         [settings]
         naptime = 0.002
-        allow_remount = true
+        allow_remount = REMOUNT
         [dummy_auth]
         entries = [["nobody", "nogroup"], ["daemon", "daemon"]]
     "#;
     let farm = Farm::with(1, Setup { mount_options: vec!["--suid", "--dev"], ..Setup::default() });
-    fs::write(farm.dir().join("pjdfstest.toml"), SETTINGS).unwrap();
-    let pjdfstest = tool("pjdfstest");
-    // Its tests of `EROFS` remount, which the kernel does by itself if no FUSE helper gets in between.
-    let report = farm.shell(&format!(
-        "mkdir ../bin; echo '#!/bin/sh\nexec /bin/mount -i \"$@\"' > ../bin/mount; chmod +x ../bin/mount
-        PATH=$PWD/../bin:$PATH {pjdfstest} -c ../pjdfstest.toml -p $PWD/0 --secondary-fs $PWD/.."
-    ));
-    assert!(report.contains("0 failed, 1 skipped, 397 passed"), "{report}");
+    let expect = |remount: &str, filter: &str, summary: &str| {
+        fs::write(farm.dir().join("pjdfstest.toml"), SETTINGS.replace("REMOUNT", remount)).unwrap();
+        let arguments = format!("-c ../pjdfstest.toml -p $PWD/0 --secondary-fs $PWD/.. {filter}");
+        let report = farm.shell(&format!("PATH=$PWD/../bin:$PATH {} {arguments}", tool("pjdfstest")));
+        assert!(report.contains(summary), "{report}");
+    };
+    expect("false", "", "0 failed, 14 skipped, 384 passed");
+    // The tests that remount run apart, since others leave files open. Remounting takes no FUSE helper.
+    farm.shell(
+        r#"mkdir ../bin; printf '#!/bin/sh\nexec /bin/mount -i "$@"' > ../bin/mount; chmod +x ../bin/mount"#,
+    );
+    expect("true", "erofs", "0 failed, 0 skipped, 13 passed");
     farm.finish();
 }
 
@@ -72,7 +76,8 @@ fn fsx_finds_nothing_wrong_even_while_another_node_keeps_taking_the_file() {
         let calls = [3000, 3000, 300][shape];
         in_parallel(4, |run| {
             let (node, name) = (run % 2, format!("fsx-{shape}-{run}"));
-            let fsx = format!("{} -f ../fsx.toml -P .. -S {shape}{run} -N {calls} {node}/{name}", tool("fsx"));
+            let fsx =
+                format!("{} -f ../fsx.toml -P .. -S {shape}{run} -N {calls} {node}/{name}", tool("fsx"));
             let reader = format!("while kill -0 $!; do cat {}/{name} || true; done &>/dev/null", 1 - node);
             let meanwhile = if run < 2 { "true" } else { &reader };
             farm.shell(&format!("{fsx} & {meanwhile}; wait $!; cmp 0/{name} 1/{name}"));
@@ -231,4 +236,14 @@ fn sqlite_on_four_nodes_keeps_every_commit_when_one_dies_in_the_middle_of_its_ow
         assert!(kept.lines().any(|line| line == id), "transfer {id} was committed, and is gone");
     }
     farm.finish();
+}
+
+#[test]
+fn the_example_farm_renders_every_frame_right_while_its_nodes_are_killed() {
+    let farm = Farm::empty(Setup::default());
+    let mut run = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/render-farm/run"));
+    run.arg("16").arg(farm.dir()).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
+    run.env("POVRAY_OPTIONS", "+W96 +H54");
+    let report = farm.run_command(run).expect_success();
+    assert!(report.contains("is put back") && report.contains("All 16 frames"), "{report}");
 }

@@ -51,6 +51,8 @@ pub(crate) struct Inode {
     pub swapper: Cell<Option<(NodeId, u64, u32)>>,
     /// How many questions other nodes have asked about it since it last changed.
     pub questions: Cell<u32>,
+    /// Set once it is known to have no file capabilities, for a write to remove.
+    pub lacks_capabilities: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -72,6 +74,7 @@ impl Inode {
             swapped_until: Cell::new(Instant::ZERO),
             swapper: Cell::new(None),
             questions: Cell::new(0),
+            lacks_capabilities: Cell::new(false),
             evicted: Cell::new(false),
         })
     }

@@ -9,11 +9,14 @@ use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XA
 
 use serde::{Deserialize, Serialize};
 
-use crate::inode::{Shared, now};
+use crate::inode::{Exclusive, Shared, now};
 use crate::names::Question;
+use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{Error, Fs, Result, SetXattr, acl, peers};
+
+const CAPABILITIES: &[u8] = b"security.capability";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetXattr<'a>(Cow<'a, [u8]>);
@@ -69,6 +72,18 @@ impl Fs {
         .await
     }
 
+    /// A program that is written to loses its capabilities, whoever the writer is.
+    pub(crate) async fn drop_capabilities(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
+        if Tree::of(self, locked).xattr_place(CAPABILITIES).await?.is_some() {
+            self.write_back(locked).await?;
+            let mut edit = Edit::new(self, locked, space);
+            edit.remove_xattr(CAPABILITIES).await?;
+            self.commit([edit]).await?;
+        }
+        locked.lacks_capabilities.set(true);
+        Ok(())
+    }
+
     async fn change_xattr(
         &self,
         file: FileId,
@@ -78,6 +93,7 @@ impl Fs {
             // A buffer's reservation is made for the tree as it was.
             let locked = self.written_back(file).await?;
             let mut edit = Edit::new(self, &locked, space);
+            locked.lacks_capabilities.set(false);
             change(&mut edit).await?;
             edit.fields().changed = now();
             self.commit([edit]).await.map(drop)

@@ -87,6 +87,13 @@ impl Farm {
         farm
     }
 
+    /// A disk that somebody else serves, as it is.
+    pub fn on_disk(url: String) -> Self {
+        let farm = Self::empty(Setup::default());
+        *farm.url.lock().unwrap() = url;
+        farm
+    }
+
     /// Only a directory.
     pub fn empty(setup: Setup) -> Self {
         static SWEPT: Once = Once::new();

@@ -46,6 +46,9 @@ impl Fs {
                 edit.fields().mode = without_privileges(mode).into();
                 self.commit([edit]).await?;
             }
+            if !locked.lacks_capabilities.get() {
+                Box::pin(self.drop_capabilities(&locked, space)).await?;
+            }
             self.stage(&locked, offset, data, space).await?;
             let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
             if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {

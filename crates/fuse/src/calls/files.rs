@@ -213,7 +213,9 @@ impl Calls {
         let (open, _resizing) = (self.handle(handle)?, node.size.resizing());
         self.settle(node).await;
         // Unlike a write, this request does not say whether its caller may keep the set-ID bits.
-        if request.header.uid != 0 && self.fs.getattr(node.file).await.map_err(errno)?.permissions & PRIVILEGE_BITS != 0 {
+        if request.header.uid != 0
+            && self.fs.getattr(node.file).await.map_err(errno)?.permissions & PRIVILEGE_BITS != 0
+        {
             let change = SetAttr { drop_privileges: true, ..Default::default() };
             self.fs.setattr(node.file, change).await.map_err(errno)?;
         }

@@ -13,6 +13,9 @@ use crate::kernel::request::Request;
 
 const ACL_PREFIX: &[u8] = b"system.posix_acl_";
 
+/// The kernel knows who may set these. It would let anybody set any other.
+const NAMESPACES: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", ACL_PREFIX];
+
 /// Room for the counters to grow between asking for their length and reading them.
 const STATS_SLACK_BYTES: usize = 1024;
 
@@ -51,6 +54,9 @@ impl Calls {
         };
         if is_stats(node, &name) {
             return Err(Errno::PERM);
+        }
+        if !NAMESPACES.iter().any(|prefix| name.starts_with(prefix)) {
+            return Err(Errno::OPNOTSUPP);
         }
         self.require_true_owner(node, request).await?;
         if more_flags & SETXATTR_KILL_SGID != 0 {

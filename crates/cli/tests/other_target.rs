@@ -1,0 +1,94 @@
+//! A volume's whole life on a target that we did not write. It destroys what is on that disk.
+//!
+//! `scripts/test-against-lio` runs this on Linux's own. For any other, name it in `ALLMEND_TEST_DISK`, and
+//! its secret's file in `ALLMEND_TEST_CHAP`, and pass `--ignored`.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use common::*;
+
+fn frame(number: usize) -> Vec<u8> {
+    contents(number as u64, 100 + number % 7 * 3000)
+}
+
+fn publish(node: &Node, number: usize) -> io::Result<()> {
+    let path = node.path(format!("frames/{number}"));
+    let mut file = File::create(path.with_extension("tmp"))?;
+    file.write_all(&frame(number))?;
+    fs::rename(path.with_extension("tmp"), path)?;
+    file.sync_all()
+}
+
+#[test]
+#[ignore = "needs another target"]
+fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
+    let farm = Farm::on_disk(std::env::var("ALLMEND_TEST_DISK").expect("set ALLMEND_TEST_DISK"));
+    let url = farm.url();
+    let chap = std::env::var("ALLMEND_TEST_CHAP").expect("set ALLMEND_TEST_CHAP");
+    let mkfs = ["mkfs", &url, "--force", "--slots", "6", "--journal-size", "4M"];
+    let wrong = farm.dir().join("wrong-secret");
+    fs::write(&wrong, "farm:not-the-right-secret").unwrap();
+    farm.run(mkfs).expect_refusal("CHAP");
+    farm.run(mkfs.iter().chain(&["--chap-file", wrong.to_str().unwrap()])).expect_refusal("CHAP");
+    farm.must(mkfs.iter().chain(&["--chap-file", &chap]));
+    let mount = |index| {
+        let node = farm.spawn(index, |mount| _ = mount.args(["--chap-file", &chap]));
+        node.wait_until_mounted();
+        node
+    };
+    let nodes = [0, 1, 2, 3].map(mount);
+    fs::create_dir(nodes[0].path("frames")).unwrap();
+    fs::write(nodes[0].path("scene"), [b'0'; 1 << 16]).unwrap();
+
+    let (next, done, confirmed) = (AtomicUsize::new(0), AtomicBool::new(false), Mutex::new(Vec::new()));
+    let render = |index: usize| {
+        while !done.load(SeqCst) {
+            let number = next.fetch_add(1, SeqCst);
+            publish(&nodes[index], number)?;
+            confirmed.lock().unwrap().push(number);
+            // The disk is small.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        io::Result::Ok(())
+    };
+    let wait_for_frames = || {
+        let before = confirmed.lock().unwrap().len();
+        wait_until("more frames", || confirmed.lock().unwrap().len() > before + 40);
+    };
+    let scene = |index: usize| File::options().write(true).open(nodes[index].path("scene")).unwrap();
+    std::thread::scope(|scope| {
+        let renderers = [0, 1, 3].map(|index| scope.spawn(move || render(index)));
+        wait_for_frames();
+        nodes[3].kill();
+        wait_for_frames();
+
+        // It stops with a write to the scene in its hands, which only the target can refuse.
+        let zombie = scene(2);
+        zombie.write_all_at(&[b'1'; 1 << 16], 0).and_then(|()| zombie.sync_all()).unwrap();
+        nodes[2].set_failpoints("fs.write_back.before_data stop");
+        let late =
+            scope.spawn(move || zombie.write_all_at(&[b'2'; 1 << 16], 0).and_then(|()| zombie.sync_all()));
+        nodes[2].wait_until_paused();
+        let heir = scene(1);
+        heir.write_all_at(&[b'3'; 1 << 16], 0).and_then(|()| heir.sync_all()).unwrap();
+        nodes[2].resume();
+        assert!(late.join().unwrap().is_err() && !nodes[2].wait().success());
+        wait_for_frames();
+        done.store(true, SeqCst);
+        assert_eq!(renderers.map(|renderer| renderer.join().unwrap().is_ok()), [true, true, false]);
+    });
+
+    let fresh = mount(3);
+    assert!(fs::read(fresh.path("scene")).unwrap() == [b'3'; 1 << 16], "a fenced node wrote");
+    for &number in confirmed.lock().unwrap().iter() {
+        assert!(fs::read(fresh.path(format!("frames/{number}"))).unwrap() == frame(number), "frame {number}");
+    }
+    farm.unmount_all();
+    farm.must(["fsck", &url, "--chap-file", &chap]);
+}
