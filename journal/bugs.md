@@ -45,3 +45,4 @@ What it was, what found it, and why earlier tests had not.
 - **File system: one file that waited on a dead node kept all later buffers from being written back,** so a write over a second old was lost with its node. Found by the simulation, once in 30,000 seeds; it needs deaths on both sides of that second. Test: `a_file_that_is_held_up_keeps_no_other_from_becoming_durable`.
 - **FUSE: `fallocate` by an ordinary user left the set-ID bits, and a write left file capabilities.** We had told the kernel that we clear them, and did so only where a request carries a flag; a write that bypasses the page cache also bypasses the kernel's own removal of capabilities. Found by trying each way of changing a file as a user; pjdfstest tries only `write`. Test: `sticky_and_set_id_bits_do_their_work`.
 - **FUSE: extended attributes were accepted in any namespace.** The kernel leaves that to the file system, and checks no permission at all for `system.*`. Found by comparing with ext4's errors. Test: `extended_attributes_keep_their_flags_sizes_and_privacy`.
+- **FUSE: `open(O_RDONLY | O_TRUNC)` of a running program emptied it, and then failed with `ETXTBSY`.** The kernel makes that check after our `OPEN`, which truncates. Found by pjdfstest in 3 runs of 150, when the program died of it soon enough for the open to succeed. Test: `an_open_that_is_refused_for_a_running_program_does_not_empty_it`.

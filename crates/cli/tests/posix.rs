@@ -4,10 +4,11 @@ mod common;
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::process::Command;
 
 use common::*;
 use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom, XattrFlags, fallocate, renameat_with, seek};
-use rustix::fs::{getxattr, listxattr, removexattr, setxattr};
+use rustix::fs::{Mode, OFlags, getxattr, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
 const MIB: u64 = 1 << 20;
@@ -200,5 +201,21 @@ fn rename_can_refuse_to_replace_and_can_exchange_a_file_with_a_directory() {
     assert_eq!(rename(RenameFlags::NOREPLACE), Err(Errno::EXIST));
     rename(RenameFlags::EXCHANGE).unwrap();
     assert_eq!(farm.shell("cd 1; cat a/dir; ls b/file; stat -c %h a b"), "file\ninner\n2\n3\n");
+    farm.finish();
+}
+
+#[test]
+fn an_open_that_is_refused_for_a_running_program_does_not_empty_it() {
+    let farm = Farm::new(1);
+    let program = farm.path(0, "sleep");
+    farm.shell("cp /bin/sleep 0/");
+    let mut command = Command::new(&program);
+    command.arg("600");
+    let running = farm.start(command);
+    let empty = || rustix::fs::open(&program, OFlags::RDONLY | OFlags::TRUNC, Mode::empty()).map(drop);
+    assert_eq!(empty(), Err(Errno::TXTBSY));
+    farm.shell("cmp 0/sleep /bin/sleep");
+    running.kill();
+    assert_eq!(empty(), Ok(()));
     farm.finish();
 }

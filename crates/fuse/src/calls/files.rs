@@ -30,12 +30,21 @@ fn has(flags: u32, flag: libc::c_int) -> bool {
 impl Calls {
     pub(super) async fn open(&self, node: &Node, request: &mut Request) -> Answer {
         let OpenIn { flags, open_flags } = request.take()?;
+        // The kernel would refuse this too, but only after we had emptied the program.
+        if has(flags, libc::O_TRUNC) && !has(flags, libc::O_ACCMODE) && self.is_running(node) {
+            return Err(Errno::TXTBSY);
+        }
         let (handle, attr) = self.fs.open(node.file).await.map_err(errno)?;
         if has(flags, libc::O_TRUNC) {
             Box::pin(self.empty(node, open_flags & abi::OPEN_KILL_SUIDGID != 0)).await?;
         }
         self.retries.succeeded(request);
         Ok(Reply::small(self.opened_file(node, handle, &attr, flags)))
+    }
+
+    fn is_running(&self, node: &Node) -> bool {
+        let runs = |open: &Open| matches!(open, Open::File(file) if file.executed && file.handle.file() == node.file);
+        self.open.borrow().values().any(runs)
     }
 
     async fn empty(&self, node: &Node, drop_privileges: bool) -> Result<(), Errno> {
@@ -81,7 +90,8 @@ impl Calls {
         let changes = writable || has(open_flags, libc::O_TRUNC);
         // Kernels before 5.16 report every close, whatever they are told.
         flags |= if changes || self.fs.has_locks(node.file) { 0 } else { opened::NOFLUSH };
-        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable, changes })))
+        let executed = open_flags & abi::OPEN_FOR_EXEC != 0;
+        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable, changes, executed })))
     }
 
     /// Waits for the pages of mappings that the kernel believes it has written.

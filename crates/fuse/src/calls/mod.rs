@@ -62,6 +62,7 @@ struct OpenFile {
     writable: bool,
     /// Whether a close has anything to make durable.
     changes: bool,
+    executed: bool,
 }
 
 fn errno(error: allmend_fs::Error) -> Errno {

@@ -95,6 +95,8 @@ pub const WRITE_CACHE: u32 = 1 << 0;
 pub const TRANSFER_LOCK_OWNER: u32 = 1 << 1;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
+/// Among the `O_` flags of a file that `exec` opens.
+pub const OPEN_FOR_EXEC: u32 = 1 << 5;
 pub const SETXATTR_KILL_SGID: u32 = 1 << 0;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 
