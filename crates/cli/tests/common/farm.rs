@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustix::mount::{UnmountFlags, unmount};
 
 use super::network::{self, DISK_ADDRESS, Network};
+use super::process::tethered;
 use super::{Node, Process, Signal};
 
 const PREFIX: &str = "allmend-test-";
@@ -186,9 +187,12 @@ impl Farm {
         self.launch(command, &format!("output-{}", next_number()))
     }
 
-    fn launch(&self, mut command: Command, log: &str) -> Process {
-        self.network.iter().for_each(|network| network.admit(&mut command));
-        Process::start(command, &self.dir.join(log))
+    fn launch(&self, command: Command, log: &str) -> Process {
+        Process::start_beside(
+            self.network.as_ref().map(|network| &network.anchor),
+            command,
+            &self.dir.join(log),
+        )
     }
 
     /// Silently drops what the first addresses of each pair send to the second. It replaces any earlier cut.
@@ -275,7 +279,7 @@ impl Drop for Farm {
 
 /// The program under test, with these arguments.
 pub fn allmend(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_allmend"));
+    let mut command = tethered(env!("CARGO_BIN_EXE_allmend"));
     command.args(arguments);
     command
 }

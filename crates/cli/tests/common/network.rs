@@ -2,14 +2,8 @@
 //!
 //! It is the loopback interface of a new namespace, so no rule touches the machine's traffic.
 
-use std::ffi::CString;
-use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-
-use rustix::fs::{Mode, OFlags};
-use rustix::thread::move_into_link_name_space;
 
 use super::Process;
 
@@ -21,7 +15,7 @@ const SETUP: &str = "ip link set lo up; ip route add local 127.1.0.0/16 dev lo t
 
 pub(super) struct Network {
     /// Keeps the namespace in being.
-    anchor: Process,
+    pub anchor: Process,
 }
 
 impl Network {
@@ -31,17 +25,6 @@ impl Network {
         let anchor = Process::start(command, log);
         anchor.wait_for_log("ready");
         Self { anchor }
-    }
-
-    /// Has `command` run inside this network.
-    pub fn admit(&self, command: &mut Command) {
-        let path = CString::new(format!("/proc/{}/ns/net", self.anchor.pid())).unwrap();
-        let enter = move || {
-            let namespace = rustix::fs::open(path.as_c_str(), OFlags::CLOEXEC, Mode::empty())?;
-            Ok(move_into_link_name_space(namespace.as_fd(), None)?)
-        };
-        // SAFETY: the closure makes system calls and does not allocate.
-        unsafe { command.pre_exec(enter) };
     }
 }
 

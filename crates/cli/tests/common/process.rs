@@ -1,6 +1,7 @@
 //! Child processes that tests can pause, kill and read the logs of, and that never outlive them.
 
 use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -10,9 +11,19 @@ use std::time::Duration;
 
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process, set_parent_process_death_signal};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::{cores, in_parallel, wait_for};
+
+const TETHER: &str = "setpriv";
+
+/// A command that itself sees to it that `program` dies with the tests. Any other needs a `fork` for that,
+/// which takes up to a second in a process with a thousand busy threads.
+pub(super) fn tethered(program: &str) -> Command {
+    let mut command = Command::new(TETHER);
+    command.args(["--pdeathsig", "KILL", program]);
+    command
+}
 
 /// A running program whose output, of both kinds, goes to a file. Dropping it kills it.
 pub struct Process {
@@ -25,7 +36,13 @@ pub struct Process {
 
 impl Process {
     /// Starts `command`, appending its output to `log`.
-    pub fn start(mut command: Command, log: &Path) -> Self {
+    pub fn start(command: Command, log: &Path) -> Self {
+        Self::start_beside(None, command, log)
+    }
+
+    /// The same, in the network namespace of `neighbour` if there is one.
+    pub(super) fn start_beside(neighbour: Option<&Self>, mut command: Command, log: &Path) -> Self {
+        let network = format!("/proc/{}/ns/net", neighbour.map_or(std::process::id(), Self::pid));
         let log_start = fs::metadata(log).map_or(0, |metadata| metadata.len() as usize);
         let (started, child) = channel();
         let path = log.to_owned();
@@ -33,8 +50,11 @@ impl Process {
             let mut spawn = || {
                 let output = File::options().create(true).append(true).open(&path)?;
                 command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-                // SAFETY: the closure makes one system call and touches no memory.
-                unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+                move_into_link_name_space(File::open(&network)?.as_fd(), None)?;
+                if command.get_program() != TETHER {
+                    // SAFETY: the closure makes one system call and touches no memory.
+                    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+                }
                 command.spawn()
             };
             let _ = started.send(spawn().map_err(|error| format!("cannot start {command:?}: {error}")));

@@ -66,7 +66,7 @@ impl Famine {
 
     fn finish(self, writers: Vec<Call<()>>) {
         let Self { rig, victims, survivors, orphans, shared } = self;
-        victims.iter().for_each(|victim| rig.await_recovery(victim));
+        rig.await_recoveries(&victims);
         writers.into_iter().for_each(Call::wait);
         rig.work(10);
         rig.stop_load();

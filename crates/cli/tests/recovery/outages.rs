@@ -72,7 +72,7 @@ fn after_a_total_crash_the_first_mount_recovers_every_slot() {
 
         rig.farm.start_disk();
         let pioneer = rig.mount(first);
-        dead.iter().for_each(|life| rig.await_recovery(life));
+        rig.await_recoveries(&dead);
         assert_eq!(slots(&rig.status()).filter(|slot| slot["state"] != "free").count(), 1);
         for life in &dead {
             life.worker.stop().unwrap_err();

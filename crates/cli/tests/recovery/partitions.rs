@@ -27,7 +27,7 @@ fn split(rig: &Rig, one: &[Arc<Life>], other: &[Arc<Life>]) {
 /// The rest must recover the losers and go on while the cut lasts. Then it heals, and the losers return.
 fn expect_losers(rig: Rig, losers: &[Arc<Life>]) {
     losers.iter().for_each(|life| life.doom());
-    losers.iter().for_each(|life| rig.await_recovery(life));
+    rig.await_recoveries(losers);
     rig.work(20);
     rig.farm.cut(&[]);
     losers.iter().for_each(|life| life.expect_fenced());

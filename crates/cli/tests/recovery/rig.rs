@@ -290,13 +290,22 @@ impl Rig {
         }
     }
 
-    /// Waits until the generation of its slot has risen, which must not take longer than promised.
     #[track_caller]
-    pub fn await_recovery(&self, dead: &Life) {
-        let has_risen = || self.status()["slots"][dead.slot]["generation"].as_u64() > Some(dead.generation);
-        wait_until(&format!("node {} to be recovered", dead.id()), has_risen);
-        let took = dead.doomed_at.get().expect("it is doomed").elapsed();
-        assert!(took < RECOVERY_MAX, "the recovery of node {} took {took:?}", dead.id());
+    pub fn await_recovery(&self, dead: &Arc<Life>) {
+        self.await_recoveries(std::slice::from_ref(dead));
+    }
+
+    /// Waits until the generations of their slots have risen, which must not take longer than promised.
+    #[track_caller]
+    pub fn await_recoveries(&self, dead: &[Arc<Life>]) {
+        wait_until("the dead to be recovered", || {
+            let status = self.status();
+            dead.iter().all(|life| status["slots"][life.slot]["generation"].as_u64() > Some(life.generation))
+        });
+        for life in dead {
+            let took = life.doomed_at.get().expect("it is doomed").elapsed();
+            assert!(took < RECOVERY_MAX, "the recovery of node {} took {took:?}", life.id());
+        }
     }
 
     /// Reads back on another node all that `ended` had confirmed.
@@ -311,7 +320,7 @@ impl Rig {
     /// How a round of faults ends: the dead are recovered, their files are right, and they come back.
     #[track_caller]
     pub fn recover_and_remount(&self, dead: &[Arc<Life>]) {
-        dead.iter().for_each(|life| self.await_recovery(life));
+        self.await_recoveries(dead);
         dead.iter().for_each(|life| self.audit(life));
         in_parallel(dead.len(), |index| self.mount(dead[index].index));
         self.work(3);
