@@ -76,6 +76,11 @@ impl Progress {
 }
 
 impl Item {
+    /// Whether its sender takes a missing acknowledgement for a sign of trouble.
+    pub fn asks_for_acknowledgement(&self) -> bool {
+        matches!(self, Self::Probe | Self::Call { .. })
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Probe => framed(out, PROBE, |_| {}),

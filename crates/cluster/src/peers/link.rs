@@ -106,6 +106,17 @@ impl Link {
         self.nudge();
     }
 
+    /// Has `item` written soon. The wait begins with the first item, and anew with the first that asks.
+    pub fn push(&mut self, item: Item, now: impl FnOnce() -> Duration) {
+        if self.sequence.is_acknowledged()
+            || item.asks_for_acknowledgement() && !self.sequence.awaits_acknowledgement()
+        {
+            self.waiting_since = now();
+        }
+        self.sequence.push(item);
+        self.wake_writer();
+    }
+
     /// Has this node's progress written soon, even if no item is waiting.
     pub fn nudge(&mut self) {
         self.has_news = true;

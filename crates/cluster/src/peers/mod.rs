@@ -2,7 +2,8 @@
 //!
 //! A message costs a share of one write and one read. Sending only queues it; the connection's task
 //! writes all that has gathered once the tasks before it have run. Acknowledgements ride on the
-//! traffic that goes the other way, or wait for the next tick, so no message has a timer of its own.
+//! traffic that goes the other way. Only calls and probes get one of their own, at the next tick; a
+//! sender whose other items stay unacknowledged for long follows them with a probe.
 
 mod connection;
 mod frame;
@@ -39,6 +40,9 @@ use crate::silence::Port;
 use crate::view_store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
+
+/// How long a message may wait for its acknowledgement to find a ride.
+const RIDE_WAIT: Duration = Duration::from_millis(300);
 
 /// In a larger cluster, connecting to everyone with bad news is load enough to cause more of it.
 const EVERYONE_MAX: usize = 128;
@@ -130,11 +134,7 @@ impl Peers {
         self.me.count(|stats| stats.messages_sent += u64::from(item != Item::Probe));
         self.reach(to, |link| {
             also(link);
-            if !link.sequence.awaits_acknowledgement() {
-                link.waiting_since = self.me.clock.now();
-            }
-            link.sequence.push(item);
-            link.wake_writer();
+            link.push(item, || self.me.clock.now());
         });
     }
 
@@ -252,6 +252,9 @@ impl Peers {
                 if link.borrow().sequence.owes_acknowledgement() {
                     link.borrow_mut().nudge();
                 }
+                if self.needs_probe(&link.borrow()) {
+                    link.borrow_mut().push(Item::Probe, || self.me.clock.now());
+                }
                 if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
                     self.dial(*peer, link);
                 }
@@ -316,6 +319,12 @@ impl Peers {
 
     fn ask<T>(&self, peer: NodeId, question: impl FnOnce(&Link) -> T) -> Option<T> {
         self.links.borrow().get(&peer).map(|link| question(&link.borrow()))
+    }
+
+    fn needs_probe(&self, link: &Link) -> bool {
+        !link.sequence.is_acknowledged()
+            && !link.sequence.awaits_acknowledgement()
+            && self.me.clock.since(link.waiting_since) >= RIDE_WAIT
     }
 
     fn wait_on(&self, link: &Link) -> Duration {

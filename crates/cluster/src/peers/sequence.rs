@@ -17,11 +17,13 @@ pub(super) struct Sequence {
     unacknowledged: VecDeque<Item>,
     /// How many items the peer has acknowledged: the number of the first that is kept.
     acknowledged: u64,
+    /// How many items there were with the last that asks to be acknowledged soon.
+    awaited: u64,
     /// The number of the next item to write to the current connection.
     written: u64,
     received: u64,
-    /// What `received` was at the last write, and the payload that has arrived since.
-    reported: u64,
+    /// Since the last write: whether an item has asked to be acknowledged, and the payload that came.
+    is_asked: bool,
     unreported_bytes: usize,
 }
 
@@ -31,6 +33,9 @@ pub(super) struct Cursor(Option<u64>);
 
 impl Sequence {
     pub fn push(&mut self, item: Item) {
+        if item.asks_for_acknowledgement() {
+            self.awaited = self.pushed() + 1;
+        }
         self.unacknowledged.push_back(item);
     }
 
@@ -42,12 +47,17 @@ impl Sequence {
         self.acknowledged + self.unacknowledged.len() as u64
     }
 
+    pub fn is_acknowledged(&self) -> bool {
+        self.unacknowledged.is_empty()
+    }
+
+    /// Whether an acknowledgement has been asked for, and has not come.
     pub fn awaits_acknowledgement(&self) -> bool {
-        !self.unacknowledged.is_empty()
+        self.acknowledged < self.awaited
     }
 
     pub fn owes_acknowledgement(&self) -> bool {
-        self.reported != self.received
+        self.is_asked
     }
 
     /// Whether there are items to write, or so much to acknowledge that it should not wait.
@@ -63,7 +73,7 @@ impl Sequence {
     /// Appends to `out` the next write.
     pub fn write(&mut self, view: u64, is_beating: bool, out: &mut Vec<u8>) {
         Progress { view, received: self.received, next: self.written, is_beating }.encode(out);
-        (self.reported, self.unreported_bytes) = (self.received, 0);
+        (self.is_asked, self.unreported_bytes) = (false, 0);
         for item in self.unacknowledged.range((self.written - self.acknowledged) as usize..) {
             item.encode(out);
             self.written += 1;
@@ -93,6 +103,7 @@ impl Sequence {
         *number += 1;
         if is_new {
             self.received += 1;
+            self.is_asked |= item.asks_for_acknowledgement();
             self.unreported_bytes += item.payload_bytes();
         }
         Ok(is_new)
