@@ -97,12 +97,11 @@ pub async fn yield_now() {
 pub fn block_on<F: Future>(future: F) -> F::Output {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .build()
+        .build_local(tokio::runtime::LocalOptions::default())
         .expect("the event loop needs three file descriptors; raise `ulimit -n`");
-    let tasks = tokio::task::LocalSet::new();
     #[cfg(feature = "faults")]
-    tasks.block_on(&runtime, async { crate::faults::table::watch() });
-    tasks.block_on(&runtime, future)
+    runtime.block_on(async { crate::faults::table::watch() });
+    runtime.block_on(future)
 }
 
 /// Has `cleanup` called when this simulated process ends; a real one leaves that to the kernel.
