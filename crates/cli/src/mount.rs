@@ -75,6 +75,9 @@ pub struct Args {
     /// For tests: make no checkpoint until the journal is full.
     #[arg(long, hide = true)]
     put_off_checkpoints: bool,
+    /// For measurements: delay every message to a peer by this many microseconds.
+    #[arg(long, hide = true, default_value_t = 0)]
+    peer_latency_us: u64,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -158,6 +161,7 @@ impl Args {
         timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
         timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
         timing.drain = self.disk_command_timeout.unwrap_or(timing.drain);
+        timing.added_latency = Duration::from_micros(self.peer_latency_us);
         if self.put_off_checkpoints {
             config.journal = allmend_journal::Config::put_off_checkpoints();
         }

@@ -33,6 +33,8 @@ pub struct Timing {
     pub partition_after: Duration,
     /// The longest that a working disk takes to finish or abort a command.
     pub drain: Duration,
+    /// For measurements: how much later than it could every message to a peer arrives.
+    pub added_latency: Duration,
 }
 
 impl Timing {
@@ -73,6 +75,7 @@ impl Default for Timing {
             fence_after: Duration::from_secs(3),
             partition_after: Duration::from_secs(2),
             drain: Duration::from_secs(5),
+            added_latency: Duration::ZERO,
         }
     }
 }

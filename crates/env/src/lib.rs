@@ -13,7 +13,7 @@ mod time;
 
 pub use faults::{Bug, failpoint, planted, reached};
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
-pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
+pub use time::{Elapsed, Instant, now, sleep, sleep_until, sleep_until_exactly, timeout, wall_clock};
 
 /// A random number: unguessable in a real process, drawn from the seed in the simulator.
 pub fn random() -> u64 {

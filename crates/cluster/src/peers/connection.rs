@@ -15,9 +15,10 @@ use allmend_env::net::{self, Listener, ReadHalf, Stream, WriteHalf};
 use allmend_env::{now, reached, sleep, timeout};
 use allmend_format::NodeId;
 use bytes::BytesMut;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
+use super::delay::Outlet;
 use super::frame::{Frame, Malformed};
 use super::handshake::{self, Failure};
 use super::link::{Caller, ConnectionId, Link, STALL};
@@ -144,12 +145,8 @@ impl Peers {
     }
 
     /// Writes whatever has gathered by the time that this task gets its turn.
-    async fn write(
-        &self,
-        connection: ConnectionId,
-        link: &RefCell<Link>,
-        mut socket: WriteHalf,
-    ) -> io::Error {
+    async fn write(&self, connection: ConnectionId, link: &RefCell<Link>, socket: WriteHalf) -> io::Error {
+        let mut socket = Outlet::new(socket, self.me.timing.added_latency);
         let mut batch = Vec::new();
         loop {
             poll_fn(|context| match link.borrow_mut().should_write(connection, context.waker()) {

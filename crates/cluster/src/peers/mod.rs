@@ -6,6 +6,7 @@
 //! sender whose other items stay unacknowledged for long follows them with a probe.
 
 mod connection;
+mod delay;
 mod frame;
 mod fuzz;
 mod handshake;

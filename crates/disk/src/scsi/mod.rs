@@ -230,6 +230,6 @@ impl Task {
 async fn pause(duration: Duration) {
     if !duration.is_zero() {
         // Boxed, since a timer is large and most commands never need one.
-        Box::pin(allmend_env::sleep(duration)).await;
+        Box::pin(allmend_env::sleep_until_exactly(allmend_env::now() + duration)).await;
     }
 }
