@@ -46,3 +46,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `fallocate` by an ordinary user left the set-ID bits, and a write left file capabilities.** We had told the kernel that we clear them, and did so only where a request carries a flag; a write that bypasses the page cache also bypasses the kernel's own removal of capabilities. Found by trying each way of changing a file as a user; pjdfstest tries only `write`. Test: `sticky_and_set_id_bits_do_their_work`.
 - **FUSE: extended attributes were accepted in any namespace.** The kernel leaves that to the file system, and checks no permission at all for `system.*`. Found by comparing with ext4's errors. Test: `extended_attributes_keep_their_flags_sizes_and_privacy`.
 - **FUSE: `open(O_RDONLY | O_TRUNC)` of a running program emptied it, and then failed with `ETXTBSY`.** The kernel makes that check after our `OPEN`, which truncates. Found by pjdfstest in 3 runs of 150, when the program died of it soon enough for the open to succeed. Test: `an_open_that_is_refused_for_a_running_program_does_not_empty_it`.
+- **FUSE: a node killed just after mounting left its connection open for a moment,** so the next call got `ECONNABORTED` and not `ENOTCONN`. The forked watchdog had not yet run, and still had the device. Mounting now waits until it has closed its copies. Found by `a_killed_nodes_mount_fails_calls_until_it_is_mounted_over` on an overloaded machine: 2 of 40 runs before, 0 of 150 after.

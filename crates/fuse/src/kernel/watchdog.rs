@@ -25,12 +25,17 @@ impl Watchdog {
     pub fn start(connection: u32) -> io::Result<Self> {
         let abort = open_abort_file(connection)?;
         let parent = rustix::process::getpid().as_raw_nonzero().get();
+        let (mut heard, ready) = io::pipe()?;
         // SAFETY: the child makes only async-signal-safe calls and never returns.
-        match unsafe { libc::fork() } {
-            0 => watch(parent, abort.as_raw_fd()),
-            -1 => Err(io::Error::last_os_error()),
-            child => Ok(Self { abort, process: Pid::from_raw(child).expect("a child's pid is positive") }),
-        }
+        let watchdog = match unsafe { libc::fork() } {
+            0 => watch(parent, abort.as_raw_fd(), ready.as_raw_fd()),
+            -1 => return Err(io::Error::last_os_error()),
+            child => Self { abort, process: Pid::from_raw(child).expect("a child's pid is positive") },
+        };
+        // Until it has closed its copies, the device and the sockets would outlive a kill of this process.
+        drop(ready);
+        io::copy(&mut heard, &mut io::sink())?;
+        Ok(watchdog)
     }
 }
 
@@ -55,7 +60,8 @@ fn open_abort_file(connection: u32) -> io::Result<OwnedFd> {
     Ok(rustix::fs::openat(root, path, flags, Mode::empty())?)
 }
 
-fn watch(parent: libc::pid_t, abort: libc::c_int) -> ! {
+/// Closes `ready` once it has closed everything else but `abort`.
+fn watch(parent: libc::pid_t, abort: libc::c_int, ready: libc::c_int) -> ! {
     // SAFETY: plain system calls on memory of this frame, in a process that owns its descriptors.
     unsafe {
         let (mut all, mut awaited): (libc::sigset_t, libc::sigset_t) = mem::zeroed();
@@ -66,7 +72,9 @@ fn watch(parent: libc::pid_t, abort: libc::c_int) -> ! {
         libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
         libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGRTMAX());
         libc::dup2(abort, 0);
-        libc::syscall(libc::SYS_close_range, 1, libc::c_uint::MAX, 0);
+        libc::dup2(ready, 1);
+        libc::syscall(libc::SYS_close_range, 2, libc::c_uint::MAX, 0);
+        libc::close(1);
         libc::sigaddset(&mut awaited, libc::SIGRTMAX());
         while libc::getppid() == parent && libc::sigwaitinfo(&awaited, ptr::null_mut()) < 0 {}
         libc::write(0, b"1".as_ptr().cast(), 1);
