@@ -102,7 +102,11 @@ fn places(specimen: &Specimen) -> Vec<Vec<Place>> {
             classes.entry((Seal::Block, kind, variety)).or_default().push(place);
         } else if let Some(seal) = seal_of_sectors(superblock, addr) {
             let sectors = (addr.offset()..).step_by(SECTOR_BYTES).zip(bytes.chunks(SECTOR_BYTES));
-            let used = sectors.filter(|(_, sector)| sector[..] != [0; SECTOR_BYTES]);
+            // The slots that the volume could grow to have are all alike, and would crowd out the others.
+            let spare =
+                superblock.control_offset(Slot(superblock.slots))..superblock.heartbeat_offset(Slot(0));
+            let used =
+                sectors.filter(|(offset, sector)| sector[..] != [0; SECTOR_BYTES] && !spare.contains(offset));
             classes
                 .entry((seal, None, (0, true)))
                 .or_default()

@@ -93,7 +93,7 @@ struct Serve {
     /// Where to keep the disk's contents. It takes only the space that is written.
     #[arg(long)]
     dir: PathBuf,
-    /// The size of a new disk, such as 200T.
+    /// The size of a new disk, such as 200T. A disk that is smaller is enlarged, for good.
     #[arg(long, value_parser = crate::size::parse)]
     size: Option<u64>,
     /// Where to listen. Port 0 picks a free one.

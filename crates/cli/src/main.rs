@@ -5,6 +5,7 @@ mod connect;
 mod disk;
 mod fence;
 mod fsck;
+mod grow;
 mod inspect;
 mod manual;
 mod mkfs;
@@ -35,6 +36,7 @@ enum Command {
     Disk(disk::Args),
     Fence(fence::Args),
     Fsck(fsck::Args),
+    Grow(grow::Args),
     Inspect(inspect::Args),
     Manual(manual::Args),
     Mkfs(mkfs::Args),
@@ -52,6 +54,7 @@ impl Command {
             Command::Disk(args) => disk::run(args),
             Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
+            Command::Grow(args) => grow::run(args),
             Command::Inspect(args) => inspect::run(args),
             Command::Manual(args) => manual::run(args),
             Command::Mkfs(args) => mkfs::run(args),

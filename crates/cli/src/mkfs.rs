@@ -19,7 +19,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     disk: DiskArgs,
-    /// How many nodes can mount it at once, up to 1024. [default: to suit the disk]
+    /// How many nodes can mount it at once, up to 1024. `allmend grow` can add more. [default: to suit the disk]
     #[arg(long, value_name = "N")]
     slots: Option<u16>,
     /// The size of each slot's journal, from 4M. [default: 256M, or less on a small disk]

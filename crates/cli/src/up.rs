@@ -142,7 +142,7 @@ impl Farm {
                 plan.slots = slots.or(Some(usual.max(nodes + 2).min(allmend_format::SLOTS_MAX)));
                 allmend_fs::mkfs(&disk, plan, false).await?.slots
             }
-            found => found?.slots,
+            found => found?.open_slots,
         };
         ensure!(
             nodes <= slots,

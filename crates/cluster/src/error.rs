@@ -20,7 +20,7 @@ pub enum Error {
          stop every node and run `allmend fsck`, which takes it again"
     )]
     NoReservation,
-    #[error("all {0} slots belong to running nodes; unmount one of them first")]
+    #[error("all {0} slots belong to running nodes; unmount one of them, or add slots with `allmend grow`")]
     NoFreeSlot(u16),
     #[error("the volume is mounted by {0}; unmount it everywhere first")]
     Mounted(String),

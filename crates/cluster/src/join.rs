@@ -73,7 +73,7 @@ struct Claim<'a> {
 impl Claim<'_> {
     /// Claims the slot that this name had, or else a free one, or else that of a dead node.
     async fn find_slot(&self) -> Result<NodeId> {
-        let mut controls = self.me.agreed_controls().await?;
+        let mut controls = self.only_open(self.me.agreed_controls().await?);
         if !self.me.name.is_empty() {
             let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
             if let Some(node) = self.take_from_the_dead(own()).await? {
@@ -93,13 +93,19 @@ impl Claim<'_> {
             if let Some(node) = self.take_from_the_dead(controls.iter()).await? {
                 return Ok(node);
             }
-            let before = std::mem::replace(&mut controls, self.me.controls().await?);
+            let before = std::mem::replace(&mut controls, self.only_open(self.me.controls().await?));
             let is_settled =
                 |(_, control): &(_, Control)| control.tenant.as_ref().is_some_and(|it| !it.fenced);
             if controls == before && controls.iter().all(is_settled) {
-                return Err(Error::NoFreeSlot(self.me.superblock.slots));
+                return Err(Error::NoFreeSlot(self.me.superblock.open_slots));
             }
         }
+    }
+
+    /// The other slots have no journal yet, or not every member knows where it is.
+    fn only_open(&self, mut controls: Vec<(Slot, Control)>) -> Vec<(Slot, Control)> {
+        controls.truncate(self.me.superblock.open_slots.into());
+        controls
     }
 
     /// Claims a free slot, sparing those that an absent node may want back.

@@ -82,7 +82,7 @@ async fn examine(
 async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
     let timing = Timing::default();
     let heartbeats = async || -> Result<_> {
-        let (area, table_bytes) = (superblock.view_area(), usize::from(superblock.slots) * SECTOR_BYTES);
+        let (area, table_bytes) = (superblock.view_area(), usize::from(superblock.slots_max) * SECTOR_BYTES);
         let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
         Ok((lobby, disk.read(superblock.heartbeat_offset(Slot(0)), table_bytes).await?))
     };

@@ -44,7 +44,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
 
     // Generation 0 is left for files that no node made.
     let control = Control { generation: 1, ..Control::default() };
-    let controls = superblock.all_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
+    let controls = superblock.possible_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
 }

@@ -57,10 +57,11 @@ pub(crate) async fn read_decoded<T>(
 
 /// Every slot's control sector, as a hint. `None` for one that is damaged.
 pub(crate) async fn read_all(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Option<Control>)>> {
-    let table = disk.read(superblock.control_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
+    let table =
+        disk.read(superblock.control_offset(Slot(0)), usize::from(superblock.slots_max) * SECTOR_BYTES);
     let table = table.await?;
-    let mut controls = Vec::with_capacity(superblock.slots.into());
-    for (slot, sector) in superblock.all_slots().zip(table.as_chunks().0) {
+    let mut controls = Vec::with_capacity(superblock.slots_max.into());
+    for (slot, sector) in superblock.possible_slots().zip(table.as_chunks().0) {
         let control = match Control::decode(sector, superblock.volume, slot.0) {
             None => read_one(disk, superblock, slot, Reading::Hint).await?,
             control => control,

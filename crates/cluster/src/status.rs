@@ -77,7 +77,7 @@ pub enum SlotState {
 
 /// Reads the state of the cluster. If any slot is taken this lasts a moment, to see who beats.
 pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
-    let table_bytes = usize::from(superblock.slots) * SECTOR_BYTES;
+    let table_bytes = usize::from(superblock.slots_max) * SECTOR_BYTES;
     let heartbeats = async || disk.read(superblock.heartbeat_offset(Slot(0)), table_bytes).await;
     let before = heartbeats().await?;
     let mut controls = slots::read_all(disk, superblock).await?;
@@ -95,13 +95,15 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
     }
     let (roster, _) = view_store::read(disk, superblock, Reading::Hint).await?;
     let describe = |((slot, control), beats)| describe(slot, control, &roster, beats);
+    // The volume may have grown since the caller read its superblock.
+    let exists = |it: &SlotStatus| it.slot.0 < superblock.open_slots || it.state != SlotState::Free;
     Ok(Status {
         volume: superblock.volume.to_string(),
         view: roster.head.number,
         reserved: mkfs::is_reserved(disk, roster.head.sentinel).await?,
         keys: disk.read_keys().await?.len(),
         exclusive: roster.head.exclusive.is_some(),
-        slots: controls.into_iter().zip(is_beating).map(describe).collect(),
+        slots: controls.into_iter().zip(is_beating).map(describe).filter(exists).collect(),
     })
 }
 

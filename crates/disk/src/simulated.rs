@@ -12,7 +12,7 @@ use allmend_iscsi::Url;
 
 use crate::connection::{self, Addresses};
 use crate::medium::Depth;
-use crate::store::{MemoryStore, Store};
+use crate::store::MemoryStore;
 use crate::target::Target;
 use crate::{Counters, Faults, Report, SECTOR, TARGET_NAME};
 
@@ -24,7 +24,7 @@ pub struct SimDisk(Rc<Inner>);
 
 struct Inner {
     host: Host,
-    store: Arc<dyn Store>,
+    store: Arc<MemoryStore>,
     life: RefCell<Life>,
 }
 
@@ -38,7 +38,7 @@ struct Life {
 impl SimDisk {
     /// Serves a blank disk, with the default faults.
     pub fn start(host: Host, capacity_bytes: u64) -> SimDisk {
-        let store: Arc<dyn Store> = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
+        let store = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
         let target = boot(host, &store, Faults::default());
         let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
         let disk = SimDisk(Rc::new(Inner { host, store, life }));
@@ -75,6 +75,11 @@ impl SimDisk {
         }
         self.forget();
         self.listen();
+    }
+
+    /// Makes it larger, as an array's administrator would.
+    pub fn enlarge(&self, capacity_bytes: u64) {
+        self.0.store.enlarge(capacity_bytes);
     }
 
     /// The faults in force.
@@ -155,7 +160,7 @@ impl SimDisk {
     }
 }
 
-fn boot(host: Host, store: &Arc<dyn Store>, faults: Faults) -> Arc<Target> {
+fn boot(host: Host, store: &Arc<MemoryStore>, faults: Faults) -> Arc<Target> {
     let target = host.enter(|| Target::new(store.clone(), None, faults, allmend_env::random()));
     Arc::new(target.expect("the disk wrote its own reservations"))
 }

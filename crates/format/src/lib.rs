@@ -7,6 +7,7 @@
 mod block;
 mod delta;
 pub mod group;
+mod growth;
 mod ids;
 pub mod inode;
 pub mod item;
@@ -20,6 +21,7 @@ mod superblock;
 pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
+pub use growth::GrowthError;
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
 pub use sector::{InSector, Sector};
 pub use superblock::{Plan, PlanError, Superblock, SuperblockError};

@@ -3,7 +3,8 @@
 //! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
 //! sectors of all slots; the keepers of each lock partition; the first page of each ledger; the group
 //! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
-//! of the superblock. What is scanned together lies together, so that one read covers it.
+//! of the superblock. What is scanned together lies together, so that one read covers it. The tables of
+//! ledger pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
 
 use std::fmt;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
+use crate::growth::{ANNEXES_MAX, Annex};
 use crate::{
     BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, SLOTS_MAX, Slot, VolumeId, checksum,
 };
@@ -21,6 +23,10 @@ const MAGIC: [u8; 8] = *b"Allmend\0";
 const VERSION: u32 = 1;
 
 const MIB: u64 = 1 << 20;
+const GROUPS_MAX: u32 = 1 << 16;
+/// A volume can grow to this many times its first size. The room for that takes at most 0.4% of it.
+const GROWTH_MAX: u32 = 16;
+pub(crate) const BLOCKS_MAX: u64 = 1 << 40;
 const VIEW: Extent = Extent { start: BlockAddr(1), blocks: 32 };
 const SECTOR_TABLE_BLOCKS: u64 = (SLOTS_MAX as usize * SECTOR_BYTES / BLOCK_BYTES) as u64;
 const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
@@ -44,13 +50,27 @@ struct Raw {
     ledger_pages: U32,
     groups: U32,
     group_blocks: U32,
-    reserved: [u8; 406],
+    partitions: U16,
+    slots_max: U16,
+    groups_max: U32,
+    open_slots: U16,
+    open_groups: U32,
+    annexes: [RawAnnex; ANNEXES_MAX],
+    reserved: [u8; 200],
     checksum: U32,
+}
+
+/// Zeros if unused.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawAnnex {
+    first_slot: U16,
+    groups_before: U32,
 }
 
 const _: () = assert!(size_of::<Raw>() == SECTOR_BYTES);
 
-/// What `mkfs` decided.
+/// What `mkfs` decided, and `grow` has added.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Superblock {
     /// Stamped on everything that belongs to the volume.
@@ -61,7 +81,7 @@ pub struct Superblock {
     pub name_key: [u8; 16],
     /// The size of the volume.
     pub blocks: u64,
-    /// How many nodes can mount it at once.
+    /// How many slots have a journal and a ledger.
     pub slots: u16,
     /// The size of each journal.
     pub journal_blocks: u32,
@@ -71,6 +91,16 @@ pub struct Superblock {
     pub groups: u32,
     /// The size of each group, its bitmaps included.
     pub group_blocks: u32,
+    /// How many slots the view and the tables of sectors have. It never changes.
+    pub slots_max: u16,
+    /// How many group headers there is room for.
+    pub groups_max: u32,
+    /// How many of the slots may be claimed: all, unless the volume is growing.
+    pub open_slots: u16,
+    /// How many of the groups may be drawn on: all, unless the volume is growing.
+    pub open_groups: u32,
+    partitions: u16,
+    pub(crate) annexes: Vec<Annex>,
 }
 
 /// What is asked of `mkfs`. Whatever is left open is chosen to suit the disk.
@@ -138,14 +168,24 @@ impl Superblock {
             ledger_pages: (journal_blocks / 32).clamp(48, 1024),
             groups: 0,
             group_blocks: 0,
+            // Every mount reads this many control sectors, so the room is not free.
+            slots_max: (4 * slots).min(slots + 256).min(SLOTS_MAX),
+            groups_max: 0,
+            open_slots: slots,
+            open_groups: 0,
+            // Enough to spread the lock table evenly over a full cluster.
+            partitions: (4 * slots).min(SLOTS_MAX),
+            annexes: Vec::new(),
         };
-        let room = |superblock: &Self| (superblock.blocks - 1).saturating_sub(superblock.first_group().0);
+        let room = |superblock: &Self| (superblock.blocks - 1).saturating_sub(superblock.end().0);
         let free = room(&superblock);
         if free < 16 * MIB / BLOCK_BYTES as u64 {
             return Err(PlanError::NoRoom { slots, journal_mib: journal_bytes / MIB });
         }
         let fewest = free.div_ceil(BITMAP_BLOCKS * BITMAPS_MAX as u64);
         superblock.groups = (free / 4096).clamp(4, 1024).max(fewest) as u32;
+        superblock.open_groups = superblock.groups;
+        superblock.groups_max = (superblock.groups * GROWTH_MAX).min(GROUPS_MAX);
         superblock.group_blocks = (room(&superblock) / u64::from(superblock.groups)) as u32;
         Ok(superblock)
     }
@@ -169,6 +209,14 @@ impl Superblock {
             ledger_pages: raw.ledger_pages.get(),
             groups: raw.groups.get(),
             group_blocks: raw.group_blocks.get(),
+            slots_max: raw.slots_max.get(),
+            groups_max: raw.groups_max.get(),
+            open_slots: raw.open_slots.get(),
+            open_groups: raw.open_groups.get(),
+            partitions: raw.partitions.get(),
+            annexes: (raw.annexes.iter().take_while(|raw| raw.first_slot != 0))
+                .map(|raw| Annex { first_slot: raw.first_slot.get(), groups_before: raw.groups_before.get() })
+                .collect(),
         };
         let sound = superblock.encode().starts_with(raw.as_bytes()) && superblock.adds_up();
         sound.then_some(superblock).ok_or(SuperblockError::Damaged)
@@ -188,9 +236,19 @@ impl Superblock {
             ledger_pages: self.ledger_pages.into(),
             groups: self.groups.into(),
             group_blocks: self.group_blocks.into(),
+            partitions: self.partitions.into(),
+            slots_max: self.slots_max.into(),
+            groups_max: self.groups_max.into(),
+            open_slots: self.open_slots.into(),
+            open_groups: self.open_groups.into(),
+            annexes: Default::default(),
             reserved: [0; _],
             checksum: 0.into(),
         };
+        for (raw, annex) in raw.annexes.iter_mut().zip(&self.annexes) {
+            *raw =
+                RawAnnex { first_slot: annex.first_slot.into(), groups_before: annex.groups_before.into() };
+        }
         raw.checksum = checksum(raw.as_bytes()).into();
         let mut bytes = raw.as_bytes().to_vec();
         bytes.resize(BLOCK_BYTES, 0);
@@ -198,13 +256,18 @@ impl Superblock {
     }
 
     fn adds_up(&self) -> bool {
-        (1..=SLOTS_MAX).contains(&self.slots)
+        [1, self.open_slots, self.slots, self.slots_max, SLOTS_MAX].is_sorted()
+            && [1, self.open_groups, self.groups, self.groups_max, GROUPS_MAX].is_sorted()
+            && (1..=SLOTS_MAX).contains(&self.partitions)
+            && self
+                .annexes
+                .is_sorted_by(|a, b| a.first_slot < b.first_slot && a.groups_before <= b.groups_before)
+            && self.annexes.iter().all(|it| it.first_slot < self.slots && it.groups_before <= self.groups)
             && (1024..=1 << 20).contains(&self.journal_blocks)
             && (2..=1024).contains(&self.ledger_pages)
-            && (1..=1 << 16).contains(&self.groups)
             && (2..=BITMAP_BLOCKS * BITMAPS_MAX as u64).contains(&self.group_blocks.into())
-            && self.blocks <= 1 << 40
-            && self.group_start(GroupId(self.groups)).0 < self.blocks
+            && self.blocks <= BLOCKS_MAX
+            && self.end().0 < self.blocks
     }
 
     /// Where the copy of the superblock is.
@@ -222,6 +285,11 @@ impl Superblock {
         (0..self.slots).map(Slot)
     }
 
+    /// Every slot that has a control sector and a place in the view, those yet to be added included.
+    pub fn possible_slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.slots_max).map(Slot)
+    }
+
     /// Where the control sector of `slot` is.
     pub fn control_offset(&self, slot: Slot) -> u64 {
         sector_in(CONTROLS, slot)
@@ -237,9 +305,9 @@ impl Superblock {
         sector_in(JOURNAL_HEADS, slot)
     }
 
-    /// Into how many partitions the lock table is cut: enough to spread it evenly over a full cluster.
+    /// Into how many partitions the lock table is cut. It never changes.
     pub fn partitions(&self) -> u16 {
-        self.slots.saturating_mul(4).min(SLOTS_MAX)
+        self.partitions
     }
 
     /// Where the sector is that says who last kept `partition` of the lock table.
@@ -268,7 +336,7 @@ impl Superblock {
 
     /// Where the header of `group` is.
     pub fn group_header(&self, group: GroupId) -> BlockAddr {
-        BlockAddr(LEDGER_HEADS + u64::from(self.slots) + u64::from(group.0))
+        BlockAddr(LEDGER_HEADS + u64::from(self.slots_max) + u64::from(group.0))
     }
 
     /// How many bitmaps each group has.
@@ -283,7 +351,8 @@ impl Superblock {
 
     /// The blocks of `group` that files can have.
     pub fn group_space(&self, group: GroupId) -> Extent {
-        Extent::between(self.bitmap(group, self.bitmaps_per_group()), self.group_start(GroupId(group.0 + 1)))
+        let start = self.group_start(group);
+        Extent::between(start + self.bitmaps_per_group() as u64, start + self.group_blocks.into())
     }
 
     /// The blocks that bitmap number `index` of `group` stands for.
@@ -294,32 +363,50 @@ impl Superblock {
 
     /// The group whose space holds all of `extent`. No extent spans two.
     pub fn group_of(&self, extent: Extent) -> Option<GroupId> {
-        let number = extent.start.0.checked_sub(self.first_group().0)? / u64::from(self.group_blocks);
+        let slots_before =
+            self.slots_before(|annex| extent.start < self.after(annex.first_slot, annex.groups_before));
+        let number =
+            extent.start.0.checked_sub(self.after(slots_before, 0).0)? / u64::from(self.group_blocks);
         let group = GroupId(number.try_into().ok().filter(|number| *number < self.groups)?);
         (extent.blocks > 0 && self.group_space(group).contains(extent)).then_some(group)
     }
 
     /// How many blocks files can have in all.
     pub fn space_blocks(&self) -> u64 {
-        u64::from(self.groups) * self.group_space(GroupId(0)).blocks
+        u64::from(self.open_groups) * self.group_space(GroupId(0)).blocks
     }
 
     /// The root directory. Its inode lies in no group.
     pub fn root(&self) -> FileId {
-        FileId::offline(self.group_header(GroupId(self.groups)))
+        FileId::offline(self.group_header(GroupId(self.groups_max)))
+    }
+
+    /// The first block past every slot and group.
+    pub(crate) fn end(&self) -> BlockAddr {
+        self.after(self.slots, self.groups)
+    }
+
+    /// Slots and groups follow the root inode, each kind in its order. This is the block after so many of each.
+    fn after(&self, slots: u16, groups: u32) -> BlockAddr {
+        let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.ledger_pages) - 1;
+        self.root().block()
+            + 1
+            + u64::from(slots) * slot_blocks
+            + u64::from(groups) * u64::from(self.group_blocks)
     }
 
     fn slot_start(&self, slot: Slot) -> BlockAddr {
-        let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.ledger_pages) - 1;
-        self.root().block() + 1 + u64::from(slot.0) * slot_blocks
-    }
-
-    fn first_group(&self) -> BlockAddr {
-        self.slot_start(Slot(self.slots))
+        let annex = self.annexes.iter().rfind(|annex| annex.first_slot <= slot.0);
+        self.after(slot.0, annex.map_or(0, |annex| annex.groups_before))
     }
 
     fn group_start(&self, group: GroupId) -> BlockAddr {
-        self.first_group() + u64::from(group.0) * u64::from(self.group_blocks)
+        self.after(self.slots_before(|annex| group.0 < annex.groups_before), group.0)
+    }
+
+    /// How many slots lie before the first annex that `is_later`.
+    fn slots_before(&self, is_later: impl Fn(&Annex) -> bool) -> u16 {
+        self.annexes.iter().find(|annex| is_later(annex)).map_or(self.slots, |annex| annex.first_slot)
     }
 }
 

@@ -122,12 +122,12 @@ impl Roster {
     /// The view of a new volume.
     pub fn empty(superblock: &Superblock, sentinel: ReservationKey) -> Self {
         let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes: vec![] };
-        Self { head, entries: vec![Entry::default(); superblock.slots.into()] }
+        Self { head, entries: vec![Entry::default(); superblock.slots_max.into()] }
     }
 
     /// How many sectors the head and the pages take.
     pub fn sectors(superblock: &Superblock) -> usize {
-        1 + usize::from(superblock.slots).div_ceil(PAGE_SLOTS)
+        1 + usize::from(superblock.slots_max).div_ceil(PAGE_SLOTS)
     }
 
     /// Reads the head and the pages. `None` if they are damaged, or if they do not belong together
@@ -135,7 +135,7 @@ impl Roster {
     pub fn decode(sectors: &[Sector], superblock: &Superblock) -> Option<Self> {
         let (head, pages) = sectors.split_first()?;
         let head = Head::decode(head, superblock.volume, 0)?;
-        let mut entries = Vec::with_capacity(superblock.slots.into());
+        let mut entries = Vec::with_capacity(superblock.slots_max.into());
         for (index, page) in (0..).zip(pages) {
             let page = Page::decode(page, superblock.volume, index)?;
             if !(head.folded..=head.number).contains(&page.number) {
@@ -146,7 +146,7 @@ impl Roster {
         for (slot, entry) in &head.changes {
             *entries.get_mut(usize::from(slot.0))? = *entry;
         }
-        (entries.len() == superblock.slots.into()).then_some(Self { head, entries })
+        (entries.len() == superblock.slots_max.into()).then_some(Self { head, entries })
     }
 
     /// The pages as they are once brought up to this view.

@@ -98,6 +98,10 @@ pub enum VolumeError {
     Occupied,
     #[error("the disk is smaller than the volume on it; check that the URL names the right one")]
     Truncated,
+    #[error("the growth did not finish: {0}; nothing is harmed, and `allmend grow` can be run again")]
+    Unfinished(String),
+    #[error(transparent)]
+    Growth(#[from] allmend_format::GrowthError),
     #[error(transparent)]
     Plan(#[from] PlanError),
     #[error(transparent)]

@@ -28,6 +28,8 @@ pub enum Lock {
     Group(GroupId),
     /// The turn to add a `flock` or `fcntl` lock to the file with this inode. It is held alone.
     Advisory(BlockAddr),
+    /// The superblock, and whatever lies beyond the volume that it describes. It is held alone.
+    Growth,
 }
 
 impl fmt::Display for Lock {
@@ -38,6 +40,7 @@ impl fmt::Display for Lock {
             Self::File(dir) if Self::is_directory(dir) => write!(f, "directory inode {dir}"),
             Self::File(file) => write!(f, "file inode {file}"),
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
+            Self::Growth => write!(f, "growing the volume"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }
@@ -56,7 +59,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Moves | Self::Shortage | Self::Advisory(_) => None,
+            Self::Moves | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
         }
     }
 
@@ -74,6 +77,7 @@ impl Lock {
             5 => Self::Shortage,
             6 => Self::Group(GroupId(key.id as u32)),
             7 => Self::Advisory(BlockAddr(key.id)),
+            8 => Self::Growth,
             _ => return None,
         })
     }
@@ -96,6 +100,7 @@ impl Lock {
             Self::Shortage => plain(5, 0),
             Self::Group(group) => plain(6, group.0.into()),
             Self::Advisory(inode) => plain(7, inode.0),
+            Self::Growth => plain(8, 0),
         }
     }
 }

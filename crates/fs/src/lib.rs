@@ -13,6 +13,8 @@ mod advisory;
 mod attr;
 mod data;
 mod error;
+mod geometry;
+mod grow;
 mod handoff;
 mod inode;
 mod keys;
@@ -32,7 +34,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::Cluster;
-use allmend_format::{Block, BlockAddr, Superblock};
+use allmend_format::{Block, BlockAddr};
 use allmend_iscsi::Disk;
 use allmend_journal::Journal;
 use allmend_locks::Locks;
@@ -45,6 +47,7 @@ pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
 pub use data::Handle;
 pub use error::{Error, Result, VolumeError};
+pub use grow::order_growth;
 pub use keys::Lock;
 pub use mkfs::{mkfs, read_superblock};
 pub use mount::Config;
@@ -54,7 +57,7 @@ pub use types::*;
 /// A mounted volume.
 pub struct Fs {
     this: Weak<Fs>,
-    superblock: Superblock,
+    superblock: geometry::Geometry,
     disk: Disk,
     cluster: Cluster,
     journal: Journal,

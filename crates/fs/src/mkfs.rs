@@ -3,19 +3,22 @@
 use allmend_cluster::Exclusive;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Plan, Slot, Superblock, SuperblockError};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, Slot, Superblock, SuperblockError};
 use allmend_iscsi::Disk;
 
 use crate::VolumeError;
 use crate::inode::now;
 
+const WRITE_BLOCKS_MAX: usize = 256;
+
 /// The superblock of the volume on `disk`.
 pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
     let superblock = Superblock::decode(&disk.read(0, BLOCK_BYTES).await?)?;
-    if superblock.blocks > disk.capacity_bytes() / BLOCK_BYTES as u64 {
-        return Err(VolumeError::Truncated);
+    let fits = || superblock.blocks <= disk.capacity_bytes() / BLOCK_BYTES as u64;
+    if !fits() {
+        disk.refresh_capacity().await?;
     }
-    Ok(superblock)
+    if fits() { Ok(superblock) } else { Err(VolumeError::Truncated) }
 }
 
 /// Makes an empty volume on `disk`, which must be able to fence and must not be in use. A volume
@@ -34,21 +37,44 @@ pub async fn mkfs(disk: &Disk, plan: Plan, force: bool) -> Result<Superblock, Vo
     disk.write(0, vec![0; BLOCK_BYTES].into()).await?;
     allmend_journal::format_disk(disk, &superblock).await?;
 
-    // These lie one after another.
-    let mut table = Vec::new();
-    let empty = |kind, addr, owner| Block::new(kind, superblock.volume, addr, owner);
-    for slot in superblock.all_slots() {
-        empty(BlockKind::Ledger, superblock.ledger_page(slot, 0), slot.into()).seal_into(&mut table);
-    }
-    for group in superblock.all_groups() {
-        empty(BlockKind::Group, superblock.group_header(group), group.into()).seal_into(&mut table);
-    }
-    root(&superblock).seal_into(&mut table);
-    disk.write(superblock.ledger_page(Slot(0), 0).offset(), table.into()).await?;
-
-    disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
-    disk.write(0, superblock.encode()).await?;
+    format_tables(disk, &superblock, Slot(0), GroupId(0)).await?;
+    disk.write(superblock.root().block().offset(), root(&superblock).sealed()).await?;
+    write_superblock(disk, &superblock).await?;
     Ok(superblock)
+}
+
+/// Writes an empty ledger for each slot from `slot` on, and an empty header for each group from `group` on.
+pub(crate) async fn format_tables(
+    disk: &Disk,
+    superblock: &Superblock,
+    slot: Slot,
+    group: GroupId,
+) -> Result<(), VolumeError> {
+    let empty = |kind, addr, owner| Block::new(kind, superblock.volume, addr, owner);
+    let slots = superblock.all_slots().skip(slot.0.into());
+    write_run(disk, slots.map(|slot| empty(BlockKind::Ledger, superblock.ledger_page(slot, 0), slot.into())))
+        .await?;
+    let groups = superblock.all_groups().skip(group.0 as usize);
+    write_run(disk, groups.map(|group| empty(BlockKind::Group, superblock.group_header(group), group.into())))
+        .await
+}
+
+/// Writes blocks that lie one after another, a few at a time, since a mounted node may be the writer.
+async fn write_run(disk: &Disk, mut blocks: impl Iterator<Item = Block>) -> Result<(), VolumeError> {
+    while let Some(first) = blocks.next() {
+        let mut bytes = Vec::new();
+        first.seal_into(&mut bytes);
+        blocks.by_ref().take(WRITE_BLOCKS_MAX - 1).for_each(|block| block.seal_into(&mut bytes));
+        disk.write(first.addr().offset(), bytes.into()).await?;
+    }
+    Ok(())
+}
+
+/// Writes the copy first, so that it is never the older of the two.
+pub(crate) async fn write_superblock(disk: &Disk, superblock: &Superblock) -> Result<(), VolumeError> {
+    disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
+    env::failpoint("fs.superblock.after_copy").await;
+    Ok(disk.write(0, superblock.encode()).await?)
 }
 
 fn root(superblock: &Superblock) -> Block {

@@ -16,7 +16,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::space::{Ledger, Pool};
-use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
+use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 const INODE_BYTES: usize = BLOCK_BYTES + 1024;
@@ -52,8 +52,10 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
-        let replay = replayer(disk.clone(), superblock.clone());
-        let cluster = Cluster::join(disk.clone(), superblock.clone(), config.cluster, replay).await?;
+        let replay = replayer(disk.clone());
+        let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
+        // The volume may have grown meanwhile. From now on this node is in the view, and is told.
+        let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
         let fs =
@@ -89,7 +91,7 @@ impl Fs {
         // All pools together hold a small part of the volume, and each slot starts in groups of its own.
         let pool_blocks =
             (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
-        let home_group = GroupId(superblock.groups * u32::from(slot.0) / u32::from(superblock.slots));
+        let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
         Self {
             this: this.clone(),
@@ -113,7 +115,7 @@ impl Fs {
             orphans: Default::default(),
             census: Default::default(),
             counters: Default::default(),
-            superblock,
+            superblock: superblock.into(),
             disk,
             cluster,
             journal,
@@ -121,6 +123,7 @@ impl Fs {
     }
 
     async fn start(self: &Rc<Self>) -> Result<()> {
+        self.serve_growth();
         self.serve_totals();
         self.serve_directories();
         self.serve_advisory_locks();
@@ -178,10 +181,12 @@ impl Fs {
 }
 
 /// Step three of a recovery, for the cluster to call.
-fn replayer(disk: Disk, superblock: Superblock) -> Replay {
+fn replayer(disk: Disk) -> Replay {
     Rc::new(move |fenced| {
-        let (disk, superblock) = (disk.clone(), superblock.clone());
+        let disk = disk.clone();
         async move {
+            // A node that is still joining has not been told of the growth that the dead one knew of.
+            let superblock = read_superblock(&disk).await.map_err(|error| error.to_string())?;
             allmend_journal::replay(&disk, &superblock, &fenced)
                 .await
                 .map(drop)

@@ -43,6 +43,12 @@ pub const OBSTACLE: Channel = Channel(30);
 /// Answer once none is.
 pub const OBSTACLE_GONE: Channel = Channel(31);
 
+/// Read the superblock again.
+pub const GROWN: Channel = Channel(40);
+
+/// From a visitor: grow the volume.
+pub const GROW: Channel = Channel(41);
+
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(
@@ -75,6 +81,6 @@ impl Fs {
     }
 }
 
-fn encode(message: &impl Serialize) -> bytes::Bytes {
+pub(crate) fn encode(message: &impl Serialize) -> bytes::Bytes {
     postcard::to_stdvec(message).expect("messages are plain data").into()
 }

@@ -45,10 +45,10 @@ pub(crate) async fn take(
 
 /// The volume may be mounted, and a read that overlaps a write may see a mix. Damage stays.
 async fn damaged_controls(Volume { disk, superblock }: &Volume) -> Result<Vec<Slot>> {
-    let mut suspects: Vec<_> = superblock.all_slots().collect();
+    let mut suspects: Vec<_> = superblock.possible_slots().collect();
     for _ in 0..5 {
         let table = disk
-            .read(superblock.control_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES)
+            .read(superblock.control_offset(Slot(0)), usize::from(superblock.slots_max) * SECTOR_BYTES)
             .await?;
         let sectors = table.as_chunks().0;
         suspects.retain(|slot| {

@@ -69,6 +69,8 @@ fn geometry(superblock: &Superblock, out: &mut dyn Write) -> io::Result<()> {
         "{groups} groups of {group_blocks} blocks, from block {}",
         superblock.bitmap(GroupId(0), 0)
     )?;
+    let Superblock { slots_max, groups_max, open_slots, open_groups, .. } = superblock;
+    writeln!(out, "{open_slots} slots and {open_groups} groups open; room for {slots_max} and {groups_max}")?;
     writeln!(out, "ledgers from block {}", superblock.ledger_page(Slot(0), 0))?;
     writeln!(out, "group headers from block {}", superblock.group_header(GroupId(0)))?;
     writeln!(out, "root inode {}", superblock.root())

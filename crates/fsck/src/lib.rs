@@ -53,6 +53,8 @@ pub enum Error {
     NoSuperblock,
     #[error("the volume has {needed} blocks and the disk only {blocks}; give the disk its size back")]
     Shrunk { needed: u64, blocks: u64 },
+    #[error("the volume grew just as the check began; run it again")]
+    Grown,
     #[error("block {0} was sound a moment ago and is not now; see to the disk, and then run this again")]
     Unsteady(BlockAddr),
     #[error("{0}")]
@@ -122,6 +124,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let outcome = async {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;
+        superblock::check_unchanged(disk, &volume.superblock).await?;
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), volume.superblock.encode()).await?;
         }

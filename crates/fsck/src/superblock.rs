@@ -22,7 +22,9 @@ pub(crate) async fn find(disk: &Disk) -> Result<Found> {
         }
         Ok(superblock) => {
             let copy = read(disk, superblock.copy_addr()).await?;
-            let spoilt = (copy.as_ref() != Ok(&superblock)).then_some(superblock.copy_addr());
+            // A growth that was cut short may have got as far as the copy.
+            let spoilt =
+                (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
         Err(error) => match read(disk, BlockAddr(blocks.saturating_sub(1))).await? {
@@ -33,6 +35,14 @@ pub(crate) async fn find(disk: &Disk) -> Result<Found> {
             _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
             _ => Err(error.into()),
         },
+    }
+}
+
+/// Fails if a node grew the volume after `found` was read, and before the nodes were shut out.
+pub(crate) async fn check_unchanged(disk: &Disk, found: &Superblock) -> Result<()> {
+    match read(disk, BlockAddr(0)).await? {
+        Ok(superblock) if superblock != *found => Err(Error::Grown),
+        _ => Ok(()),
     }
 }
 

@@ -101,7 +101,15 @@ impl Disk {
 
     /// The disk's size.
     pub fn capacity_bytes(&self) -> u64 {
-        self.shared.unit.capacity_bytes
+        self.shared.unit.capacity_bytes.get()
+    }
+
+    /// Asks the disk for its size again, in case it has been enlarged.
+    pub async fn refresh_capacity(&self) -> Result<()> {
+        let Shared { session, unit, .. } = &*self.shared;
+        let bytes = crate::probe::read_capacity(&session.0, unit.lun).await?;
+        unit.capacity_bytes.update(|known| known.max(bytes));
+        Ok(())
     }
 
     /// The address from which this node reaches the disk.

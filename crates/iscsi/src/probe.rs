@@ -1,5 +1,7 @@
 //! Finding the disk behind a target, and learning its size and limits.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 
 use crate::queue::{Lane, Request};
@@ -15,7 +17,7 @@ const UNMAP_BYTES_MAX: u64 = 1 << 30;
 /// A logical unit, as it describes itself.
 pub(crate) struct Unit {
     pub lun: u64,
-    pub capacity_bytes: u64,
+    pub capacity_bytes: Cell<u64>,
     pub transfer_bytes_max: usize,
     /// Zero if it cannot unmap.
     pub unmap_bytes_max: u64,
@@ -48,6 +50,16 @@ pub(crate) fn serial_request() -> Request {
     Request::reading(Cdb::new(op::INQUIRY, 1).with(2, 1, SERIAL_PAGE).with(3, 2, 255), 255)
 }
 
+pub(crate) async fn read_capacity(session: &Session, lun: u64) -> Result<u64> {
+    let cdb = Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32);
+    let capacity = ask(session, lun, cdb, 32).await?;
+    let sector_bytes = number(&capacity, 8, 4);
+    if sector_bytes != SECTOR_BYTES as u64 {
+        return Err(Error::Protocol(format!("its sectors have {sector_bytes} bytes; use a LUN with 512")));
+    }
+    Ok(number(&capacity, 0, 8).saturating_add(1).saturating_mul(sector_bytes))
+}
+
 impl Unit {
     /// Describes the given LUN, or else the target's only disk.
     pub async fn probe(session: &Session, lun: Option<u16>) -> Result<Unit> {
@@ -56,14 +68,7 @@ impl Unit {
             Some(lun) => encode_lun(lun),
             None => only_disk(session).await?,
         };
-        let cdb = Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32);
-        let capacity = ask(session, lun, cdb, 32).await?;
-        let sector_bytes = number(&capacity, 8, 4);
-        if sector_bytes != SECTOR_BYTES as u64 {
-            return Err(Error::Protocol(format!(
-                "its sectors have {sector_bytes} bytes; use a LUN with 512"
-            )));
-        }
+        let capacity_bytes = read_capacity(session, lun).await?.into();
         let cdb = Cdb::new(op::INQUIRY, 1).with(2, 1, BLOCK_LIMITS_PAGE).with(3, 2, 64);
         let limits = match ask(session, lun, cdb, 64).await {
             Err(Error::Rejected(_)) => Bytes::new(),
@@ -75,12 +80,12 @@ impl Unit {
         }
         Ok(Unit {
             lun,
-            capacity_bytes: number(&capacity, 0, 8).saturating_add(1).saturating_mul(sector_bytes),
+            capacity_bytes,
             transfer_bytes_max: match number(&limits, 8, 4) as usize {
                 0 => SEGMENT_BYTES_MAX,
                 sectors => SEGMENT_BYTES_MAX.min(sectors * SECTOR_BYTES),
             },
-            unmap_bytes_max: UNMAP_BYTES_MAX.min(number(&limits, 20, 4) * sector_bytes),
+            unmap_bytes_max: UNMAP_BYTES_MAX.min(number(&limits, 20, 4) * SECTOR_BYTES as u64),
             compares_and_writes: number(&limits, 5, 1) > 0,
             durability: durability(session, lun).await?,
             fences_by_name: inquire(session, lun).await?.get(8..15) == Some(b"LIO-ORG"),

@@ -38,7 +38,7 @@ pub use error::{Error, Result};
 pub use images::fuzz_records;
 pub use journal::{Change, Journal, Lsn, Room};
 pub use replay::{Replayed, replay, replay_offline};
-pub use ring::{discard, format_disk};
+pub use ring::{discard, format_disk, format_slots};
 pub use scan::{Summary, scan};
 pub use state::Stats;
 

@@ -82,8 +82,14 @@ impl Ring {
 
 /// Gives every slot of a new volume an empty journal. It writes one sector for each.
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
-    let heads = superblock.all_slots().flat_map(|slot| Head::unused(superblock.volume, slot).encode());
-    Ok(disk.write(superblock.journal_head_offset(Slot(0)), heads.collect()).await?)
+    format_slots(disk, superblock, 0..superblock.slots).await
+}
+
+/// The same for only these slots, which nobody may have used.
+pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16>) -> Result<()> {
+    let offset = superblock.journal_head_offset(Slot(slots.start));
+    let heads = slots.flat_map(|slot| Head::unused(superblock.volume, Slot(slot)).encode());
+    Ok(disk.write(offset, heads.collect()).await?)
 }
 
 /// Throws away what the journal of `slot` holds. It is for `fsck`, when a journal is damaged.

@@ -133,6 +133,13 @@ impl Farm {
         *self.disk.lock().unwrap() = Some(Arc::new(disk));
     }
 
+    /// Kills the disk, and starts it again with a larger size.
+    pub fn enlarge_disk(&mut self, size: &'static str) {
+        self.disk().kill();
+        self.setup.size = size;
+        self.start_disk();
+    }
+
     /// The latest incarnation with this index.
     pub fn node(&self, index: usize) -> Arc<Node> {
         let nodes = self.nodes.lock().unwrap();

@@ -27,7 +27,7 @@ const STRIPES_ON_DISK: u64 = 13;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const LAYOUT_FILE: &str = "disk.json";
 
-/// What is fixed when the disk is made.
+/// What is decided when the disk is made. Only the capacity can change.
 #[derive(Serialize, Deserialize)]
 struct Layout {
     capacity_bytes: u64,
@@ -50,13 +50,13 @@ pub(crate) struct FileStore {
 }
 
 impl FileStore {
-    /// Opens the disk in `dir`, or makes one of the given size.
+    /// Opens the disk in `dir`, enlarging it to the given size, or makes one.
     pub fn open(dir: &Path, capacity_bytes: Option<u64>) -> io::Result<FileStore> {
         fs::create_dir_all(dir)?;
         let directory = lock(dir)?;
         let in_memory = fstatfs(&directory)?.f_type as u64 == TMPFS_MAGIC;
         let layout = match fs::read(dir.join(LAYOUT_FILE)) {
-            Ok(text) => Layout::check(&text, capacity_bytes)?,
+            Ok(text) => Layout::read(&text)?.enlarge(dir, capacity_bytes)?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Layout::make(dir, capacity_bytes, in_memory)?
             }
@@ -106,27 +106,36 @@ impl Layout {
         }
         let stripes = if in_memory { STRIPES_IN_MEMORY } else { STRIPES_ON_DISK };
         let stripes = stripes.max(capacity_bytes.div_ceil(FILE_BYTES_MAX) | 1);
-        let layout = Layout { capacity_bytes, stripes, serial: allmend_env::random() };
+        Layout { capacity_bytes, stripes, serial: allmend_env::random() }.save(dir)
+    }
+
+    fn save(self, dir: &Path) -> io::Result<Layout> {
         let draft = dir.join("disk.json.new");
         let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(&layout)?)?;
+        file.write_all(&serde_json::to_vec(&self)?)?;
         file.sync_all()?;
         fs::rename(draft, dir.join(LAYOUT_FILE))?;
         File::open(dir)?.sync_all()?;
-        Ok(layout)
+        Ok(self)
     }
 
-    fn check(text: &[u8], wanted_bytes: Option<u64>) -> io::Result<Layout> {
+    fn read(text: &[u8]) -> io::Result<Layout> {
         let layout = serde_json::from_slice(text).ok().filter(|layout: &Layout| layout.stripes > 0);
-        let layout =
-            layout.ok_or_else(|| io::Error::other(format!("{LAYOUT_FILE} is damaged; restore it")))?;
-        if wanted_bytes.is_some_and(|wanted| wanted != layout.capacity_bytes) {
-            let bytes = layout.capacity_bytes;
-            return Err(io::Error::other(format!(
-                "it holds a disk of {bytes} bytes; leave out --size to serve it"
-            )));
+        layout.ok_or_else(|| io::Error::other(format!("{LAYOUT_FILE} is damaged; restore it")))
+    }
+
+    fn enlarge(self, dir: &Path, wanted_bytes: Option<u64>) -> io::Result<Layout> {
+        let (bytes, most) = (self.capacity_bytes, self.stripes.saturating_mul(FILE_BYTES_MAX));
+        match wanted_bytes.filter(|wanted| *wanted != bytes) {
+            None => Ok(self),
+            Some(wanted) if (bytes..=most).contains(&wanted) && wanted.is_multiple_of(SECTOR) => {
+                Layout { capacity_bytes: wanted, ..self }.save(dir)
+            }
+            Some(_) => Err(io::Error::other(format!(
+                "it holds a disk of {bytes} bytes, which can only grow, by whole sectors and to at most {most}; \
+                 leave out --size to serve it"
+            ))),
         }
-        Ok(layout)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::{Store, Syncs, pieces, within};
 use crate::held;
@@ -11,7 +12,7 @@ use crate::held;
 const PAGE_BYTES: u64 = 4096;
 
 pub(crate) struct MemoryStore {
-    capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
     serial: u64,
     pages: Mutex<BTreeMap<u64, Box<[u8]>>>,
     record: Mutex<Vec<u8>>,
@@ -19,7 +20,16 @@ pub(crate) struct MemoryStore {
 
 impl MemoryStore {
     pub fn new(capacity_bytes: u64, serial: u64) -> MemoryStore {
-        MemoryStore { capacity_bytes, serial, pages: Mutex::default(), record: Mutex::default() }
+        MemoryStore {
+            capacity_bytes: capacity_bytes.into(),
+            serial,
+            pages: Mutex::default(),
+            record: Mutex::default(),
+        }
+    }
+
+    pub fn enlarge(&self, capacity_bytes: u64) {
+        self.capacity_bytes.fetch_max(capacity_bytes, Ordering::Relaxed);
     }
 }
 
@@ -30,7 +40,7 @@ fn pages_of(range: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
 
 impl Store for MemoryStore {
     fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
+        self.capacity_bytes.load(Ordering::Relaxed)
     }
 
     fn serial(&self) -> u64 {

@@ -50,7 +50,7 @@ impl Fs {
     /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
     /// group has been tried.
     pub(super) async fn borrow(&self, busy: Busy, wanted: impl Fn() -> u64) -> Result<()> {
-        let (first, groups) = (self.pool.home_group.get().0, self.superblock.groups);
+        let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
         let batches = |range: Range<u32>| {
             range
                 .clone()

@@ -2,6 +2,7 @@
 
 mod advisory;
 mod contents;
+mod growth;
 mod hindsight;
 mod holders;
 mod names;

@@ -24,7 +24,7 @@ impl<'a> Allocator<'a> {
 
     /// From one to `blocks_max` blocks, unless the volume is full.
     pub fn take(&mut self, blocks_max: u64) -> Option<Extent> {
-        while self.group.0 < self.superblock.groups {
+        while self.group.0 < self.superblock.open_groups {
             let space = self.superblock.group_space(self.group);
             let rest = Extent::between(space.start.max(self.cursor), space.end());
             if let Some(gap) = gaps(&self.claimed, rest).next() {
