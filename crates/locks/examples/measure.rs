@@ -25,10 +25,6 @@ const PHASE: Duration = Duration::from_secs(4);
 struct Nobody;
 
 impl Holder for Nobody {
-    fn warn(self: Rc<Self>, _: Key) -> LocalBoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
-
     fn surrender(self: Rc<Self>, _: Key, _: Mode, _: Option<Mode>) -> LocalBoxFuture<'static, Option<Bytes>> {
         Box::pin(async { None })
     }

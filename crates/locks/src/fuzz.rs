@@ -67,11 +67,8 @@ pub(crate) fn work(state: &mut State) {
             state.receive(to, &batch);
         }
     }
-    for job in state.cache.take_jobs() {
-        match job {
-            Job::Warn(key) => state.cache.warned(&mut state.post, key),
-            Job::Surrender { key, .. } => state.cache.surrendered(&mut state.post, key, Some("value".into())),
-        }
+    for Job { key, .. } in state.cache.take_jobs() {
+        state.cache.surrendered(&mut state.post, key, Some("value".into()));
     }
     while let Some(partition) = state.keeper.begin_takeover() {
         // A real takeover that does not succeed waits for the next view.

@@ -52,12 +52,6 @@ impl Default for Config {
 /// Whoever caches things under the locks. It is called when one is asked back, evicted or forgotten,
 /// and never twice at once for one key.
 pub trait Holder {
-    /// The lock is about to be given up wholly. Callers that the held mode covers are still admitted
-    /// meanwhile, so this may wait for them. It is always followed by a `surrender` that keeps nothing.
-    fn warn(self: Rc<Self>, _key: Key) -> LocalBoxFuture<'static, ()> {
-        Box::pin(std::future::ready(()))
-    }
-
     /// The lock drops from `held` to `keep`, and no guard stronger than `keep` is out or admitted.
     /// Makes all changes durable and returns a value for the next holders. Never returns if it fails.
     fn surrender(

@@ -182,23 +182,14 @@ impl Node {
         }
     }
 
-    async fn perform(self: Rc<Self>, job: Job) {
+    async fn perform(self: Rc<Self>, Job { key, held, keep }: Job) {
         // Without its holder nothing can be made durable, so the lock stays until the node has gone.
         let Some(holder) = self.holder.upgrade() else { return };
-        match job {
-            Job::Warn(key) => {
-                holder.warn(key).await;
-                failpoint("locks.handoff.after_warn").await;
-                self.with(|state| state.cache.warned(&mut state.post, key));
-            }
-            Job::Surrender { key, held, keep } => {
-                failpoint("locks.handoff.before_surrender").await;
-                let value = holder.surrender(key, held, keep).await;
-                failpoint("locks.handoff.after_surrender").await;
-                self.with(|state| state.cache.surrendered(&mut state.post, key, value));
-                self.progress.notify_waiters();
-            }
-        }
+        failpoint("locks.handoff.before_surrender").await;
+        let value = holder.surrender(key, held, keep).await;
+        failpoint("locks.handoff.after_surrender").await;
+        self.with(|state| state.cache.surrendered(&mut state.post, key, value));
+        self.progress.notify_waiters();
     }
 
     async fn tick(self: Rc<Self>) {

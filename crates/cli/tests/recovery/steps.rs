@@ -64,7 +64,6 @@ fn a_commit_or_a_free_that_is_cut_short_loses_and_leaks_nothing() {
 #[test]
 fn a_lock_that_is_being_given_up_takes_its_changes_along() {
     kill_at_each(&[
-        "locks.handoff.after_warn",
         "locks.handoff.before_surrender",
         "fs.handoff.before_write_back",
         "journal.release.before_home",

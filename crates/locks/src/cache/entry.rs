@@ -112,8 +112,6 @@ pub(super) struct Giving {
 pub(super) enum Step {
     /// Nothing is done yet. Those who have the lock may still mark it sticky.
     Deciding,
-    /// The holder is being warned, and all callers are admitted meanwhile.
-    Warning,
     /// Waiting for guards above this level to be dropped.
     Draining(Level),
     /// The holder is going down to this level.
@@ -143,7 +141,6 @@ impl Entry {
 
     fn covers(&self, mode: Mode, early: bool) -> bool {
         let limit = self.giving().map_or(self.level, |giving| match giving.step {
-            Step::Warning => self.level,
             Step::Deciding | Step::Draining(_) if early => self.level,
             Step::Deciding => giving.recall.keep,
             Step::Draining(keep) | Step::Surrendering(keep) => keep,

@@ -152,11 +152,6 @@ impl Lock<'_> {
         }
     }
 
-    pub(super) fn warned(&mut self) {
-        self.entry.favour_waiters();
-        self.step_to(Step::Draining(Level::Pinned));
-    }
-
     pub(super) fn surrendered(&mut self, value: Option<Bytes>) {
         let Some(giving @ Giving { step: Step::Surrendering(keep), .. }) = self.traffic().giving.take()
         else {
@@ -231,17 +226,13 @@ impl Lock<'_> {
                 asked_by.into_iter().for_each(|epoch| self.tell(Pace::Urgent, ToKeeper::Sticky(epoch, true)));
             }
             Step::Deciding if may_stick && !self.entry.is_drained_to(Level::Shared) => return false,
-            Step::Deciding if recall.keep == Level::Shared => self.step_to(Step::Draining(Level::Shared)),
-            Step::Deciding => {
-                self.step_to(Step::Warning);
-                self.books.jobs.push(Job::Warn(self.key));
-            }
+            Step::Deciding => self.step_to(Step::Draining(recall.keep.max(Level::Pinned))),
             Step::Draining(keep) if self.entry.is_drained_to(keep) => {
                 let held = self.entry.level.mode().expect("only a held lock is given up");
                 self.step_to(Step::Surrendering(keep));
-                self.books.jobs.push(Job::Surrender { key: self.key, held, keep: keep.mode() });
+                self.books.jobs.push(Job { key: self.key, held, keep: keep.mode() });
             }
-            Step::Warning | Step::Draining(_) | Step::Surrendering(_) => return false,
+            Step::Draining(_) | Step::Surrendering(_) => return false,
         }
         true
     }

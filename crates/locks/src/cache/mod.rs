@@ -35,11 +35,12 @@ const LONG_WAIT: Duration = Duration::from_secs(3);
 /// Forgotten locks are gathered for this many ticks.
 const FORGET_TICKS: u32 = 4;
 
-/// Something for the [`Holder`](crate::Holder) to do.
+/// A surrender for the [`Holder`](crate::Holder) to carry out.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Job {
-    Warn(Key),
-    Surrender { key: Key, held: Mode, keep: Option<Mode> },
+pub(crate) struct Job {
+    pub key: Key,
+    pub held: Mode,
+    pub keep: Option<Mode>,
 }
 
 pub(crate) struct Cache {
@@ -220,10 +221,6 @@ impl Cache {
 
     pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
         std::mem::take(&mut self.books.jobs)
-    }
-
-    pub(crate) fn warned(&mut self, post: &mut Post, key: Key) {
-        self.update(post, key, |lock| lock.warned());
     }
 
     pub(crate) fn surrendered(&mut self, post: &mut Post, key: Key, value: Option<Bytes>) {

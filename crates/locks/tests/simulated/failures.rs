@@ -195,7 +195,7 @@ fn a_successor_may_die_at_any_step_of_its_takeover() {
 
 #[test]
 fn a_holder_may_die_at_any_step_of_a_handoff() {
-    for step in ["after_warn", "before_surrender", "after_surrender"] {
+    for step in ["before_surrender", "after_surrender"] {
         story(4, async |_, nodes| {
             nodes[0].touch(key(1), Exclusive).await;
             let host = nodes[0].host;

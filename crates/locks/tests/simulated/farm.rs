@@ -1,7 +1,6 @@
 //! A simulated disk and nodes that run the model of `truth` over the locks.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -55,7 +54,7 @@ pub struct Farm {
     pub truth: RefCell<Truth>,
     pub cached_max: Cell<usize>,
     pub replays_held: Cell<bool>,
-    /// The longest that a warning, a surrender or a replay takes.
+    /// The longest that a surrender or a replay takes.
     pub work_max: Cell<Duration>,
 }
 
@@ -97,7 +96,6 @@ impl Farm {
                 id: cluster.me(),
                 locks: Locks::start(cluster.clone(), config, node.clone()),
                 calls: RefCell::default(),
-                warned: RefCell::default(),
                 cluster,
                 host,
                 farm,
@@ -145,7 +143,6 @@ pub struct Node {
     pub farm: Rc<Farm>,
     /// What it was asked to surrender, and to keep.
     pub calls: RefCell<Vec<(Key, Option<Mode>)>>,
-    warned: RefCell<BTreeSet<Key>>,
 }
 
 /// A guard that the model knows of.
@@ -206,27 +203,12 @@ pub fn messages(nodes: &[Rc<Node>]) -> u64 {
 }
 
 impl Holder for Node {
-    fn warn(self: Rc<Self>, key: Key) -> LocalBoxFuture<'static, ()> {
-        assert!(self.warned.borrow_mut().insert(key), "{key} was warned of twice");
-        async move {
-            self.farm.work().await;
-            // As a kernel might, before it lets go of what it has cached.
-            if random().is_multiple_of(4)
-                && let Ok(guard) = self.locks.lock(key, Mode::Shared).await
-            {
-                drop(self.enter(guard));
-            }
-        }
-        .boxed_local()
-    }
-
     fn surrender(
         self: Rc<Self>,
         key: Key,
         held: Mode,
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>> {
-        assert_eq!(self.warned.borrow_mut().remove(&key), keep.is_none(), "{key} was wrongly warned of");
         assert!(self.locks.holds(key) == Some(held) && keep < Some(held));
         self.calls.borrow_mut().push((key, keep));
         async move {
