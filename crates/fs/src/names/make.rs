@@ -208,7 +208,10 @@ impl Fs {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
-        let has_acl = !matches!(self.getxattr(attr.file, acl::ACCESS).await, Err(Error::NoAttribute));
+        let has_acl = match self.getxattr(attr.file, acl::ACCESS).await {
+            Err(Error::NoAttribute) => false,
+            found => found.map(|_| true)?,
+        };
         if attr.kind != FileKind::Regular || !(caller.uid == 0 || !has_acl && plainly_allows(attr, caller)) {
             return Err(Error::Stale);
         }

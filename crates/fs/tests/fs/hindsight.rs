@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
 use allmend_env::{self as env, sleep};
-use allmend_fs::{Allocate, FileId, Fs, Handle, KernelCache, Result, WriteAt};
+use allmend_fs::{
+    Allocate, Error, FileId, FileKind, Fs, Handle, IfExists, KernelCache, NewFile, Result, SetAttr, WriteAt,
+};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
@@ -206,4 +208,42 @@ fn a_file_that_is_held_up_keeps_no_other_from_becoming_durable() {
         let read = reader.run(async |fs| contents(fs, find(fs, fs.root(), "other").await.unwrap()).await);
         assert_eq!(read.await, noise(0, 9000));
     });
+}
+
+#[test]
+fn an_open_on_a_node_that_stops_under_it_says_so() {
+    for grants in 1..12 {
+        on_volume(256 * MIB, async |rig| {
+            let (opener, rival) = (rig.mount().await, rig.mount().await);
+            let new = NewFile { uid: 1, ..NewFile::of(FileKind::Regular, 0o666) };
+            let file = rival.run(async move |fs| fs.make(fs.root(), b"f", new).await.unwrap().file).await;
+            let contend = rival.run(async move |fs| {
+                while fs.setattr(file, SetAttr::default()).await.is_ok() {
+                    sleep(Duration::from_micros(50)).await;
+                }
+            });
+            let open = opener.run(async move |fs| {
+                let (cluster, here, left) = (fs.cluster().clone(), sim::Host::current(), Cell::new(grants));
+                sim::on_failpoint(move |host, step| {
+                    if host == here
+                        && step == "locks.handoff.after_grant"
+                        && left.replace(left.get() - 1) == 1
+                    {
+                        cluster.stop("the test says so");
+                    }
+                    None
+                });
+                loop {
+                    match fs.create(fs.root(), b"f", new, IfExists::Open { truncate: false }).await {
+                        Ok(_) => env::yield_now().await,
+                        Err(error) => return error,
+                    }
+                }
+            });
+            let error = open.await;
+            assert!(matches!(error, Error::Stopped), "{error}");
+            contend.abort();
+            [opener, rival].iter().for_each(|node| rig.kill(node));
+        });
+    }
 }
