@@ -25,6 +25,6 @@ The price: a subdirectory of a directory that has a holder elsewhere is looked u
 
 ## What is left of a lookup's cost
 
-A sample of 8,000 lookups on `farm` showed that 77% were given a full timeout and simply came back when it ran out. Timeouts end
+A sample of 8,000 lookups on `farm` showed that three in four were given a full timeout: they were first visits, or came back when it ran out. Timeouts end
 within the 0.5 s lease, and a node visits most directories less often than that. A longer lease would save some of them and
 add its length to the wait after every death, which is the first number that matters, so it stays.

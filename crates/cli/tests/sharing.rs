@@ -178,6 +178,27 @@ fn a_claim_by_the_same_rename_has_exactly_one_winner() {
 }
 
 #[test]
+fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    const NODES: usize = 4;
+    let farm = Farm::new(NODES);
+    farm.shell("cd 0; mkdir todo taken; touch todo/{0..599}");
+    let start = Barrier::new(NODES);
+    let won = in_parallel(NODES, |node| {
+        let claim = |frame: usize| {
+            let [from, to] = ["todo", "taken"].map(|dir| farm.path(node, format!("{dir}/{frame}")));
+            start.wait();
+            renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE).map(|()| frame)
+        };
+        (0..600).map(claim).filter(|claim| *claim != Err(rustix::io::Errno::NOENT)).collect::<Vec<_>>()
+    });
+    let mut won = won.concat();
+    won.sort_by_key(|claim| claim.ok());
+    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
+    farm.finish();
+}
+
+#[test]
 fn a_directory_that_another_node_moved_can_be_moved_on() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");

@@ -41,7 +41,9 @@ impl Calls {
             {
                 match *call.insert(call_of(request.header.thread).await) {
                     Call::UseDescriptor => return Ok(()),
-                    Call::Rename | Call::ChangeName if !self.retries.is_retrying(request) => {
+                    Call::Rename | Call::RenameToVacant | Call::ChangeName
+                        if !self.retries.is_retrying(request) =>
+                    {
                         count(&counters.callers_sent_back);
                         return Err(self.retries.ask_again(request));
                     }

@@ -15,12 +15,14 @@ use allmend_env::{Instant, timeout};
 use allmend_format::FileId;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use rustix::io::Errno;
 
 use super::Calls;
 use crate::cache::names::LATE_START_MAX;
 use crate::cache::nodes::{Named, Node};
 use crate::kernel::abi::Inode;
 use crate::kernel::caller::{Call, call_of};
+use crate::kernel::request::Request;
 
 const THREADS_MAX: usize = 8192;
 
@@ -89,10 +91,20 @@ impl Calls {
         }
     }
 
-    /// Gets ready to tell `thread` of a file that seems to have moved. Returns whether it needs a stand-in.
-    pub(super) async fn prepare_for_moved(&self, file: FileId, parent: &Node, thread: u32) -> bool {
-        if call_of(thread).await == Call::Rename {
-            return true;
+    /// Gets ready to tell the caller of a file that seems to have moved. Returns whether it needs a stand-in.
+    pub(super) async fn prepare_for_moved(
+        &self,
+        file: FileId,
+        parent: &Node,
+        request: &Request,
+    ) -> Result<bool, Errno> {
+        match call_of(request.header.thread).await {
+            // The kernel would say by itself that the new name exists, though the old one is gone.
+            Call::RenameToVacant if self.retries.can_start_again(request) => {
+                return Err(self.retries.ask_again(request));
+            }
+            Call::Rename | Call::RenameToVacant => return Ok(true),
+            _ => {}
         }
         // Another thread may be renaming. An entry that is gone need not be moved.
         let directory = self.cache.nodes.borrow().find(file).filter(|node| node.directory().is_some());
@@ -100,6 +112,6 @@ impl Calls {
         if let Some(old) = old.filter(|old| old.parent != parent.inode) {
             let _ = timeout(DROP_WAIT_MAX, self.cache.notifier.drop_name(old.parent, &old.name)).await;
         }
-        false
+        Ok(false)
     }
 }

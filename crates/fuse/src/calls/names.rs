@@ -35,10 +35,11 @@ impl Calls {
                 Lookup::Found(found)
                     if stand_in.is_none() && self.seems_moved(found.file, parent, &name, thread, arrived) =>
                 {
-                    stand_in = Some(Box::pin(self.prepare_for_moved(found.file, parent, thread)).await);
+                    stand_in = Some(Box::pin(self.prepare_for_moved(found.file, parent, request)).await?);
                 }
                 Lookup::Found(found) => break found,
                 Lookup::Absent { valid_until } => {
+                    self.retries.ended_walks(request);
                     return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
                 }
             }
@@ -62,7 +63,7 @@ impl Calls {
                 && held.file != found.file
                 && self.seems_moved(held.file, parent, &name, thread, arrived)
             {
-                stand_in = Box::pin(self.prepare_for_moved(held.file, parent, thread)).await;
+                stand_in = Box::pin(self.prepare_for_moved(held.file, parent, request)).await?;
             }
             found = held;
         }
@@ -154,6 +155,7 @@ impl Calls {
             libc::RENAME_EXCHANGE => Rename::Exchange,
             _ => return Err(Errno::INVAL),
         };
+        self.retries.ended_walks(request);
         let new_parent = self.node(Inode(new_directory))?;
         let (name, new_name) = (request.take_name()?, request.take_name()?);
         self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;

@@ -29,6 +29,8 @@ pub struct Retries(Rc<RefCell<FxHashMap<u32, Retry>>>);
 
 pub struct Retry {
     stale: Option<Inode>,
+    /// Whether the system call that got `ESTALE` may still be looking up the names of a rename.
+    is_walking: bool,
     until: Instant,
     held: VecDeque<Handle>,
 }
@@ -38,6 +40,7 @@ impl Retries {
     /// one again, then it began there: in a working directory that has been removed.
     pub fn report_stale(&self, request: &Request) -> Errno {
         let mut retry = self.prolong(request);
+        retry.is_walking = true;
         let again = retry.stale.replace(request.inode()) == Some(request.inode());
         if again { Errno::NOENT } else { Errno::STALE }
     }
@@ -48,7 +51,7 @@ impl Retries {
         RefMut::map(self.0.borrow_mut(), |retries| {
             let retry = retries.entry(thread).or_insert_with(|| {
                 spawn(expire(self.0.clone(), thread));
-                Retry { stale: None, until: Instant::ZERO, held: VecDeque::new() }
+                Retry { stale: None, is_walking: false, until: Instant::ZERO, held: VecDeque::new() }
             });
             retry.until = now() + RETRY_MAX;
             retry
@@ -61,6 +64,18 @@ impl Retries {
             retry.stale = None;
         }
         Errno::STALE
+    }
+
+    /// Whether the kernel would start the request's rename again on `ESTALE`, and not give up.
+    pub fn can_start_again(&self, request: &Request) -> bool {
+        self.0.borrow().get(&request.header.thread).is_none_or(|retry| !retry.is_walking)
+    }
+
+    /// The request is a rename, or found a name absent: a rename looks nothing up after either.
+    pub fn ended_walks(&self, request: &Request) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            retry.is_walking = false;
+        }
     }
 
     pub fn is_retrying(&self, request: &Request) -> bool {
