@@ -38,6 +38,11 @@ impl Guard {
         self.node.with(|state| state.cache.take_value(self.key))
     }
 
+    /// Whether another node is known to be waiting for the lock.
+    pub fn is_wanted(&self) -> bool {
+        self.node.with(|state| state.cache.is_wanted(self.key))
+    }
+
     /// Marks the key as in use here, for as long as the pin lasts. Sends nothing.
     pub fn pin(&self) -> Pin {
         Pin::new(&self.node, self.key)

@@ -151,6 +151,10 @@ impl Cache {
         self.guarded(key).value.take()
     }
 
+    pub(crate) fn is_wanted(&mut self, key: Key) -> bool {
+        self.guarded(key).giving().is_some_and(|giving| giving.asked_by.is_some())
+    }
+
     pub(crate) fn set_sticky(&mut self, post: &mut Post, key: Key, sticky: bool) {
         self.update(post, key, |lock| {
             lock.entry.sticky = sticky && lock.entry.level == Level::Exclusive;
