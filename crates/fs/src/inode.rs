@@ -230,9 +230,12 @@ impl Fs {
     }
 
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
-        let locked = self
-            .load_exclusive(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?)
-            .await?;
+        self.load_settled(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
+    }
+
+    /// [`Fs::exclusive`], for a caller that has the lock already.
+    pub(crate) async fn load_settled(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        let locked = self.load_exclusive(file, guard).await?;
         self.settle_doubt(&locked).await?;
         Ok(locked)
     }

@@ -152,7 +152,8 @@ impl Census {
         file.trimming = inode.has(Flag::Trimming);
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
-        } else if inode.has(Flag::InDoubt) {
+        }
+        if inode.has(Flag::InDoubt) {
             self.doubts.insert(number, (inode.parent, hash_in(inode.doubted_key.get())));
             // A repair may move names, so it ends every doubt.
             self.flawed.insert(number);

@@ -119,7 +119,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         let is_an_id = directory.creator().is_some() || directory == FileId::offline(directory.block());
         let has_a_place = directory == self.superblock.root()
             || self.superblock.group_of(directory.block().into()).is_some();
-        self.layout != Layout::Entries
+        (self.layout != Layout::Entries || self.size == 0)
             && is_an_id
             && has_a_place
             && directory.serial().is_multiple_of(2)

@@ -185,6 +185,7 @@ fn settle_doubts(census: &mut Census) {
         }
     }
     for number in doubts.into_keys() {
-        census[number].links = census[number].links.saturating_sub(1);
+        let file = &mut census[number];
+        file.links = if file.kind == Some(FileKind::Directory) { 0 } else { file.links.saturating_sub(1) };
     }
 }

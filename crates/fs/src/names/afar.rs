@@ -1,7 +1,7 @@
 //! Making, removing and renaming files in a directory that another node holds. `swap` has the protocol.
 //!
 //! Each of these returns `None` when nothing has changed and the call should be tried afresh.
-//! Directories themselves, and renames from one directory to another, always take the locks.
+//! Renames of directories, and from one directory to another, always take the locks.
 
 use std::borrow::Cow;
 use std::rc::Rc;
@@ -16,6 +16,7 @@ use super::entries::{Target, check_name};
 use super::holder::Reach;
 use super::lookup::Find;
 use super::make::{Heritage, Inherit};
+use super::remove::expect_removable;
 use super::swap::{Step, Swap};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -29,17 +30,20 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Fs {
     /// Has `change` made to `names` if another node holds `dir`. False if it is still to be made.
+    /// The names are to stand for directories if `are_directories`, and else for none.
     pub(super) async fn try_afar(
         &self,
         dir: FileId,
         names: &[&[u8]],
+        are_directories: bool,
         change: impl AsyncFn() -> Result<Option<()>>,
     ) -> Result<bool> {
         names.iter().try_for_each(|name| check_name(name))?;
         for _ in 0..RACES_MAX {
-            let is_for_files =
-                !names.iter().any(|name| self.hints.guess(dir, name).is_some_and(Target::is_directory));
-            if !is_for_files || matches!(self.reach(dir, Mode::Exclusive, 0).await?, Reach::Here(_)) {
+            let mut guesses = names.iter().filter_map(|name| self.hints.guess(dir, name));
+            if guesses.any(|target| target.is_directory() != are_directories)
+                || matches!(self.reach(dir, Mode::Exclusive, 0).await?, Reach::Here(_))
+            {
                 break;
             }
             if Box::pin(change()).await?.is_some() {
@@ -82,9 +86,18 @@ impl Fs {
         &self,
         dir: FileId,
         name: &[u8],
+        is_directory: bool,
         space: &Reservation,
     ) -> Result<Option<()>> {
-        let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name]).await? else { return Ok(None) };
+        let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name], is_directory).await? else {
+            return Ok(None);
+        };
+        if is_directory {
+            self.await_swaps(&files[0]).await?;
+            expect_removable(&files[0], true)?;
+            // Nobody may be answered from a directory whose name is in doubt.
+            files[0].guard().set_sticky(false);
+        }
         let mut edit = Edit::new(self, &files[0], space);
         edit.doubt(dir, name);
         self.commit([edit]).await?;
@@ -103,7 +116,8 @@ impl Fs {
         rule: Rename,
         space: &Reservation,
     ) -> Result<Option<()>> {
-        let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to]).await? else {
+        let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to], false).await?
+        else {
             return Ok(None);
         };
         if rule == Rename::NoReplace && replaced.is_some() {
@@ -155,14 +169,19 @@ impl Fs {
         outcome
     }
 
-    /// Locks the files that `names` stand for. The first must exist, and none may be a directory.
+    /// Locks the files that `names` stand for. The first must exist, and all be of the sort asked for.
     async fn lock_files_afar<const N: usize>(
         &self,
         dir: FileId,
         names: [&[u8]; N],
+        are_directories: bool,
     ) -> Result<Option<([Option<Target>; N], Vec<Exclusive>)>> {
         let guesses = names.map(|name| self.hints.guess(dir, name));
-        if guesses.iter().flatten().any(|target| target.is_directory()) {
+        if guesses
+            .iter()
+            .flatten()
+            .any(|target| target.is_directory() != are_directories || target.file == dir)
+        {
             return Ok(None);
         }
         let mut ids: Vec<_> = guesses.iter().flatten().map(|target| target.file).collect();

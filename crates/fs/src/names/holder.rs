@@ -26,7 +26,8 @@ use super::make::Heritage;
 use crate::inode::{Exclusive, Inode, Shared};
 use crate::{Fs, Lock, Result};
 
-/// A directory is in demand if a node has to fetch its lock to change it this soon after the last change.
+/// A directory is in demand if a node has to fetch its lock to change it this soon after the last change,
+/// or finds others queued behind it. The queue still tells when a handoff takes longer, or the clocks disagree.
 const DEMAND: Duration = Duration::from_millis(20);
 
 /// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
@@ -123,7 +124,14 @@ impl Fs {
     async fn consult_afar<Q: Question>(&self, dir: FileId, question: &Q) -> Result<Consulted<Q::Answer>> {
         for redirects in 0.. {
             match self.reach(dir, Mode::Shared, redirects).await? {
-                Reach::Here(guard) => return self.load_shared(dir, guard).await.map(Consulted::Here),
+                Reach::Here(guard) => {
+                    let mut locked = self.load_shared(dir, guard).await?;
+                    if locked.is_in_doubt() {
+                        drop(locked);
+                        locked = Box::pin(self.shared(dir)).await?;
+                    }
+                    return Ok(Consulted::Here(locked));
+                }
                 Reach::There(node) => match self.ask(node, Q::CHANNEL, &(dir, question)).await.flatten() {
                     Some(answer) => return Ok(Consulted::There(answer)),
                     None => self.holders.forget(dir),
@@ -202,7 +210,8 @@ impl Fs {
 
     /// For a directory whose lock has just been fetched in order to change it.
     pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
-        if dir.unchanged_for() < DEMAND && dir.expect_directory().is_ok() {
+        let is_in_demand = dir.guard().is_wanted() || dir.unchanged_for() < DEMAND;
+        if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
             env::reached("a directory got a holder");
             self.counters.holderships.update(|count| count + 1);
             dir.guard().set_sticky(true);

@@ -98,13 +98,15 @@ impl Fs {
         loop {
             let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
             let [child, parent] =
-                <[_; 2]>::try_from(self.locks.lock_all(&keys).await?).expect("one for each key");
+                <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
             let child = self.load_exclusive(file, child).await?;
-            if !child.is_in_doubt() {
-                return Ok((child, self.load_exclusive(dir, parent).await?));
-            }
-            drop(parent);
-            self.settle_doubt(&child).await?;
+            let parent = self.load_exclusive(dir, parent).await?;
+            let Some(doubted) = [&child, &parent].into_iter().find(|inode| inode.is_in_doubt()) else {
+                return Ok((child, parent));
+            };
+            let doubted = doubted.id;
+            drop((child, parent));
+            Box::pin(self.exclusive(doubted)).await?;
         }
     }
 
@@ -121,11 +123,11 @@ impl Fs {
             return Err(Error::NameTooLong);
         }
         let make = self.with_space(async |space| {
-            let mut races = if new.kind == FileKind::Directory { RACES_MAX } else { 0 };
+            let mut races = 0;
             let parent = loop {
                 let redirects = if races == RACES_MAX { REDIRECTS_MAX } else { 0 };
                 if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
-                    break self.load_exclusive(dir, guard).await?;
+                    break self.load_settled(dir, guard).await?;
                 }
                 if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {
                     return Ok(answer(entry, &child));

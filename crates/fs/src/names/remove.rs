@@ -23,9 +23,8 @@ impl Fs {
     async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
         self.room_to_unlink().await?;
         let space = Reservation::empty(&self.pool);
-        if !is_directory
-            && self.try_afar(dir, &[name], async || self.unlink_afar(dir, name, &space).await).await?
-        {
+        let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
+        if self.try_afar(dir, &[name], is_directory, afar).await? {
             return Ok(());
         }
         let scope = self.lock_names([(dir, name)]).await?;

@@ -38,7 +38,7 @@ impl Fs {
             let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
-                && self.try_afar(from_dir, &[from, to], afar).await?
+                && self.try_afar(from_dir, &[from, to], false, afar).await?
             {
                 return Ok(());
             }

@@ -6,15 +6,20 @@
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
+use std::time::Duration;
 
+use allmend_env as env;
 use allmend_format::FileId;
-use allmend_locks::{Guard, Mode};
+use allmend_locks::{Guard, Key, Mode};
 use rustc_hash::FxBuildHasher;
 
 use super::entries::{Target, check_name};
 use crate::inode::Exclusive;
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
+
+/// How long one directory is held at first while another is waited for.
+const PATIENCE: Duration = Duration::from_millis(200);
 
 /// What some names stood for when they were last looked up. Only ever a guess.
 pub(crate) struct Hints(Box<[Cell<Option<Hint>>]>);
@@ -78,7 +83,7 @@ impl Fs {
             keys.sort_unstable_by_key(|(key, _)| *key);
             keys.dedup();
             let were_here = names.map(|(dir, _)| self.is_here(dir));
-            let guards = self.locks.lock_all(&keys).await?;
+            let guards = self.lock_inodes(&keys).await?;
             let mut scope = Scope { targets: [None; N], inodes: Vec::new(), guards };
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 self.load_into(&mut scope, dir).await?;
@@ -102,6 +107,29 @@ impl Fs {
             if let Some(file) = doubted {
                 Box::pin(self.exclusive(file)).await?;
             }
+        }
+    }
+
+    /// Takes the locks of inodes in their order.
+    ///
+    /// A directory whose name is in doubt is held while its parent is waited for, whichever comes first
+    /// in that order. So whoever wants two directories lets go of all from time to time.
+    pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
+        let is_directory =
+            |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if Lock::is_directory(file));
+        if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
+            return Ok(self.locks.lock_all(locks).await?);
+        }
+        let mut patience = PATIENCE;
+        loop {
+            if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
+                return Ok(guards?);
+            }
+            env::reached("a caller let go of one directory to wait for another");
+            for &(key, mode) in locks {
+                drop(self.locks.lock(key, mode).await?);
+            }
+            patience *= 2;
         }
     }
 

@@ -12,13 +12,16 @@
 //! If the holder dies, the asker waits for the directory and looks: by step 1, an entry that changed
 //! was changed by this request, so it happens once. If the asker dies, the next node to lock the file
 //! looks instead; by then no holder accepts the dead node's request any more.
+//!
+//! A directory is made or removed in the same way. It is empty while its name is in doubt, and stays
+//! so, because whoever would look into it or add to it ends the doubt first.
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use allmend_cluster::{Channel, Standing};
 use allmend_env::{self as env, failpoint};
-use allmend_format::inode::{FileKind, Flag};
+use allmend_format::inode::Flag;
 use allmend_format::item::DirEntry;
 use allmend_format::{FileId, NodeId};
 use allmend_journal::Lsn;
@@ -95,7 +98,7 @@ impl Fs {
             let node = match self.reach(dir, Mode::Exclusive, redirects).await? {
                 Reach::There(node) => node,
                 Reach::Here(guard) => {
-                    let locked = self.load_exclusive(dir, guard).await?;
+                    let locked = self.load_settled(dir, guard).await?;
                     return Ok(self.swap_here(&locked, swap, space).await?.is_some());
                 }
             };
@@ -145,12 +148,15 @@ impl Fs {
     async fn swap_for(&self, asker: NodeId, dir: FileId, swap: &Swap<'_>) -> Option<bool> {
         let is_sound = |step: &Step| {
             let targets = [step.expected, step.new];
+            // A directory is only made or removed this way, never moved or replaced.
+            let is_plain = swap.steps.len() == 1 && targets.contains(&None);
             DirEntry::is_name(&step.name)
                 && step.expected != step.new
-                && targets
-                    .iter()
-                    .flatten()
-                    .all(|target| !target.is_directory() && self.is_plausible(target.file))
+                && targets.iter().flatten().all(|target| {
+                    (is_plain || !target.is_directory())
+                        && target.file != dir
+                        && self.is_plausible(target.file)
+                })
         };
         if swap.steps.len() > 2 || !swap.steps.iter().all(is_sound) {
             return None;
@@ -196,12 +202,12 @@ impl Fs {
             edit.fate = Fate::Unlisted;
         }
         if !exists {
-            edit.add_links(-1, now())?;
+            edit.lose_name(now())?;
         }
         self.commit([edit]).await.map(drop)
     }
 
-    /// Ends a doubt that was left behind, if there is one. The caller holds no directory.
+    /// Ends a doubt that was left behind, if there is one. The caller holds no directory above `file`.
     pub(crate) async fn settle_doubt(&self, file: &Exclusive) -> Result<()> {
         if file.is_in_doubt() { Box::pin(self.settle_by_looking(file)).await } else { Ok(()) }
     }
@@ -209,8 +215,7 @@ impl Fs {
     async fn settle_by_looking(&self, file: &Exclusive) -> Result<()> {
         env::reached("a name in doubt was settled");
         let (fields, id) = (file.fields(), file.id);
-        let could_be = fields.kind() != FileKind::Directory
-            && Lock::is_directory(fields.parent)
+        let could_be = Lock::is_directory(fields.parent)
             && (self.is_plausible(fields.parent) || fields.parent == self.root());
         if !could_be || fields.parent == id {
             return Err(self.diagnose(id).await);

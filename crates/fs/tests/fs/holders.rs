@@ -105,6 +105,82 @@ fn a_change_happens_whole_or_not_at_all_when_the_asker_dies() {
     }
 }
 
+/// As [`held_directory`], with an empty directory `d` in it as well.
+async fn held_parent(rig: &Rig) -> (Node, Node, FileId, FileId) {
+    let (holder, asker, dir) = held_directory(rig).await;
+    let child = holder.run(async move |fs| mkdir(fs, dir, "d").await).await;
+    (holder, asker, dir, child)
+}
+
+#[test]
+fn a_directory_whose_removal_is_in_doubt_takes_new_files_only_if_it_stays() {
+    for (step, stays) in [("fs.swap.before_request", true), ("fs.swap.after_answer", false)] {
+        for survivor_looks in [false, true] {
+            on_volume(256 * MIB, async |rig| {
+                let (holder, asker, dir, child) = held_parent(rig).await;
+                let reached = kill_at(step);
+                asker.run(async move |fs| fs.rmdir(dir, b"d").await);
+                while !reached.get() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                rig.kill(&asker);
+                if !survivor_looks {
+                    return rig.kill(&holder);
+                }
+                let look = async move |fs: &allmend_fs::Fs| {
+                    (create(fs, child, "new").await.is_ok(), find(fs, dir, "d").await.is_some())
+                };
+                assert_eq!(holder.run(look).await, (stays, stays), "{step}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_directory_is_made_whole_or_not_at_all_whoever_dies() {
+    let steps = ["fs.swap.before_request", "fs.swap.after_answer", "fs.swap.holder_before_answer"];
+    for (step, is_made) in steps.into_iter().zip([false, true, true]) {
+        on_volume(256 * MIB, async |rig| {
+            let (holder, asker, dir) = held_directory(rig).await;
+            let reached = kill_at(step);
+            asker.run(async move |fs| mkdir(fs, dir, "d").await);
+            while !reached.get() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let (dead, survivor) = if step.contains("holder") { (holder, asker) } else { (asker, holder) };
+            rig.kill(&dead);
+            assert_eq!(survivor.run(async move |fs| find(fs, dir, "d").await.is_some()).await, is_made);
+        });
+    }
+}
+
+#[test]
+fn of_a_holder_and_an_asker_that_remove_one_directory_one_wins() {
+    for asker_made_it in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let (holder, asker, dir) = held_directory(rig).await;
+            let maker = if asker_made_it { &asker } else { &holder };
+            maker.run(async move |fs| mkdir(fs, dir, "d").await).await;
+            let reached = Rc::new(Cell::new(false));
+            let flag = reached.clone();
+            sim::on_failpoint(move |_, step| {
+                let is_due = step == "fs.swap.before_request" && !flag.replace(true);
+                is_due.then_some(Fault::Delay(Duration::from_millis(50)))
+            });
+            let remove = async move |fs: &allmend_fs::Fs| {
+                find(fs, dir, "d").await;
+                fs.rmdir(dir, b"d").await.is_ok()
+            };
+            let asked = asker.run(remove);
+            while !reached.get() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            holder.run(async move |fs| fs.resolve(dir, b"d").await.unwrap()).await;
+            assert_ne!(holder.run(async move |fs| fs.rmdir(dir, b"d").await.is_ok()).await, asked.await);
+        });
+    }
+}
+
 #[test]
 fn a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
     for kind in 0..AFTER.len() {
