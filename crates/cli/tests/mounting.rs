@@ -223,3 +223,16 @@ fn up_cleans_up_after_itself_and_finds_the_same_data_again() {
     assert_eq!(farm.shell("cat 0/greeting 0/farewell"), "hellobye");
     assert!(third.terminate().success());
 }
+
+#[test]
+fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version: Vec<u32> = release.split(['.', '-']).take(2).filter_map(|part| part.parse().ok()).collect();
+    if version < vec![6, 18] {
+        return eprintln!("skipped: Linux {} cannot be asked to drop inodes", release.trim());
+    }
+    let farm = Farm::with(1, Setup { mount_options: vec!["--cache-size", "16M"], ..Setup::default() });
+    farm.shell(&format!("cd {} && seq 50000 | xargs mkdir", farm.node(0).root().display()));
+    wait_until("the kernel to forget files", || farm.node(0).counter("/fuse/inodes") < 40_000);
+    farm.finish();
+}

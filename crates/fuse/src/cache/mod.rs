@@ -10,6 +10,7 @@ pub mod names;
 pub mod nodes;
 pub mod pages;
 mod recall;
+mod shed;
 mod size;
 mod write_back;
 
@@ -43,6 +44,8 @@ pub struct Cache {
     pub unmounted: Cell<bool>,
     /// The directories with names on record.
     to_sweep: RefCell<Vec<Weak<Node>>>,
+    /// The files that the kernel will next be asked to drop.
+    to_shed: RefCell<Vec<abi::Inode>>,
     this: Weak<Self>,
 }
 
@@ -69,6 +72,7 @@ impl Cache {
             counters: Counters::default(),
             unmounted: Cell::new(false),
             to_sweep: RefCell::default(),
+            to_shed: RefCell::default(),
             this: this.clone(),
         })
     }

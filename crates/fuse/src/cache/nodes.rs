@@ -182,14 +182,16 @@ impl Nodes {
         node
     }
 
-    pub fn forget(&mut self, inode: Inode, lookups: u64) {
-        let Some(node) = self.by_inode.get(&inode).filter(|_| inode != Inode::ROOT) else { return };
+    /// Returns the node if that was the last that the kernel knew of it.
+    pub fn forget(&mut self, inode: Inode, lookups: u64) -> Option<Rc<Node>> {
+        let node = self.by_inode.get(&inode).filter(|_| inode != Inode::ROOT)?;
         node.lookups.update(|count| count.saturating_sub(lookups));
-        if node.is_forgotten() {
-            if !node.is_stand_in {
-                self.by_file.remove(&node.file);
-            }
-            self.by_inode.remove(&inode);
+        if !node.is_forgotten() {
+            return None;
         }
+        if !node.is_stand_in {
+            self.by_file.remove(&node.file);
+        }
+        self.by_inode.remove(&inode)
     }
 }

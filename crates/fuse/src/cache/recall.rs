@@ -31,6 +31,7 @@ impl KernelCache for Cache {
         Box::pin(async move {
             if let Some((cache, node)) = cache.zip(node) {
                 cache.take_back(&node).await;
+                cache.shed(node.inode);
             }
         })
     }

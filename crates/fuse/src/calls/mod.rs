@@ -183,15 +183,14 @@ impl Calls {
     }
 
     fn forget(&self, opcode: Opcode, request: &mut Request) -> Result<(), Errno> {
-        let mut nodes = self.cache.nodes.borrow_mut();
         if opcode == Opcode::Forget {
-            nodes.forget(request.inode(), request.take()?);
+            self.cache.forget(request.inode(), request.take()?);
             return Ok(());
         }
         let [count, _padding] = request.take::<[u32; 2]>()?;
         for _ in 0..count {
             let one: ForgetOne = request.take()?;
-            nodes.forget(Inode(one.node), one.lookups);
+            self.cache.forget(Inode(one.node), one.lookups);
         }
         Ok(())
     }

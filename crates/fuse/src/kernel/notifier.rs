@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use tokio::sync::oneshot;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, Inode, InvalidateEntryOut, InvalidateInodeOut, StoreOut};
+use super::abi::{self, Inode, InvalidateEntryOut, InvalidateInodeOut, PruneOut, StoreOut};
 use super::device::notify;
 
 const THREADS_FREELY: usize = 4;
@@ -76,6 +76,14 @@ impl Notifier {
         self.start(abi::NOTIFY_STORE, body.as_bytes().to_vec())
     }
 
+    /// Starts dropping those of `inodes` that are not in use. A kernel that is too old for this says
+    /// `EINVAL`, and nobody waits for the outcome.
+    pub fn prune(&self, inodes: &[Inode]) {
+        let mut body = PruneOut { count: inodes.len() as u32, ..Default::default() }.as_bytes().to_vec();
+        body.extend(inodes.iter().flat_map(|inode| inode.0.to_ne_bytes()));
+        drop(self.start(abi::NOTIFY_PRUNE, body));
+    }
+
     fn start(&self, code: i32, body: Vec<u8>) -> impl Future<Output = ()> + use<> {
         let (done, mut finished) = oneshot::channel();
         let pool = self.0.clone();
@@ -114,6 +122,7 @@ impl Pool {
             let store = job.code == abi::NOTIFY_STORE;
             match notify(&*self.device, job.code, &job.body, store.into()) {
                 Err(Errno::FAULT | Errno::NOMEM) if store => {}
+                Err(_) if job.code == abi::NOTIFY_PRUNE => {}
                 // Not cached, or nothing is because the file system is unmounted.
                 Ok(()) | Err(Errno::NOENT | Errno::NODEV | Errno::NOTCONN) => {}
                 // Newer kernels say this of any notification once the connection has ended.
