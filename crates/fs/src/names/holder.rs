@@ -236,7 +236,7 @@ impl Fs {
     pub(crate) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
-            let answer = question.answer(&fs, &locked).await.ok();
+            let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
             locked.questions.update(|questions| questions + 1);
             if answer.is_none() || locked.unchanged_for() > LULL || locked.questions.get() > QUESTIONS_MAX {
                 locked.guard().set_sticky(false);

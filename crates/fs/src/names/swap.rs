@@ -163,6 +163,9 @@ impl Fs {
         }
         self.room_to_free().await.ok()?;
         let locked = self.load_exclusive(dir, self.as_holder(dir, Mode::Exclusive).await?).await.ok()?;
+        if locked.is_in_doubt() {
+            return None;
+        }
         // Checked under the lock: whoever ends a dead asker's doubt has seen it leave the view, and
         // reads this directory either after this change or after this node has seen the same.
         self.cluster.view().standing(asker).filter(|standing| *standing != Standing::Expired)?;
