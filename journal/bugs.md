@@ -12,7 +12,6 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a rename returned success and did nothing.** Another node's identical rename came between the kernel's two lookups, so both names had one inode and the kernel never sent the request. Found by `allmend torture` with no fault at all; no earlier test had two nodes race the *same* rename. Test: `a_claim_by_the_same_rename_has_exactly_one_winner`.
 - **FUSE: a cached name was trusted on the word of a directory's holder.** Such an answer comes without the lock, so no recall followed and the name stayed after it was renamed. Found by `a_name_made_or_moved_here_follows_changes_elsewhere` when holders were added; the whole-cluster simulation, whose stand-in kernel found it too in its first five seeds, did not exist yet.
 - **FUSE: a follower of a growing file read short.** The kernel discards the size in a reply that an invalidation has overtaken. Foreseen, but the first remedy (storing no bytes at the end) does nothing; found by racing a reader against appends. Test: `followers_of_a_growing_file_never_fall_behind_a_confirmed_append`.
-- **Locks: a peer's claim that the current epoch was outdated restarted the takeover without end.** No honest node says so within the same view. Found by the first run of the message fuzzer, as a hang. Test: `no_sequence_of_messages_panics`.
 - **Initiator: on Linux's LIO a fenced session could write again.** LIO checks writes by initiator name, and every session had the same one. Found by `scripts/test-against-lio`; our own target follows the standard and goes by ISID too. Test: `a_preempted_initiator_is_refused_and_the_other_goes_on`.
 - **Initiator: on LIO, every write failed, and so did a login with a secret.** It rejects FUA when it has no cache, and CHAP at discovery when it has no secret for that. Found by the same script; our target and tgt accept FUA. Test: `data_of_every_size_comes_back_with_hundreds_of_commands_waiting`.
 - **Disk: data out of order closed the connection instead of failing its command.** Found by libiscsi's `iSCSIdatasn`; our initiator sends the disk only immediate data. Test: `libiscsi_accepts_its_transport`.

@@ -1,0 +1,46 @@
+# Why it is the way it is
+
+One file for each decision: the problem, the options with their figures, and the wrong guesses. Each was written when the
+decision was made, so its figures are of that day's code. [docs/](../docs) says how things stand now.
+
+## Membership and recovery
+
+- [failure-detection](failure-detection.md): signs of life go over the network, and verdicts come from the disk.
+- [slot-protocol](slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
+- [view](view.md): 1,024 members behind a compare-and-write of one sector.
+- [peer-connections](peer-connections.md): numbered messages, so that no connection need be refused.
+- [redo-journal](redo-journal.md): group commit, release records, and a replay in one pass.
+
+## Locks
+
+- [lock-keepers](lock-keepers.md): a sector for each partition says who last kept it.
+- [lock-handoff](lock-handoff.md): a grant goes down a chain of three keepers.
+- [file-ids](file-ids.md): an id names its creator, so a create sends no message.
+- [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
+- [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
+- [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
+
+## Files and space
+
+- [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
+- [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
+- [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
+- [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
+- [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
+
+## The kernel and the disk
+
+- [kernel-caches](kernel-caches.md): a recall is one system call that cannot block.
+- [fuse-codec](fuse-codec.md): why no FUSE library would do.
+- [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
+- [disk-speed](disk-speed.md): a thread for each connection, and striped files.
+
+## Testing and measuring
+
+- [simulator](simulator.md): an executor that jumps from event to event, and can pause a process.
+- [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
+- [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
+- [torture-checker](torture-checker.md): judging what clients saw while nodes died.
+- [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
+- [bench-driver](bench-driver.md): a load that charges a stall fully, and does not spread it.
+- [bugs](bugs.md): every bug that a test found, and why earlier tests had not.
