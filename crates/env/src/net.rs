@@ -155,11 +155,6 @@ impl Stream {
         self.local
     }
 
-    /// The other end's address.
-    pub fn peer_addr(&self) -> SocketAddr {
-        self.peer
-    }
-
     /// Splits it, so that one task can read while another writes.
     pub fn into_split(self) -> (ReadHalf, WriteHalf) {
         (self.read, self.write)

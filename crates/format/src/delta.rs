@@ -57,11 +57,6 @@ impl<'a> Delta<'a> {
             image[offset..][..contents.len()].copy_from_slice(contents);
         }
     }
-
-    /// How much of the journal it takes.
-    pub fn encoded_bytes(self) -> usize {
-        self.0.len()
-    }
 }
 
 fn next_range<'a>(rest: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {

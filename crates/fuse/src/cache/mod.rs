@@ -170,12 +170,7 @@ impl Cache {
             blksize: PREFERRED_TRANSFER_BYTES,
             ..Default::default()
         };
-        Entry {
-            inode: Some(node.inode),
-            name_until: Instant::ZERO,
-            attributes,
-            attributes_until: Instant::ZERO,
-        }
+        Entry::uncached(node.inode, attributes)
     }
 
     /// The reply to a lookup that is to seem to have found a file that the kernel has never met.
@@ -191,12 +186,7 @@ impl Cache {
             directory.names().looked_up(name, belief(found), None);
         }
         let attributes = self.tell_attributes(&node, attr);
-        Entry {
-            inode: Some(node.inode),
-            name_until: Instant::ZERO,
-            attributes,
-            attributes_until: Instant::ZERO,
-        }
+        Entry::uncached(node.inode, attributes)
     }
 
     /// The reply to a request that made a name.
@@ -274,12 +264,7 @@ impl Cache {
             _ => while_quiet(parent, named.valid_until),
         };
         note_name(&node, parent, name, name_until);
-        let entry = Entry {
-            inode: Some(node.inode),
-            name_until,
-            attributes: self.tell_attributes(&node, attr),
-            attributes_until: Instant::ZERO,
-        };
+        let entry = Entry { name_until, ..Entry::uncached(node.inode, self.tell_attributes(&node, attr)) };
         (node, entry)
     }
 

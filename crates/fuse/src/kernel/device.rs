@@ -51,6 +51,13 @@ pub struct Entry {
     pub attributes_until: Instant,
 }
 
+impl Entry {
+    /// Good for this one reply: the kernel may keep neither the name nor the attributes.
+    pub fn uncached(inode: Inode, attributes: Attr) -> Self {
+        Self { inode: Some(inode), name_until: Instant::ZERO, attributes, attributes_until: Instant::ZERO }
+    }
+}
+
 pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
     timeouts: Timeouts,

@@ -138,7 +138,6 @@ impl Sense {
     pub const NONE: Sense = Sense { key: 0, code: 0 };
     pub const WRITE_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x0c00 };
     pub const READ_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x1100 };
-    pub const INVALID_TRANSFER: Sense = Sense::illegal(0x0e03);
     pub const PARAMETER_LENGTH: Sense = Sense::illegal(0x1a00);
     pub const INVALID_OPERATION: Sense = Sense::illegal(0x2000);
     pub const OUT_OF_RANGE: Sense = Sense::illegal(0x2100);
