@@ -72,6 +72,7 @@ pub struct Fs {
     buffered: data::Buffered,
     hints: names::Hints,
     holders: names::Holders,
+    walks: names::Walks,
     advisory: advisory::Advisory,
     /// For the next file's id.
     serial: Cell<u32>,

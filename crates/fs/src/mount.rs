@@ -108,6 +108,7 @@ impl Fs {
             buffered: Default::default(),
             hints: Default::default(),
             holders: Default::default(),
+            walks: Default::default(),
             advisory: Default::default(),
             serial: Cell::new(0),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),

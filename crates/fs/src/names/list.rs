@@ -34,6 +34,9 @@ impl Fs {
             let (batch, is_last) = match self.consult(dir, &List { from }).await? {
                 Consulted::There(answer) => answer,
                 Consulted::Here(locked) => {
+                    if from == 0 {
+                        self.walks.listed(dir);
+                    }
                     list_locked(self, &locked, from, take).await?;
                     let inode = locked.inode.clone();
                     drop(locked);

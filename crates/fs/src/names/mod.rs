@@ -5,6 +5,7 @@
 //! since another node may have been quicker.
 
 mod afar;
+mod ahead;
 mod entries;
 mod holder;
 mod list;
@@ -15,6 +16,7 @@ mod rename;
 mod scope;
 mod swap;
 
+pub(crate) use ahead::Walks;
 pub(crate) use holder::{Consulted, Holders, Question};
 pub(crate) use scope::Hints;
 

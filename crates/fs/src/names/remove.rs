@@ -22,6 +22,7 @@ impl Fs {
 
     async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
         self.room_to_unlink().await?;
+        self.walks.removed_from(dir);
         let space = Reservation::empty(&self.pool);
         let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
         if self.try_afar(dir, &[name], is_directory, afar).await? {

@@ -114,3 +114,34 @@ fn every_kind_of_rename_keeps_the_counts_right() {
         test.await;
     });
 }
+
+#[test]
+fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
+    on_volume(256 * MIB, async |rig| {
+        let (maker, walker) = (rig.mount().await, rig.mount().await);
+        let make = maker.run(async |fs| {
+            for number in 0..1000 {
+                create(fs, fs.root(), &number.to_string()).await.unwrap();
+            }
+        });
+        make.await;
+        let walk = walker.run(async |fs| {
+            let names = some_names(fs, fs.root(), 2, usize::MAX).await.0;
+            for name in names.iter().step_by(50) {
+                find(fs, fs.root(), name).await.unwrap();
+            }
+            assert!(fs.locks().stats().cached < 30);
+
+            some_names(fs, fs.root(), 0, 1).await;
+            let mut fetched = 0;
+            for name in &names {
+                allmend_env::sleep(std::time::Duration::from_millis(1)).await;
+                let grants = fs.locks().stats().grants;
+                find(fs, fs.root(), name).await.unwrap();
+                fetched += u32::from(fs.locks().stats().grants == grants);
+            }
+            assert!(fetched > 800, "{fetched}");
+        });
+        walk.await;
+    });
+}
