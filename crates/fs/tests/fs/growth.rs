@@ -226,6 +226,18 @@ fn a_power_cut_at_any_moment_leaves_a_volume_that_is_clean_and_can_be_grown() {
 }
 
 #[test]
+fn a_copy_of_the_superblock_that_is_a_step_ahead_is_no_damage() {
+    on_enlarged_disk((), async |rig| {
+        let node = rig.mount().await;
+        let killed = strike_at(("fs.superblock.after_copy", 1), Fault::Kill);
+        start_growing(rig, &node);
+        killed.await;
+        rig.kill(&node);
+        assert!(rig.disk.peek(0, SECTOR_BYTES) != rig.disk.peek(DISK_BYTES - 4096, SECTOR_BYTES));
+    });
+}
+
+#[test]
 fn a_growth_rides_out_a_crash_of_the_disk_at_any_moment() {
     for step in STEPS {
         on_enlarged_disk(step, async |rig| {
