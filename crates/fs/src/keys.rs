@@ -17,7 +17,6 @@ use allmend_locks::Key;
 pub enum Lock {
     /// Every directory's parent: held to move a directory from one parent to another.
     Moves,
-
     /// A file's inode, tree and data.
     File(FileId),
     /// A slot's ledger. A mounted node holds its own throughout.
@@ -71,7 +70,6 @@ impl Lock {
         };
         Some(match key.space {
             0 => Self::Moves,
-
             2 | 3 => Self::File(file),
             4 => Self::Ledger(Slot(key.id as u16)),
             5 => Self::Shortage,
@@ -93,7 +91,6 @@ impl Lock {
         };
         match self {
             Self::Moves => plain(0, 0),
-
             Self::File(dir) if Self::is_directory(dir) => born(3, dir),
             Self::File(file) => born(2, file),
             Self::Ledger(slot) => plain(4, slot.0.into()),

@@ -185,7 +185,7 @@ async fn lock_at_random(
 
 #[test]
 fn no_two_hold_a_lock_at_once_while_nodes_are_killed_paused_and_cut_off() {
-    let seeds = std::env::var("SEEDS").map_or(40, |count| count.parse().unwrap());
+    let seeds = std::env::var("ALLMEND_SEEDS").map_or(40, |count| count.parse().unwrap());
     let taken_over = Cell::new(0);
     for seed in 0..seeds {
         println!("seed {seed}");

@@ -1,7 +1,7 @@
 //! Random load under random faults. `truth` checks every guard, value and pin; when the faults stop,
 //! every wait must end, and once all is given up nothing may be left or be sent.
 //!
-//! `SEEDS=0..100000 cargo test --release -p allmend-locks random_faults -- --nocapture` runs more.
+//! `ALLMEND_SEEDS=100000 cargo test --release -p allmend-locks random_faults -- --nocapture` runs more.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -350,10 +350,10 @@ async fn simulate() -> (u64, u64) {
     (run.faults.get(), uses)
 }
 
+/// `ALLMEND_SEED` picks one seed, and `ALLMEND_SEEDS` how many to run.
 fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("SEEDS") else { return 0..200 };
-    let (start, end) = seeds.split_once("..").expect("SEEDS=START..END");
-    start.parse().unwrap()..end.parse().unwrap()
+    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect(name));
+    setting("ALLMEND_SEED").map_or(0..setting("ALLMEND_SEEDS").unwrap_or(200), |seed| seed..seed + 1)
 }
 
 #[test]
