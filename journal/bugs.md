@@ -48,3 +48,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a node killed just after mounting left its connection open for a moment,** so the next call got `ECONNABORTED` and not `ENOTCONN`. The forked watchdog had not yet run, and still had the device. Mounting now waits until it has closed its copies. Found by `a_killed_nodes_mount_fails_calls_until_it_is_mounted_over` on an overloaded machine: 2 of 40 runs before, 0 of 150 after.
 - **File system: `open` with `O_CREAT` gave `ESTALE` on a node that was fenced under it.** A failure to read the ACL was taken for an ACL. Found by the simulation, once in 80,000 seeds; no earlier test stopped a node in the middle of that call. Test: `an_open_on_a_node_that_stops_under_it_says_so`.
 - **FUSE: a `RENAME_NOREPLACE` that lost to the same rename on another node got `EEXIST`, not `ENOENT`.** The kernel looked up the old name before the other's rename and the new one after it, and refused by itself. Found by torture on 64 nodes; the test of racing claims used plain renames only. Test: `a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses`.
+- **Initiator: a missing CHAP secret on LIO was reported as "the peer closed the connection".** LIO hangs up where our target sends a status. Found by `scripts/test-against-lio`. Test: `a_volume_survives_a_kill_and_fences_a_paused_writer`.

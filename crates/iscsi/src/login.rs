@@ -82,7 +82,8 @@ impl Portal {
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
             // We always ask to move on. A target that wants CHAP first declines.
             let request = request.with_stages(present, Some(next));
-            let (header, answer) = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await?;
+            let answered = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await;
+            let (header, answer) = answered.map_err(|error| explain_hang_up(error, present))?;
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
             }
@@ -141,6 +142,17 @@ impl Portal {
         }
         keys
     }
+}
+
+/// LIO refuses a login that offers no secret by closing the connection, without a status.
+fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
+    if error.kind() != io::ErrorKind::UnexpectedEof || login_stage != stage::SECURITY {
+        return error;
+    }
+    io::Error::new(
+        error.kind(),
+        "the target hung up during the login; if it wants a CHAP secret, check --chap-file",
+    )
 }
 
 fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
