@@ -53,6 +53,8 @@ pub enum Object {
     Chores(u32),
     /// An advisory lock, which is held while its name 0 exists.
     Lock(u32),
+    /// A file that is written once, and not closed.
+    Note(Stamp),
 }
 
 /// How a client reached what it read.
@@ -85,6 +87,10 @@ pub enum Chore {
     Mkdir,
     Rename,
     Remove,
+    Allocate,
+    Read,
+    /// Making a mapping, or loading from one.
+    Map,
 }
 
 /// What a client asked for.

@@ -52,4 +52,10 @@ promises! {
     SpaceReturns: "the space of deleted files and dead nodes' orphans returns",
     FsckClean: "fsck finds no block leaked or owned twice, nor other damage",
     OneHolder: "a flock or fcntl lock has one holder, and dies with its node",
+    SyncCoversOthers: "an fsync makes another node's writes durable",
+    DurableInTime: "a write that nobody closes or reads is durable within a second",
+    LeavesNothingBehind: "a clean unmount keeps what was written and not closed",
+    FreshMapping: "a mapping shows another node's changes",
+    Sparse: "punched, allocated, cut and msynced ranges read right elsewhere",
+    WholeWrite: "racing writes of 1 MiB never mix",
 }

@@ -34,6 +34,8 @@ pub struct Report {
     pub(crate) longest_wait: Micros,
     pub(crate) longest_bystander_wait: Micros,
     pub(crate) longest_recovery: Micros,
+    /// How long before a crash the oldest lost write had returned, when nothing else was wrong.
+    pub(crate) oldest_loss: Micros,
 }
 
 impl Report {
@@ -74,6 +76,7 @@ impl Report {
         other.promises.into_iter().for_each(|(promise, tally)| self.add(promise, tally));
         self.calls += other.calls;
         self.undecided.extend(other.undecided);
+        self.oldest_loss = self.oldest_loss.max(other.oldest_loss);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.longest_bystander_wait = self.longest_bystander_wait.max(other.longest_bystander_wait);
     }
@@ -152,6 +155,11 @@ impl fmt::Display for Report {
             seconds(self.longest_recovery),
             seconds(self.longest_wait),
             seconds(self.longest_bystander_wait)
+        )?;
+        writeln!(
+            f,
+            "the oldest unclosed write that a crash took back was {:.2} s old",
+            seconds(self.oldest_loss)
         )?;
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;

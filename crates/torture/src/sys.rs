@@ -3,11 +3,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::IntoRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync};
+use rustix::process::{Pid, Signal, set_parent_process_death_signal};
 
 fn result(status: impl Into<i64>) -> io::Result<()> {
     if status.into() == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
@@ -41,4 +42,57 @@ pub fn bind_to_parent(command: &mut Command) -> &mut Command {
     command.process_group(0);
     // SAFETY: the closure makes one system call and does not allocate.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) }
+}
+
+/// Runs `child` in a copy of this thread, in a process that does not have `ours` and that a SIGBUS ends
+/// quietly. It must neither allocate nor lock, since the threads that could unlock are not copied.
+pub fn fork<T: AsRawFd>(ours: T, child: impl FnOnce()) -> io::Result<(Pid, T)> {
+    extern "C" fn quit(_: libc::c_int) {
+        // SAFETY: `_exit` may be called anywhere.
+        unsafe { libc::_exit(1) }
+    }
+    // SAFETY: the child makes only system calls and copies of memory, and never returns.
+    unsafe {
+        match libc::fork() {
+            -1 => Err(io::Error::last_os_error()),
+            0 => {
+                libc::close(ours.as_raw_fd());
+                libc::signal(libc::SIGBUS, quit as *const () as libc::sighandler_t);
+                child();
+                libc::_exit(0)
+            }
+            pid => Ok((Pid::from_raw_unchecked(pid), ours)),
+        }
+    }
+}
+
+/// The start of a file, mapped shared until the process ends. Touching it past the file's end is a SIGBUS.
+pub struct Mapped {
+    start: *mut u8,
+    len_bytes: usize,
+}
+
+impl Mapped {
+    pub fn new(file: &File, len_bytes: usize) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses an address that nothing else uses.
+        let start = unsafe { mmap(std::ptr::null_mut(), len_bytes, access, MapFlags::SHARED, file, 0) }?;
+        Ok(Self { start: start.cast(), len_bytes })
+    }
+
+    pub fn load(&self, bytes: &mut [u8]) {
+        assert!(bytes.len() <= self.len_bytes);
+        // SAFETY: the range is mapped, and no reference into it exists.
+        unsafe { self.start.copy_to_nonoverlapping(bytes.as_mut_ptr(), bytes.len()) }
+    }
+
+    /// Copies `bytes` in, and calls `msync`.
+    pub fn store(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        assert!(offset + bytes.len() <= self.len_bytes);
+        // SAFETY: the range is mapped, and no reference into it exists.
+        unsafe {
+            self.start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+            Ok(msync(self.start.cast(), self.len_bytes, MsyncFlags::SYNC)?)
+        }
+    }
 }

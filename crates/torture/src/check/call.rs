@@ -32,8 +32,8 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     }
 
     if life.crashed && life.recovered.is_some_and(|recovered| recovered < op.start) {
-        // Closing a descriptor that has nothing to write needs no file system.
-        if op.call != Call::Chore(Chore::Close) {
+        // Closing a descriptor that has nothing to write needs no file system, and nor do mapped pages.
+        if !matches!(op.call, Call::Chore(Chore::Close | Chore::Map)) {
             judge(Promise::FencedStops, op.failed());
         }
     } else if op.answer == Answer::Failed(libc::ENOSPC) {

@@ -2,6 +2,7 @@
 
 mod call;
 mod model;
+mod note;
 mod object;
 mod order;
 mod recovery;
@@ -15,7 +16,7 @@ use std::thread;
 
 use anyhow::Result;
 
-use crate::history::{self, Op, SHARDS};
+use crate::history::{self, Object, Op, SHARDS};
 use crate::report::Report;
 use crate::timeline::{Micros, SECOND, Timeline};
 
@@ -54,7 +55,10 @@ fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
         call::check(op, timeline, report);
     }
     for ops in ops.chunk_by(|a, b| a.object == b.object) {
-        object::check(ops, timeline, report);
+        match ops[0].object {
+            Object::Note(_) => note::check(ops, timeline, report),
+            _ => object::check(ops, timeline, report),
+        }
     }
 }
 

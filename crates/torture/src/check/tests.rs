@@ -273,3 +273,29 @@ fn a_contradiction_in_a_long_history_is_told_in_a_few_lines() {
     assert!(explanation.lines().count() <= 12, "{text}");
     assert!(explanation.contains("Set(77)") && explanation.contains("Set(30000)"), "{text}");
 }
+
+#[test]
+fn an_unclosed_write_may_be_lost_only_while_it_is_young() {
+    let story = on(Object::Note(5)).at(0, 10_000, Set(5), Done);
+    story.crash(0, 10_500, 13_000).at(1, 14_000, GET, Value(0)).keeps(Atomic);
+    let late = story.crash(0, 11_600, 13_000);
+    late.at(1, 14_000, GET, Value(5)).keeps(DurableInTime);
+    late.at(1, 14_000, GET, Value(0)).breaks(DurableInTime);
+    late.at(1, 14_000, GET, Value(0)).spell(Condition::DiskDown, 8000, 9900).keeps(Atomic);
+}
+
+#[test]
+fn another_nodes_fsync_covers_a_write_if_the_writer_outlived_it() {
+    let story = on(Object::Note(5)).at(0, 0, Set(5), Done).during(1, 10, 20, Call::Chore(Chore::Sync), Done);
+    story.crash(0, 30, 900).at(2, 1000, GET, Value(5)).keeps(SyncCoversOthers);
+    story.crash(0, 30, 900).at(2, 1000, GET, Value(0)).breaks(SyncCoversOthers);
+    story.crash(0, 15, 900).at(2, 1000, GET, Value(0)).keeps(Atomic);
+}
+
+#[test]
+fn a_clean_unmount_may_lose_nothing() {
+    let mut story = on(Object::Note(5)).at(0, 10, Set(5), Done);
+    story.timeline.lives[0].troubled = Some(5 * MILLI);
+    story.at(1, 1000, GET, Value(5)).keeps(LeavesNothingBehind);
+    story.at(1, 1000, GET, Value(0)).breaks(LeavesNothingBehind);
+}

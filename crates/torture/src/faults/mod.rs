@@ -67,6 +67,8 @@ impl Fault {
             FreshWhenCutOff,
             FencedStops,
             Bystanders,
+            SyncCoversOthers,
+            DurableInTime,
         ];
         let mut tested = match self {
             Self::Kill => crash.into(),
@@ -74,7 +76,8 @@ impl Fault {
             Self::Pause | Self::Unplug => [&crash[..], &[FencedCannotWrite]].concat(),
             Self::Partition => vec![LargestSide],
             Self::Full => vec![HonestEnospc, Recovered],
-            Self::Restart | Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
+            Self::Restart => vec![LeavesNothingBehind],
+            Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
         };
         tested.push(NoNeedlessDeath);
         tested

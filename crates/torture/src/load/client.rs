@@ -20,6 +20,8 @@ use crate::promise::Promise;
 use crate::sys;
 use crate::timeline::{LifeId, Micros};
 
+/// The longest write that is promised to be atomic from a buffer that is not aligned.
+pub const ATOMIC_BYTES: usize = (1 << 20) - 4096;
 /// How many descriptors a client keeps open between visits.
 const HELD_LIMIT: usize = 12;
 /// How many calls are sent to the recorder at a time.
@@ -232,6 +234,12 @@ impl Drop for Client {
 
 pub fn failed(error: &io::Error) -> Answer {
     Answer::Failed(error.raw_os_error().unwrap_or(libc::EIO))
+}
+
+pub fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result
+        .map(Some)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
 }
 
 pub fn open_at(dir: &File, path: &str, flags: OFlags) -> io::Result<File> {

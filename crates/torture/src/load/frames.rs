@@ -3,14 +3,13 @@
 //! Some are in a directory made just before, which nobody syncs: the close must cover the names that lead to
 //! the file. None is removed before it has been read back.
 
-use std::io;
 use std::os::unix::fs::FileExt;
 
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::Load;
-use super::client::{Client, Step, read_at};
+use super::client::{Client, Step, absent_as_none, read_at};
 use super::names::HOT_DIRS;
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
 use crate::pattern::Pattern;
@@ -51,12 +50,6 @@ impl Frame {
     fn size_bytes(self) -> usize {
         SIZES_BYTES[self.stamp as usize % SIZES_BYTES.len()]
     }
-}
-
-fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    result
-        .map(Some)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
 }
 
 impl Load {

@@ -6,10 +6,13 @@
 mod ambush;
 mod attribute;
 mod client;
+mod duet;
 mod frames;
 mod grown;
 mod lock;
+mod mapping;
 mod names;
+mod notes;
 mod overwritten;
 mod ring;
 mod roles;
@@ -26,6 +29,7 @@ use std::thread;
 pub use ambush::Ambush;
 pub use client::{Client, Step, Stop};
 use frames::Frame;
+use notes::Note;
 pub use space::Space;
 use target::{Target, Turns};
 
@@ -35,6 +39,7 @@ use crate::timeline::{Clock, LifeId, Micros};
 
 const WORKERS_PER_NODE: usize = 4;
 const NODES_PER_RELAY: usize = 3;
+const NODES_PER_DUET: usize = 8;
 const LOCKERS: usize = 8;
 /// Enough ways of looking at an object to take each path once.
 const WAYS: u32 = 16;
@@ -61,6 +66,8 @@ pub struct Load {
     mounts: Vec<RwLock<Option<Mount>>>,
     turns: Vec<Turns>,
     frames: Mutex<Vec<Frame>>,
+    /// The notes that were open when their mounts ended.
+    notes: Mutex<Vec<Note>>,
     next_stamp: AtomicU32,
     next_client: AtomicU32,
     running: AtomicBool,
@@ -102,6 +109,7 @@ impl Load {
             mounts: (0..nodes).map(|_| RwLock::default()).collect(),
             turns: (0..Target::count(nodes)).map(|_| Turns::default()).collect(),
             frames: Mutex::default(),
+            notes: Mutex::default(),
             next_stamp: AtomicU32::new(BLANK + 1),
             next_client: AtomicU32::new(0),
             running: AtomicBool::new(true),
@@ -148,6 +156,10 @@ impl Load {
             self.spawn(move |load| roles::bystander(load, node));
             if node.is_multiple_of(NODES_PER_RELAY) {
                 self.spawn(move |load| roles::relay(load, node));
+            }
+            self.spawn(move |load| roles::scribe(load, node));
+            if node.is_multiple_of(NODES_PER_DUET) {
+                self.spawn(move |load| roles::duettist(load, node));
             }
             if node < LOCKERS {
                 self.spawn(move |load| roles::locker(load, node));
@@ -219,14 +231,19 @@ impl Load {
     fn frames(&self) -> MutexGuard<'_, Vec<Frame>> {
         self.frames.lock().unwrap()
     }
+
+    fn notes(&self) -> MutexGuard<'_, Vec<Note>> {
+        self.notes.lock().unwrap()
+    }
 }
 
 impl Client {
     /// Makes every directory and shared object.
     pub fn populate(&mut self) -> Step {
-        ["files", "quiet", "frames", "private"].into_iter().try_for_each(|dir| self.mkdir(dir))?;
+        ["files", "quiet", "frames", "notes", "private"].into_iter().try_for_each(|dir| self.mkdir(dir))?;
         for node in 0..self.load.nodes() {
             self.mkdir(&format!("frames/{node}"))?;
+            self.mkdir(&format!("notes/{node}"))?;
             self.mkdir(&format!("private/{node}"))?;
         }
         (0..names::HOT_DIRS).try_for_each(|index| self.make_hot_dir(index))?;
@@ -248,6 +265,7 @@ impl Client {
         for frame in frames {
             self.visit(|client| client.read_frame(frame).map(drop));
         }
+        self.visit(Self::collect_notes);
         self.count_ring()
     }
 }
@@ -282,9 +300,14 @@ mod tests {
         meddle(mount(0).root());
         load.errand(&mount(1), Client::audit).receiver.recv().unwrap();
         load.close_history();
-        // On tmpfs a long append grows the file a page at a time. Allmend promises more.
-        let sizes_midway = |op: &Op| matches!((op.call, &op.answer), (Call::Size(_), Answer::Wrong(_)));
-        history::record(dir.path(), batches.into_iter().flatten().filter(|op| !sizes_midway(op))).unwrap();
+        // On tmpfs a long write shows a page at a time. Allmend promises more.
+        let midway = |op: &Op| {
+            matches!(
+                (op.call, &op.answer),
+                (Call::Size(_) | Call::Verify(Promise::WholeWrite), Answer::Wrong(_))
+            )
+        };
+        history::record(dir.path(), batches.into_iter().flatten().filter(|op| !midway(op))).unwrap();
         check::check(dir.path(), &Timeline { lives: vec![Life::default(); NODES], ..Timeline::default() })
             .unwrap()
     }

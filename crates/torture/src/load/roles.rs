@@ -10,13 +10,15 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
-use super::Load;
 use super::client::{Client, Step, stat_at};
+use super::notes::Notebook;
 use super::target::Target;
+use super::{Load, Mount};
 use crate::history::{Chore, Object};
 
 const PINNED_LIMIT: usize = 3;
-const IDLE: Duration = Duration::from_millis(20);
+pub const IDLE: Duration = Duration::from_millis(20);
+const BETWEEN_NOTES: Duration = Duration::from_millis(200);
 /// A change that fails may or may not have happened, and many of those at once are costly to check.
 const AFTER_FAILURE: Duration = Duration::from_millis(200);
 
@@ -100,7 +102,47 @@ pub fn relay(load: &Arc<Load>, node: usize) {
     });
 }
 
+/// Writes notes, has another node sync some, and reads those that other mounts left behind.
+pub fn scribe(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut client| {
+        let (mut book, mut witness) = (Notebook::default(), None);
+        let mut is_witnessed = true;
+        while client.is_current() && !client.saw_failure {
+            witness = witness.filter(|witness: &Client| witness.is_current() && !witness.saw_failure);
+            witness = witness.or_else(|| Client::attach(load, &client.other_mount()?).ok());
+            client.visit(|client| {
+                client.write_note(&mut book, witness.as_mut().filter(|_| is_witnessed))?;
+                client.discard_notes(&mut book)?;
+                client.collect_notes()
+            });
+            is_witnessed = !is_witnessed;
+            sleep(BETWEEN_NOTES);
+        }
+        client.abandon_notes(book);
+    });
+}
+
+/// Shares a file with one other node after another.
+pub fn duettist(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut client| {
+        let (Some(own), Some(other)) = (load.mount(node), client.other_mount()) else { return };
+        let Ok(mut partner) = Client::attach(load, &other) else { return };
+        client.visit(|client| client.duet(&mut partner, || sleep(2 * IDLE)));
+        if let Some(third) = client.other_mount() {
+            let rival = if third.node == other.node { own } else { third };
+            client.visit(|client| client.referee([&other, &rival]));
+        }
+        sleep(AFTER_FAILURE);
+    });
+}
+
 impl Client {
+    /// The mount of some other node, if that node has one.
+    fn other_mount(&mut self) -> Option<Mount> {
+        let nodes = self.load.nodes();
+        self.load.mount((self.node + self.rng.random_range(1..nodes)) % nodes)
+    }
+
     fn is_current(&self) -> bool {
         self.load.is_running() && self.load.is_mounted(self.node, self.life)
     }
