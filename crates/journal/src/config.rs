@@ -22,7 +22,7 @@ impl Default for Config {
         Self {
             dirty_bytes_max: 32 << 20,
             checkpoint_at_percent: 50,
-            checkpoint_after: Duration::from_secs(15),
+            checkpoint_after: Duration::from_secs(1),
             commit_after: Duration::from_millis(400),
             commits_in_flight: 2,
         }
