@@ -15,6 +15,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 - [lock-keepers](lock-keepers.md): a sector for each partition says who last kept it.
 - [lock-handoff](lock-handoff.md): a grant goes down a chain of three keepers.
+- [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
