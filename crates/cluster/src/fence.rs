@@ -18,6 +18,9 @@ use crate::slots::{self, Reading};
 use crate::{Error, Result, Timing};
 
 const RECORD_POLL: Duration = Duration::from_millis(10);
+/// One node may be waiting for a whole farm's records. Every command can cost it its connection, which
+/// holds the clock that the wait is counted on; so eager polling would keep the wait from ending.
+const RECORD_POLL_MAX: Duration = Duration::from_millis(400);
 
 /// Proof that an incarnation will never write again. No journal is replayed without one.
 #[derive(Clone, Debug)]
@@ -89,13 +92,14 @@ pub(crate) async fn fence_key(
         sleep(RECORD_POLL).await;
     }
     reached("another fencer was first");
-    let missed = me.clock.now();
+    let (missed, mut pause) = (me.clock.now(), RECORD_POLL);
     while !is_recorded().await? {
         if me.clock.since(missed) >= me.timing.drain {
             reached("a fence was never recorded");
             break;
         }
-        sleep(RECORD_POLL).await;
+        sleep(pause).await;
+        pause = (pause * 2).min(RECORD_POLL_MAX);
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use allmend_disk::{BadRange, Faults};
 use allmend_env::sim;
 use allmend_env::{random, sleep};
+use allmend_iscsi::Preempt;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -114,6 +115,32 @@ fn after_a_total_crash_the_first_mount_recovers_every_slot() {
         println!("all recovered after {:?}", sim::elapsed() - began);
         assert!(sim::elapsed() - began < ms(10_000));
         assert_eq!(farm.replays.borrow().len(), 60);
+        farm.check_nothing_leaks().await;
+    });
+}
+
+/// As when a connection breaks with a whole farm's preemptions in flight: the keys are gone, unproved.
+#[test]
+fn many_unrecorded_fences_are_waited_out_in_good_time_on_a_disk_that_loses_answers() {
+    simulate(8, async || {
+        let farm = Farm::format(61).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..60).await;
+        let slots: Vec<_> = (0..60).map(|index| farm.node(index).me().slot).collect();
+        (0..60).for_each(|index| farm.host(index).kill());
+        let fencer = farm.connect().await;
+        fencer.register(1).await.unwrap();
+        for slot in slots {
+            let key = farm.control(slot).tenant.unwrap().key;
+            assert_eq!(fencer.preempt_and_abort(key.0).await.unwrap(), Preempt::Done);
+        }
+        fencer.unregister().await.unwrap();
+
+        farm.disk.set_faults(Faults::nasty());
+        let began = sim::elapsed();
+        farm.mount_all([60]).await;
+        let took = sim::elapsed() - began;
+        assert!(took < ms(15_000), "all were recovered only after {took:?}");
         farm.check_nothing_leaks().await;
     });
 }
