@@ -448,3 +448,28 @@ fn without_invalidation_reads_would_be_stale() {
     put_back_times(&farm.path(0, "file"));
     assert_eq!(read_at(&reader, 0, 3), b"old");
 }
+
+#[test]
+fn a_new_size_reaches_the_kernel_though_the_lock_is_recalled_at_once() {
+    use std::io::{Seek, SeekFrom};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    let farm = Farm::new(3);
+    let writer = File::create(farm.path(0, "file")).unwrap();
+    let [mut reader, meddler] = [1, 2].map(|node| File::open(farm.path(node, "file")).unwrap());
+    let done = AtomicBool::new(false);
+    let stale = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                meddler.set_modified(std::time::SystemTime::now()).unwrap();
+            }
+        });
+        let is_stale =
+            |size: &u64| writer.set_len(*size).is_err() || reader.seek(SeekFrom::End(0)).ok() != Some(*size);
+        let stale = (1..2000).rev().filter(is_stale).count();
+        done.store(true, Relaxed);
+        stale
+    });
+    assert_eq!(stale, 0);
+    drop((writer, reader, meddler));
+    farm.finish();
+}

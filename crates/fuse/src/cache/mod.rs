@@ -107,6 +107,9 @@ impl Cache {
     /// How long the kernel may keep the attributes in a reply to `LOOKUP` or `GETATTR`. In any
     /// other it keeps none, since it would apply them even after a later invalidation.
     pub fn grant_attributes(&self, node: &Node, attr: &Attr) -> Instant {
+        if node.directory().is_none() && node.size.is_news() {
+            return Instant::ZERO;
+        }
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
         let unguarded = node.is_stand_in || node.acl_unguarded.get();
         if gate_closed || unguarded || node.size.is_changing() || attr.valid_until <= now() {

@@ -24,6 +24,8 @@ pub struct Size {
     deaf_until: Cell<Instant>,
     /// Until then the kernel may still be acting on a short read, which an invalidation would undo.
     lowering_until: Cell<Instant>,
+    /// Until then a reply with a new size may still be on its way.
+    news_until: Cell<Instant>,
     /// Unanswered requests that may change the size. The kernel takes no other size until they end.
     resizers: Cell<u32>,
 }
@@ -46,6 +48,7 @@ impl Size {
             ceiling: bytes.into(),
             deaf_until: Instant::ZERO.into(),
             lowering_until: Instant::ZERO.into(),
+            news_until: Instant::ZERO.into(),
             resizers: Cell::new(0),
         }
     }
@@ -56,9 +59,17 @@ impl Size {
 
     /// Notes a reply that the kernel may discard.
     pub fn tell(&self, bytes: u64) {
-        self.told.set(bytes);
+        if self.told.replace(bytes) != bytes {
+            self.news_until.set(now() + IN_TRANSIT_MAX);
+        }
         self.floor.update(|floor| floor.min(bytes));
         self.ceiling.update(|ceiling| ceiling.max(bytes));
+    }
+
+    /// Whether the kernel may not have taken a new size yet. Attributes get no validity meanwhile,
+    /// so that a recall has none to invalidate, which would make the kernel discard that size.
+    pub fn is_news(&self) -> bool {
+        now() < self.news_until.get()
     }
 
     /// Notes a truncation on this node, which the kernel always follows.
