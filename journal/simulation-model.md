@@ -40,3 +40,7 @@ The first 300 seeds found three bugs; see `bugs.md`. The planted bugs are caught
 
 **Pinned seeds were a wrong guess.** Any change to any crate gives every seed another meaning, within minutes. Each bug has a
 test of a few steps instead (`crates/fs/tests/fs/hindsight.rs`).
+
+**A search that ran out.** About one seed in 3,000 had 300 writes in one burst, all lost, while an unanswered `O_TRUNC` was open. Depth
+first, the search tries the latest cut first, with the truncation in every place, and gave up after a million dead ends and 40 s. It
+now first supposes that a burst shares one fate, and that seed passes in half a second. If that guess fails the search is as before.

@@ -15,6 +15,9 @@ use super::{Outcome, Role, State, Step};
 /// A search that has given up this many dead ends gives up altogether, and the seed fails.
 const DEAD_ENDS_MAX: usize = 1_000_000;
 
+/// After this many changes in a row by one mount, the next are part of a *burst*.
+const BURST_CALLS: usize = 8;
+
 /// How many calls before the inexplicable one are told.
 const STORY_CALLS: usize = 40;
 
@@ -56,6 +59,9 @@ struct Search<'a, S: State> {
     points: Vec<Point>,
     /// Whether a node loses only its last changes. No document says so, but it is the quickest guess.
     loses_in_order: bool,
+    /// Whether a burst shares one fate, with nothing in between. That is a guess too: without it, the ways
+    /// to cut hundreds of writes, times the places for an unanswered call among them, are too many to try.
+    keeps_bursts_whole: bool,
 }
 
 /// Fails with the story of the first call that no order explains. `label` says who made a call and when.
@@ -76,7 +82,12 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     points.sort_unstable();
     points.dedup();
     let points = points.into_iter().map(|(_, point)| point).collect();
-    let mut search = Search::<S> { calls, points, loses_in_order: true };
+    let mut search = Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: true };
+    // A guess only leaves orders out, so whatever order it finds is as good as any.
+    if (0..calls.len()).any(|index| search.is_in_burst(index)) && search.run(&label).is_ok() {
+        return Ok(());
+    }
+    search.keeps_bursts_whole = false;
     let Err(story) = search.run(&label) else { return Ok(()) };
     search.loses_in_order = false;
     search.run(&label).map_err(|_| story)
@@ -147,6 +158,12 @@ impl<S: State> Search<'_, S> {
         let (count, first) = (world.open.len(), world.open.iter().position(|index| *index == due)?);
         let index = world.open[(first + choice) % count];
         let call = &self.calls[index];
+        if self.keeps_bursts_whole && self.is_in_burst(due) {
+            let as_before = if world.view(self.calls[due].mount).is_some() { count } else { 0 };
+            if choice != as_before {
+                return None;
+            }
+        }
         let mut next = world.clone();
         next.open.retain(|open| *open != index);
         match choice / count {
@@ -158,6 +175,15 @@ impl<S: State> Search<'_, S> {
             _ => return None,
         }
         Some(next)
+    }
+
+    fn is_in_burst(&self, index: usize) -> bool {
+        let is_alike = |call: &Call<'_, S::Op>| {
+            call.mount == self.calls[index].mount
+                && call.ended.is_some()
+                && S::role(call.op, call.outcome) == Role::Change
+        };
+        index >= BURST_CALLS && self.calls[index - BURST_CALLS..=index].iter().all(is_alike)
     }
 
     fn story(&self, world: &World<S>, is_certain: bool, label: impl Fn(usize) -> String) -> String {

@@ -22,13 +22,17 @@ const NEW: Noise = Noise { from: 5000, length: 1024 };
 
 /// Each call is its mount, when it began, when it ended unless that is zero, and what it was.
 fn is_allowed<S: State>(history: &[(usize, Tick, Tick, S::Op)]) -> bool {
+    is_allowed_with_burial::<S>(history, BURIAL)
+}
+
+fn is_allowed_with_burial<S: State>(history: &[(usize, Tick, Tick, S::Op)], burial: Tick) -> bool {
     let calls = history.iter().map(|(mount, began, ended, op)| Call {
         op,
         outcome: if *ended == 0 { &Outcome::Unanswered } else { &Outcome::Done },
         mount: *mount,
         began: *began,
         ended: Some(*ended).filter(|ended| *ended != 0),
-        buried: (*mount == DYING).then_some(BURIAL),
+        buried: (*mount == DYING).then_some(burial),
         is_losable: true,
     });
     check::<S>(&calls.collect::<Vec<_>>(), |_| String::new()).is_ok()
@@ -122,4 +126,19 @@ fn a_lost_append_is_never_torn() {
     assert!(is_allowed::<File>(&[append.clone(), read(NEW.bytes().into())]));
     assert!(!is_allowed::<File>(&[append.clone(), read(NEW.bytes()[..512].into())]));
     assert!(!is_allowed::<File>(&[append, read(vec![0; 1024])]));
+}
+
+#[test]
+fn a_burst_of_writes_may_be_lost_from_any_point_but_leaves_no_other_size() {
+    let leaves = |writes: u64, size| {
+        let write = |number| (DYING, 10 + 2 * number, 11 + 2 * number, file::Op::Write(8192 * number, NEW));
+        let stat = file::Op::SeesAttr { size: Some(size), permissions: 0o666, gid: 0, modified: None };
+        let mut history = vec![(2, 1, 0, file::Op::Truncate(0)), (DYING, 2, 3, file::Op::Truncate(500))];
+        history.extend((0..writes).map(write));
+        history.push((LIVING, 1010, 1011, stat));
+        is_allowed_with_burial::<File>(&history, 1000)
+    };
+    assert!(leaves(300, 500));
+    assert!(leaves(11, 8192 * 9 + NEW.length));
+    assert!(!leaves(11, 501));
 }
