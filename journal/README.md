@@ -18,6 +18,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
+- [fetching-ahead](fetching-ahead.md): locks are fetched in advance only behind a walk, such as `du` or `rm -r`.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
 - [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
 
@@ -26,6 +27,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
+- [growing](growing.md): room is kept for the tables, and the rest is appended.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
 
@@ -42,6 +44,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
 - [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
 - [torture-checker](torture-checker.md): judging what clients saw while nodes died.
+- [outside-judges](outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
+- [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
 - [bench-driver](bench-driver.md): a load that charges a stall fully, and does not spread it.
 - [bugs](bugs.md): every bug that a test found, and why earlier tests had not.
