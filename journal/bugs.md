@@ -47,7 +47,7 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `open(O_RDONLY | O_TRUNC)` of a running program emptied it, and then failed with `ETXTBSY`.** The kernel makes that check after our `OPEN`, which truncates. Found by pjdfstest in 3 runs of 150, when the program died of it soon enough for the open to succeed. Test: `an_open_that_is_refused_for_a_running_program_does_not_empty_it`.
 - **FUSE: a node killed just after mounting left its connection open for a moment,** so the next call got `ECONNABORTED` and not `ENOTCONN`. The forked watchdog had not yet run, and still had the device. Mounting now waits until it has closed its copies. Found by `a_killed_nodes_mount_fails_calls_until_it_is_mounted_over` on an overloaded machine: 2 of 40 runs before, 0 of 150 after.
 - **File system: `open` with `O_CREAT` gave `ESTALE` on a node that was fenced under it.** A failure to read the ACL was taken for an ACL. Found by the simulation, once in 80,000 seeds; no earlier test stopped a node in the middle of that call. Test: `an_open_on_a_node_that_stops_under_it_says_so`.
-- **FUSE: a `RENAME_NOREPLACE` that lost to the same rename on another node got `EEXIST`, not `ENOENT`.** The kernel looked up the old name before the other's rename and the new one after it, and refused by itself. Found by torture on 64 nodes; the test of racing claims used plain renames only. Test: `a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses`.
+- **FUSE: a `RENAME_NOREPLACE` that lost to the same rename on another node got `EEXIST`, not `ENOENT`.** The kernel looked up the old name before the other's rename and the new one after it, and refused by itself. Found by torture on 64 nodes; the test of racing claims used plain renames only. The first fix had the caller start again, and torture found that a file known under the new name spent that one retry on the old; now the new name is reported absent. Tests: `a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses`, `a_losing_claim_finds_the_source_gone_though_the_file_was_put_back`.
 - **Initiator: a missing CHAP secret on LIO was reported as "the peer closed the connection".** LIO hangs up where our target sends a status. Found by `scripts/test-against-lio`. Test: `a_volume_survives_a_kill_and_fences_a_paused_writer`.
 - **Cluster: the first mount after a total crash could take over 30 s to fence the dead.** With their keys gone and no proof, it polled 64 slots every 10 ms for a record. On a disk that drops connections that many commands kept breaking its own, and each break held the clock on which the 5 s are counted. It now polls ever more slowly, and 60 such fences take 6 to 10 s. Found by `after_a_total_crash_the_first_mount_recovers_every_slot` on real processes; it needs an answer lost among the preemptions, and the simulator's large crashes had a faultless disk. Test: `many_unrecorded_fences_are_waited_out_in_good_time_on_a_disk_that_loses_answers`.
 - **FUSE: `lseek` to the end gave an old size, and a mapping a `SIGBUS`, 15 times in 55,000.** A recall that came just after a reply expired its attributes before the caller had run, and the kernel then discarded the new size in it. A reply with a new size now has no validity, so there is nothing to expire. Found by torture's check of sparse files; `stat` uses the reply itself, and earlier tests used only that and `read`. Test: `a_new_size_reaches_the_kernel_though_the_lock_is_recalled_at_once`.

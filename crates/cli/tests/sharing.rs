@@ -199,6 +199,32 @@ fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
 }
 
 #[test]
+fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let farm = Farm::new(2);
+    farm.shell("touch 0/taken");
+    let turn = Barrier::new(2);
+    let outcomes = in_parallel(2, |node| {
+        let (todo, taken) = (farm.path(node, "todo"), farm.path(node, "taken"));
+        let claim = |_| {
+            let was_seen = taken.exists();
+            turn.wait();
+            let was_put_back = node != 0 || fs::rename(&taken, &todo).is_ok();
+            turn.wait();
+            let claimed = renameat_with(CWD, &todo, CWD, &taken, RenameFlags::NOREPLACE);
+            turn.wait();
+            (was_seen && was_put_back, claimed)
+        };
+        (0..500).map(claim).collect::<Vec<_>>()
+    });
+    let (won, lost) = ((true, Ok(())), (true, Err(rustix::io::Errno::NOENT)));
+    for round in outcomes[0].iter().copied().zip(outcomes[1].iter().copied()) {
+        assert!(round == (won, lost) || round == (lost, won), "{round:?}");
+    }
+    farm.finish();
+}
+
+#[test]
 fn a_directory_that_another_node_moved_can_be_moved_on() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");

@@ -9,10 +9,12 @@
 //! The rename then always reaches the file system, which judges it under the locks.
 
 use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, timeout};
 use allmend_format::FileId;
+use allmend_fs::{Entry, FileKind};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -21,13 +23,22 @@ use super::Calls;
 use crate::cache::names::LATE_START_MAX;
 use crate::cache::nodes::{Named, Node};
 use crate::kernel::abi::Inode;
-use crate::kernel::caller::{Call, call_of};
+use crate::kernel::caller::{Call, call_of, renamed_names};
 use crate::kernel::request::Request;
 
 const THREADS_MAX: usize = 8192;
 
 /// How long to wait for a directory's old entry to go. Somebody may hold its parent's lock.
 const DROP_WAIT_MAX: Duration = Duration::from_millis(50);
+
+/// How to answer a lookup that has found a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tell {
+    Truth,
+    StandIn,
+    /// For the new name of a rename that must not replace, which the file system then judges.
+    Absent,
+}
 
 /// What each thread has looked up lately.
 #[derive(Default)]
@@ -71,13 +82,15 @@ impl Calls {
         arrived: Instant,
     ) -> bool {
         let elsewhere = |directory: Inode, other: &[u8]| directory != parent.inode || other != name;
-        let Some(node) = self.cache.nodes.borrow().find(file) else { return false };
-        let still_cached =
-            |named: &Named| node.directory().is_some() || arrived < named.until + LATE_START_MAX;
-        node.named
-            .borrow()
-            .as_ref()
-            .is_some_and(|named| elsewhere(named.parent, &named.name) && still_cached(named))
+        let is_cached_elsewhere = |node: Rc<Node>| {
+            let still_cached =
+                |named: &Named| node.directory().is_some() || arrived < named.until + LATE_START_MAX;
+            node.named
+                .borrow()
+                .as_ref()
+                .is_some_and(|named| elsewhere(named.parent, &named.name) && still_cached(named))
+        };
+        self.cache.nodes.borrow().find(file).is_some_and(is_cached_elsewhere)
             || (self.threads.get(thread).last_found.as_ref())
                 .is_some_and(|last| last.0 == file && elsewhere(last.1, &last.2))
     }
@@ -91,19 +104,28 @@ impl Calls {
         }
     }
 
-    /// Gets ready to tell the caller of a file that seems to have moved. Returns whether it needs a stand-in.
+    /// Gets ready to tell the caller of `found`, which seems to have moved to `name`, and says how.
     pub(super) async fn prepare_for_moved(
         &self,
-        file: FileId,
+        found: &Entry,
         parent: &Node,
+        name: &[u8],
         request: &Request,
-    ) -> Result<bool, Errno> {
-        match call_of(request.header.thread).await {
+    ) -> Result<Tell, Errno> {
+        let (file, thread) = (found.file, request.header.thread);
+        match call_of(thread).await {
+            Call::Rename => return Ok(Tell::StandIn),
             // The kernel would say by itself that the new name exists, though the old one is gone.
-            Call::RenameToVacant if self.retries.can_start_again(request) => {
-                return Err(self.retries.ask_again(request));
+            Call::RenameToVacant => {
+                return match renamed_names(thread).await {
+                    // A regular file can only be the end of a path.
+                    Some([old, new]) if old != new && found.kind == FileKind::Regular => {
+                        Ok(if new == name { Tell::Absent } else { Tell::StandIn })
+                    }
+                    _ if self.retries.can_start_again(request) => Err(self.retries.ask_again(request)),
+                    _ => Ok(Tell::StandIn),
+                };
             }
-            Call::Rename | Call::RenameToVacant => return Ok(true),
             _ => {}
         }
         // Another thread may be renaming. An entry that is gone need not be moved.
@@ -112,6 +134,6 @@ impl Calls {
         if let Some(old) = old.filter(|old| old.parent != parent.inode) {
             let _ = timeout(DROP_WAIT_MAX, self.cache.notifier.drop_name(old.parent, &old.name)).await;
         }
-        Ok(false)
+        Ok(Tell::Truth)
     }
 }

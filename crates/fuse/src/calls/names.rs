@@ -7,6 +7,7 @@ use allmend_format::inode::{FileKind, PERMISSION_BITS};
 use allmend_fs::{Error, Lookup, NewFile, Rename};
 use rustix::io::Errno;
 
+use super::moved::Tell;
 use super::{Answer, Calls, errno};
 use crate::cache::nodes::Node;
 use crate::kernel::abi::{Inode, MkdirIn, MknodIn, Opcode, Rename2In};
@@ -29,13 +30,13 @@ impl Calls {
         let (thread, arrived) = (request.header.thread, now());
         failpoint("fuse.lookup.begin").await;
         let retrying = self.retries.is_retrying(request);
-        let mut stand_in = None;
+        let mut tell = None;
         let mut found = loop {
             match self.fs.lookup(parent.file, &name).await.map_err(errno)? {
                 Lookup::Found(found)
-                    if stand_in.is_none() && self.seems_moved(found.file, parent, &name, thread, arrived) =>
+                    if tell.is_none() && self.seems_moved(found.file, parent, &name, thread, arrived) =>
                 {
-                    stand_in = Some(Box::pin(self.prepare_for_moved(found.file, parent, request)).await?);
+                    tell = Some(Box::pin(self.prepare_for_moved(&found, parent, &name, request)).await?);
                 }
                 Lookup::Found(found) => break found,
                 Lookup::Absent { valid_until } => {
@@ -44,10 +45,10 @@ impl Calls {
                 }
             }
         };
-        let mut stand_in = stand_in == Some(true);
+        let mut tell = tell.unwrap_or(Tell::Truth);
         let to_hold = retrying && found.kind != FileKind::Directory;
         // A guess can end in `ESTALE`, and a thread that is retrying has had its one.
-        if found.attr.is_none() && !retrying && !stand_in && may_guess(parent, found.kind) {
+        if found.attr.is_none() && !retrying && tell == Tell::Truth && may_guess(parent, found.kind) {
             self.threads.found(thread, found.file, parent.inode, name.clone());
             return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
         }
@@ -59,21 +60,28 @@ impl Calls {
                 self.retries.prolong(request);
             }
             // It may be another file by now.
-            if !stand_in
+            if tell == Tell::Truth
                 && held.file != found.file
                 && self.seems_moved(held.file, parent, &name, thread, arrived)
             {
-                stand_in = Box::pin(self.prepare_for_moved(held.file, parent, request)).await?;
+                tell = Box::pin(self.prepare_for_moved(&held, parent, &name, request)).await?;
             }
             found = held;
         }
         let attr = found.attr.expect("a file that is held has its attributes");
-        if stand_in {
-            self.threads.stood_in(thread, found.file);
-            return Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)));
-        }
         self.threads.found(thread, found.file, parent.inode, name.clone());
-        Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr)))
+        match tell {
+            Tell::Truth => Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr))),
+            Tell::StandIn => {
+                self.threads.stood_in(thread, found.file);
+                Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)))
+            }
+            Tell::Absent => {
+                // The kernel may ask a second time, having dropped an entry for the first answer.
+                self.threads.found(thread, found.file, parent.inode, bytes::Bytes::new());
+                Err(Errno::NOENT)
+            }
+        }
     }
 
     /// Opens what `name` stands for, however long that takes and however often it is replaced.

@@ -3,6 +3,8 @@
 //! This takes a trip to another thread, so it is only for rare cases; and each of those must be safe
 //! with [`Call::Unknown`], which is all that a node without the right to trace its callers ever gets.
 
+use std::ffi::CStr;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,8 +21,8 @@ pub enum Call {
 
 /// What `thread` is doing, which must be waiting for one of our replies.
 pub async fn call_of(thread: u32) -> Call {
-    let call = tokio::task::spawn_blocking(move || number_and_fifth_argument(thread)).await.ok().flatten();
-    let is_to_vacant = call.is_some_and(|(_, flags)| flags & u64::from(libc::RENAME_NOREPLACE) != 0);
+    let call = tokio::task::spawn_blocking(move || number_and_arguments(thread)).await.ok().flatten();
+    let is_to_vacant = call.is_some_and(|(_, [.., flags])| flags & u64::from(libc::RENAME_NOREPLACE) != 0);
     match call.map(|(number, _)| number) {
         Some(libc::SYS_renameat2) if is_to_vacant => Call::RenameToVacant,
         Some(libc::SYS_renameat2) => Call::Rename,
@@ -40,14 +42,31 @@ pub async fn call_of(thread: u32) -> Call {
     }
 }
 
-fn number_and_fifth_argument(thread: u32) -> Option<(libc::c_long, u64)> {
+/// The last components of the old and the new path, for a `thread` that is in `renameat2`.
+pub async fn renamed_names(thread: u32) -> Option<[Vec<u8>; 2]> {
+    let read = move || {
+        let (libc::SYS_renameat2, [_, old, _, new, _]) = number_and_arguments(thread)? else { return None };
+        let memory = std::fs::File::open(format!("/proc/{thread}/mem")).ok()?;
+        let last_component = |address| {
+            let mut bytes = [0; libc::PATH_MAX as usize];
+            let len = memory.read_at(&mut bytes, address).ok()?;
+            let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+            Some(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty())?.to_vec())
+        };
+        Some([last_component(old)?, last_component(new)?])
+    };
+    tokio::task::spawn_blocking(read).await.ok().flatten()
+}
+
+fn number_and_arguments(thread: u32) -> Option<(libc::c_long, [u64; 5])> {
     // It may not have got as far as sleeping.
     for _ in 0..10_000 {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         if !call.starts_with("running") {
             let mut words = call.split(' ');
             let number = words.next()?.parse().ok()?;
-            return Some((number, u64::from_str_radix(words.nth(4)?.strip_prefix("0x")?, 16).ok()?));
+            let arguments = words.take(5).map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+            return Some((number, arguments.collect::<Option<Vec<_>>>()?.try_into().ok()?));
         }
         std::thread::sleep(Duration::from_micros(100));
     }
