@@ -185,9 +185,10 @@ impl<'a> Judge<'a> {
 
 /// Those who must go so that all the rest reach each other.
 ///
-/// The node with the most cuts goes first, and the highest of several. That always wears down the
-/// smallest side, so in a clean split the largest one stays whole; for a partial cut it is the
-/// usual approximation to a problem that is NP-hard.
+/// The node with the most cuts goes first. That always wears down the smallest side, so in a clean
+/// split the largest one stays whole; for a partial cut it is the usual approximation to a problem
+/// that is NP-hard. Of several it is the one whose slot has seen the most mounts, or a machine with
+/// a bad link would take another with it each time that it came back.
 fn losers(reports: &[(NodeId, Reach)]) -> Vec<NodeId> {
     // An answer has crossed the network both ways, so the word of either end is enough.
     let is_cut = |(a, from_a): &(NodeId, Reach), (b, from_b): &(NodeId, Reach)| {
@@ -196,7 +197,9 @@ fn losers(reports: &[(NodeId, Reach)]) -> Vec<NodeId> {
     let mut cuts: Vec<usize> =
         reports.iter().map(|a| reports.iter().filter(|b| is_cut(a, b)).count()).collect();
     let mut losers = Vec::new();
-    while let Some(worst) = (0..cuts.len()).max_by_key(|index| cuts[*index]).filter(|index| cuts[*index] > 0)
+    while let Some(worst) = (0..cuts.len())
+        .max_by_key(|index| (cuts[*index], reports[*index].0.generation))
+        .filter(|index| cuts[*index] > 0)
     {
         cuts[worst] = 0;
         for (count, other) in cuts.iter_mut().zip(reports) {
@@ -233,6 +236,13 @@ mod tests {
     #[test]
     fn of_two_equal_sides_exactly_one_stays() {
         assert_eq!(losers_among(6, |a, b| a % 2 == b % 2), [1, 3, 5]);
+    }
+
+    #[test]
+    fn of_two_that_are_cut_off_from_each_other_the_one_that_keeps_coming_back_goes() {
+        let [flapping, steady] =
+            [(0, 3), (1, 1)].map(|(slot, generation)| NodeId { slot: Slot(slot), generation });
+        assert_eq!(losers(&[(flapping, Reach::default()), (steady, Reach::default())]), [flapping]);
     }
 
     #[test]

@@ -45,6 +45,9 @@ const READ_BYTES: usize = 64 << 10;
 /// How long a message may wait for its acknowledgement to find a ride.
 const RIDE_WAIT: Duration = Duration::from_millis(300);
 
+/// Rides are as much rarer as a node has more peers, so the wait is that long for each so many.
+const RIDE_PEERS: usize = 64;
+
 /// In a larger cluster, connecting to everyone with bad news is load enough to cause more of it.
 const EVERYONE_MAX: usize = 128;
 
@@ -249,11 +252,12 @@ impl Peers {
                 next_beat = self.me.next_on_grid(now(), self.me.timing.beat);
                 self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
             }
+            let ride_wait = RIDE_WAIT * self.links.borrow().len().div_ceil(RIDE_PEERS) as u32;
             for (peer, link) in self.links.borrow().iter() {
                 if link.borrow().sequence.owes_acknowledgement() {
                     link.borrow_mut().nudge();
                 }
-                if self.needs_probe(&link.borrow()) {
+                if self.needs_probe(&link.borrow(), ride_wait) {
                     link.borrow_mut().push(Item::Probe, || self.me.clock.now());
                 }
                 if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
@@ -322,10 +326,10 @@ impl Peers {
         self.links.borrow().get(&peer).map(|link| question(&link.borrow()))
     }
 
-    fn needs_probe(&self, link: &Link) -> bool {
+    fn needs_probe(&self, link: &Link, ride_wait: Duration) -> bool {
         !link.sequence.is_acknowledged()
             && !link.sequence.awaits_acknowledgement()
-            && self.me.clock.since(link.waiting_since) >= RIDE_WAIT
+            && self.me.clock.since(link.waiting_since) >= ride_wait
     }
 
     fn wait_on(&self, link: &Link) -> Duration {
