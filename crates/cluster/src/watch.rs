@@ -29,6 +29,10 @@ use crate::{Result, Stopped};
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
 const BEATS_BEFORE_SURVEY: u32 = 4;
 
+/// With more suspects than this, their guardians divide the sweep among them, down to so many members each.
+const SWEEPERS: usize = 8;
+const SWEPT_MIN: usize = 32;
+
 /// A member whose heartbeat is being read.
 struct Case {
     silence: Silence,
@@ -130,7 +134,7 @@ impl Watch {
         // everybody for a while, and any number of deaths is found in two rounds.
         let is_new =
             |ward| self.cases.get(ward).is_none_or(|it| it.silence.length() < me.timing.suspect_after * 2);
-        let sweep = ring.wards.iter().any(is_new);
+        let swept = if ring.wards.iter().any(is_new) { share_of_sweep(roster, *id) } else { Vec::new() };
         let is_doubted = |node: &NodeId, state: State| {
             ring.wards.contains(node) || (state.is_trusted() && overdue.contains_key(node))
         };
@@ -139,7 +143,7 @@ impl Watch {
             if is_doubted(&node, state) {
                 peers.probe(node);
             }
-            if is_doubted(&node, state) || (sweep && state.is_trusted()) {
+            if is_doubted(&node, state) || swept.contains(&node) {
                 nodes.push(node);
             }
         }
@@ -210,4 +214,17 @@ impl Watch {
             me.spawn((duty, silence.clone()), async |(duty, silence)| duty.fulfil(silence).await);
         }
     }
+}
+
+/// The trusted members that `guardian` looks at: all, unless there may be many guardians. Hundreds that
+/// each read every heartbeat would delay those heartbeats, and so make more suspects and more guardians.
+fn share_of_sweep(roster: &Roster, guardian: NodeId) -> Vec<NodeId> {
+    let trusted = roster.members().filter(|(_, state)| state.is_trusted());
+    let mut trusted: Vec<_> = trusted.map(|(node, _)| node).collect();
+    let members = roster.members().count();
+    let share = members * SWEEPERS / (members - trusted.len()).max(SWEEPERS);
+    let first = trusted.partition_point(|node| *node < guardian);
+    trusted.rotate_left(first);
+    trusted.truncate(share.max(SWEPT_MIN));
+    trusted
 }
