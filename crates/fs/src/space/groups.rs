@@ -23,9 +23,6 @@ const SCAN_GROUPS: u32 = 64;
 /// How many extents change hands in one transaction. Each may touch a bitmap and three ledger pages.
 const TRADE_EXTENTS: usize = 20;
 
-/// A run of this many blocks fills the largest command that a disk takes.
-const LONG_BLOCKS: u64 = 256;
-
 const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a pool");
 
 /// What to do about a lock that is in use, or held by a node that may be dead.
@@ -33,14 +30,6 @@ const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a 
 pub(super) enum Busy {
     Skip,
     Wait,
-}
-
-/// Which of a group's free runs to take.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Runs {
-    /// The long ones; or, of a group that has none, the few that come nearest.
-    Longest,
-    All,
 }
 
 /// A group that this node may change.
@@ -60,17 +49,7 @@ impl Fs {
 
     /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
     /// group has been tried.
-    ///
-    /// Short runs are left for last. Used at once they would stay short for ever, and cut up every large
-    /// file; left free, they join their neighbours as those are freed.
     pub(super) async fn borrow(&self, busy: Busy, wanted: impl Fn() -> u64) -> Result<()> {
-        if busy == Busy::Skip {
-            self.borrow_runs(busy, Runs::Longest, &wanted).await?;
-        }
-        self.borrow_runs(busy, Runs::All, &wanted).await
-    }
-
-    async fn borrow_runs(&self, busy: Busy, runs: Runs, wanted: &impl Fn() -> u64) -> Result<()> {
         let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
         let batches = |range: Range<u32>| {
             range
@@ -82,12 +61,9 @@ impl Fs {
             for id in self.groups_with_room(batch).await?.into_iter().take_while(|_| wanted() > 0) {
                 let Some(mut group) = self.lock_group(id, busy).await? else { continue };
                 while let blocks @ 1.. = wanted()
-                    && let Some(longest @ 1..) = or_skip(self.borrow_once(&mut group, blocks, runs).await)?
+                    && or_skip(self.borrow_once(&mut group, blocks).await)? == Some(true)
                 {
                     self.pool.home_group.set(id);
-                    if runs == Runs::Longest && longest < LONG_BLOCKS {
-                        break;
-                    }
                 }
                 self.close_group(group).await?;
             }
@@ -145,9 +121,8 @@ impl Fs {
         Ok(self.journal.release(group.id.into()).await?)
     }
 
-    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs. Says how long the
-    /// longest was, or zero if the group has none.
-    async fn borrow_once(&self, group: &mut Group, blocks: u64, which: Runs) -> Result<u64> {
+    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs. False if it has none.
+    async fn borrow_once(&self, group: &mut Group, blocks: u64) -> Result<bool> {
         let free_in = |index: &usize| {
             let space = self.superblock.bitmap_space(group.id, *index).blocks;
             space.saturating_sub(group.header.group().taken[*index].get().into())
@@ -155,14 +130,12 @@ impl Fs {
         let with_room = (0..self.superblock.bitmaps_per_group()).filter(|index| free_in(index) > 0);
         let Some(index) = with_room.min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
         else {
-            return Ok(0);
+            return Ok(false);
         };
         let space = self.superblock.bitmap_space(group.id, index);
         let mut bitmap = self.read_bitmap(group, index).await?;
         let mut runs: Vec<_> = bitmap.bit_runs(0..space.blocks, false).collect();
         runs.sort_by_key(|run| Reverse(run.end - run.start));
-        let longest = runs.first().map_or(0, |run| run.end - run.start);
-        runs.retain(|run| which == Runs::All || run.end - run.start >= LONG_BLOCKS.min(longest / 2));
         let mut left = blocks;
         let extents = runs.into_iter().take(TRADE_EXTENTS).map_while(|run| {
             let blocks = left.min(run.end - run.start);
@@ -188,7 +161,7 @@ impl Fs {
         ledger.drain_changes(&mut changes);
         self.journal.append(room, changes);
         self.counters.trades.update(|count| count + 1);
-        Ok(longest)
+        Ok(true)
     }
 
     async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {

@@ -12,9 +12,6 @@ use crate::{Fs, Result};
 /// A pool in more pieces than this gives back the smallest, down to half as many.
 const FRAGMENTS_MAX: usize = 1024;
 
-/// One that has had to cut up a large write keeps only so many, and the rest may join others in their groups.
-const FRAGMENTS_FEW: usize = 32;
-
 /// How long frees gather between two rounds.
 const ROUND: Duration = Duration::from_millis(20);
 
@@ -48,11 +45,7 @@ impl Fs {
                 pool.stirred.notify_one();
             }
         }
-        let lacks_runs = pool.lacks_runs.take();
-        if lacks_runs && Rc::strong_count(&pool.gatherers) == 1 {
-            self.give_back(Busy::Skip, pool.surplus(u64::MAX, FRAGMENTS_FEW)).await?;
-        }
-        if lacks_runs || pool.spare_blocks() < target / 2 {
+        if pool.lacks_runs.take() || pool.spare_blocks() < target / 2 {
             let goal = pool.spare_blocks() + target;
             let is_content = || env::now() < pool.frugal_until.get() || pool.fragments() > FRAGMENTS_MAX;
             let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
