@@ -51,3 +51,6 @@ What it was, what found it, and why earlier tests had not.
 - **Initiator: a missing CHAP secret on LIO was reported as "the peer closed the connection".** LIO hangs up where our target sends a status. Found by `scripts/test-against-lio`. Test: `a_volume_survives_a_kill_and_fences_a_paused_writer`.
 - **Cluster: the first mount after a total crash could take over 30 s to fence the dead.** With their keys gone and no proof, it polled 64 slots every 10 ms for a record. On a disk that drops connections that many commands kept breaking its own, and each break held the clock on which the 5 s are counted. It now polls ever more slowly, and 60 such fences take 6 to 10 s. Found by `after_a_total_crash_the_first_mount_recovers_every_slot` on real processes; it needs an answer lost among the preemptions, and the simulator's large crashes had a faultless disk. Test: `many_unrecorded_fences_are_waited_out_in_good_time_on_a_disk_that_loses_answers`.
 - **FUSE: `lseek` to the end gave an old size, and a mapping a `SIGBUS`, 15 times in 55,000.** A recall that came just after a reply expired its attributes before the caller had run, and the kernel then discarded the new size in it. A reply with a new size now has no validity, so there is nothing to expire. Found by torture's check of sparse files; `stat` uses the reply itself, and earlier tests used only that and `read`. Test: `a_new_size_reaches_the_kernel_though_the_lock_is_recalled_at_once`.
+- **File system: a hot directory never got a holder once a handoff took over 20 ms,** and its callers waited up to 50 s. Found by `farm` on 16 machines; on one, a handoff is quicker. Test: `a_scratch_directory_on_a_slow_disk_gets_a_holder_and_keeps_it`.
+- **FUSE: a walk grew the node and the kernel without bound,** since the kernel kept every inode whose lock had gone. Found by `du` over 10 million files; no earlier test outgrew the cache and looked at the kernel. Test: `the_kernel_does_not_hoard_files_whose_locks_have_gone`.
+- **Cluster: a machine that kept remounting with a bad link had a healthy one evicted in its place.** Equal sides were told apart by slot alone. Found by a one-way cut on 16 machines; earlier tests asked only that one side survive. Test: `of_two_that_are_cut_off_from_each_other_the_one_that_keeps_coming_back_goes`.
