@@ -11,17 +11,17 @@ is awaited, out of order, so a call that wants two directories lets go of both a
 after its death an asker could not tell its own `mkdir` from another's.
 
 **The kernel kept every file of a walk.** After 1.75 million files the node had 1,049 MiB and the kernel 1.8 GiB, both still rising. Invalidating the entries works on any
-kernel, but takes the directory's lock and detaches what is mounted on the file. `NOTIFY_PRUNE` drops only what is unused: 560 MiB and 140 MiB, flat to 10 million.
+kernel, but takes the directory's lock and detaches what is mounted on the file. `NOTIFY_PRUNE` drops only what is unused: 560 MiB and 125 MiB, flat to 10 million.
 
 **Acknowledgements grew with the peers.** Among 256 nodes a link is idle for seconds, so nearly every message cost a probe and an answer as well: 83,000 socket writes a second
-for 38,000 messages. Waiting 300 ms for each 64 peers gave 59,000. A cut that nobody is waiting on is noticed that much later.
+for 38,000 messages. Waiting 300 ms for each 64 peers gave 59,000 (the first run also had a few false suspicions). A cut that nobody is waiting on is noticed that much later.
 
 **A total crash of 512 nodes.** All were mounted after 34 s; in another run six were still missing after 50 s. Nine in ten compare-and-writes lost, and the disk's link was full of reads.
 
 | Tried | All mounted after |
 |---|---|
 | A longer pause between tries at the view, up to 3 ms a member | **not within 3 minutes.** 370 living nodes stood suspected; probably they were now too slow to clear themselves |
-| Guardians divide the sweep of heartbeats among them (kept) | CRASH512 |
+| Guardians divide the sweep of heartbeats among them (kept) | 30, 29 and 20 s |
 
 The wrong guess was that the losers' retries were the load. Each guardian also read all 256 KiB of heartbeats at every tick, which delays heartbeats and makes more guardians.
 That loop is damped, not shown to be gone. The real cure is for one node to write many nodes' changes in one view.
