@@ -5,6 +5,7 @@ use std::rc::Rc;
 use allmend_env::{Instant, failpoint, now};
 use allmend_format::inode::{FileKind, PERMISSION_BITS};
 use allmend_fs::{Error, Lookup, NewFile, Rename};
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::moved::Tell;
@@ -69,18 +70,16 @@ impl Calls {
             found = held;
         }
         let attr = found.attr.expect("a file that is held has its attributes");
-        self.threads.found(thread, found.file, parent.inode, name.clone());
+        // After anything but the truth the kernel may ask again, and must not be told the truth then.
+        let told_as = if tell == Tell::Truth { name.clone() } else { Bytes::new() };
+        self.threads.found(thread, found.file, parent.inode, told_as);
         match tell {
             Tell::Truth => Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr))),
             Tell::StandIn => {
                 self.threads.stood_in(thread, found.file);
                 Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)))
             }
-            Tell::Absent => {
-                // The kernel may ask a second time, having dropped an entry for the first answer.
-                self.threads.found(thread, found.file, parent.inode, bytes::Bytes::new());
-                Err(Errno::NOENT)
-            }
+            Tell::Absent => Err(Errno::NOENT),
         }
     }
 
