@@ -16,6 +16,7 @@ use rustix::io::Errno;
 
 use super::{Load, Mount};
 use crate::history::{Answer, Call, Chore, Object, Op};
+use crate::pattern::{Pattern, WORD_BYTES};
 use crate::promise::Promise;
 use crate::sys;
 use crate::timeline::{LifeId, Micros};
@@ -254,6 +255,16 @@ pub fn stat_at(dir: &File, path: &str) -> io::Result<Stat> {
 pub fn read_once(file: &File, limit_bytes: usize) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(limit_bytes);
     rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), 0)?;
+    Ok(bytes)
+}
+
+/// Reads a file that should have `size_bytes`, with one call. A mount that dies under a read cuts it short and
+/// leaves the error for the next, so that one is made too. If it succeeds, the short answer stands.
+pub fn read_whole(file: &File, size_bytes: usize, pattern: Pattern) -> io::Result<Vec<u8>> {
+    let bytes = read_once(file, size_bytes + WORD_BYTES)?;
+    if (1..size_bytes).contains(&bytes.len()) && pattern.author(&bytes).is_ok() {
+        file.read_at(&mut [0; WORD_BYTES], bytes.len() as u64)?;
+    }
     Ok(bytes)
 }
 

@@ -9,7 +9,7 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::Load;
-use super::client::{Client, Step, absent_as_none, read_at};
+use super::client::{Client, Step, absent_as_none, open_at, read_whole};
 use super::names::HOT_DIRS;
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
 use crate::pattern::Pattern;
@@ -112,7 +112,8 @@ impl Client {
     /// Checks a frame's bytes, and returns whether it may exist.
     pub fn read_frame(&mut self, frame: Frame) -> Step<bool> {
         let (root, stamp) = (self.root.clone(), frame.stamp);
-        let read = || absent_as_none(read_at(&root, &frame.path(), frame.size_bytes() + 1));
+        let open = || open_at(&root, &frame.path(), OFlags::RDONLY);
+        let read = || absent_as_none(open().and_then(|file| read_whole(&file, frame.size_bytes(), PATTERN)));
         if !frame.closed {
             let is_prefix =
                 |bytes: Vec<u8>| PATTERN.verify(&bytes, stamp, bytes.len().min(frame.size_bytes()));

@@ -9,7 +9,7 @@ use std::fs::File;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
-use super::client::{ATOMIC_BYTES, Client, Step, absent_as_none, open_at, read_at, write_once};
+use super::client::{ATOMIC_BYTES, Client, Step, absent_as_none, open_at, read_whole, write_once};
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
 use crate::pattern::Pattern;
 
@@ -92,7 +92,8 @@ impl Client {
     fn read_note(&mut self, note: Note) -> Step {
         let root = self.root.clone();
         let read = || {
-            let bytes = absent_as_none(read_at(&root, &note.path(), note.size_bytes() + 1))?;
+            let file = open_at(&root, &note.path(), OFlags::RDONLY);
+            let bytes = absent_as_none(file.and_then(|file| read_whole(&file, note.size_bytes(), PATTERN)))?;
             Ok(match bytes.filter(|bytes| !bytes.is_empty()) {
                 None => Answer::Value(NOTHING),
                 Some(bytes) => PATTERN

@@ -7,9 +7,9 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::OFlags;
 
-use super::client::{Client, Step, failed, open_at, read_once, times};
+use super::client::{Client, Step, failed, open_at, read_whole, times};
 use crate::history::{Answer, Call, Chore, Object, Via};
-use crate::pattern::{Pattern, WORD_BYTES, stamp_of};
+use crate::pattern::{Pattern, stamp_of};
 
 /// From a size that fits in an inode to one that takes many pages.
 const SIZES_BYTES: [usize; 7] = [200, 4096, 12_288, 3000, 8000, 70_000, 160_000];
@@ -53,8 +53,8 @@ impl Client {
         let (path, size, root) = (path(index), size_bytes(index), self.root.clone());
         let held = if way.is_multiple_of(2) { Some(self.held_reader(&path, way)?) } else { None };
         let (result, span) = self.timed(|| match &held {
-            Some(file) => read_once(file, size + WORD_BYTES),
-            None => read_once(&open_at(&root, &path, OFlags::RDONLY)?, size + WORD_BYTES),
+            Some(file) => read_whole(file, size, pattern(index)),
+            None => read_whole(&open_at(&root, &path, OFlags::RDONLY)?, size, pattern(index)),
         });
         let [head, tail] = match result.map(|bytes| (pattern(index).author(&bytes), bytes)) {
             Ok((Ok(_), bytes)) if bytes.len() == size => {
