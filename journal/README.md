@@ -17,6 +17,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [lock-handoff](lock-handoff.md): a grant goes down a chain of three keepers.
 - [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
+- [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
 - [fetching-ahead](fetching-ahead.md): locks are fetched in advance only behind a walk, such as `du` or `rm -r`.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
