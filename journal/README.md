@@ -19,6 +19,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
+- [late-requests](late-requests.md): keeping a holder from serving a node that has been recovered.
 - [fetching-ahead](fetching-ahead.md): locks are fetched in advance only behind a walk, such as `du` or `rm -r`.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
 - [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.

@@ -16,7 +16,10 @@ use tokio::sync::watch;
 use crate::duty::Duties;
 use crate::peers::Peers;
 use crate::registrant::{Registrant, Running};
-use crate::{Channel, Config, Error, Gone, Replay, Result, Stats, Stopped, View, join, partition, strays};
+use crate::{
+    Channel, Config, Error, Gone, Replay, Result, Standing, Stats, Stopped, Timing, View, join, partition,
+    strays,
+};
 
 /// This node's membership. Clones share it. It lasts until [`Cluster::stopped`] resolves.
 #[derive(Clone)]
@@ -154,6 +157,17 @@ impl Cluster {
     pub async fn read_view_number(&self) -> Result<u64> {
         self.0.me.views.refresh().await?;
         Ok(self.0.me.views.number())
+    }
+
+    /// Whether `node` is a member that has not expired, by a view that may be later than [`Cluster::view`].
+    /// True is true of some moment during the call. The disk is asked only after a pause, or of a suspect.
+    pub async fn is_unexpired(&self, node: NodeId) -> Result<bool> {
+        let views = &self.0.me.views;
+        let is_trusted = views.roster().state(node).is_some_and(State::is_trusted);
+        if !is_trusted || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {
+            views.refresh().await?;
+        }
+        Ok(views.view().standing(node).is_some_and(|standing| standing != Standing::Expired))
     }
 
     /// Has the view say that this node is leaving. It is never `Active` again.

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use allmend_env::{Instant, failpoint, now, wall_clock};
+use allmend_env::{Instant, failpoint, now, timeout, wall_clock};
 use allmend_format::NodeId;
 use allmend_format::slot::Recovery;
 use allmend_format::view::State;
@@ -17,7 +17,7 @@ use crate::fence::fence;
 use crate::registrant::Registrant;
 use crate::silence::Silence;
 use crate::slot_lock::{self, Taking};
-use crate::{Error, Fenced, Result, lease};
+use crate::{Error, Fenced, Result, Timing, lease};
 
 /// Replays a fenced node's journal, durably. It takes no lock, and may be repeated from any point.
 pub type Replay = Rc<dyn Fn(Fenced) -> LocalBoxFuture<'static, Result<(), String>>>;
@@ -78,10 +78,23 @@ pub(crate) async fn recover(
 
 /// Waits out the lease, and says so in the view.
 async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
-    lease::wait_out(me, fenced, silence).await?;
+    let (waited, noticed) =
+        tokio::join!(biased; lease::wait_out(me, fenced, silence), give_notice(me, fenced));
+    waited.and(noticed)?;
     failpoint("cluster.recover.before_expire").await;
     let unexpired = [State::Active, State::Leaving, State::Suspect, State::Evicted];
     me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await.map(drop)
+}
+
+/// Has the view show the node as suspect for [`Timing::NOTICE`]. Being fenced, it cannot clear itself.
+async fn give_notice(me: &Registrant, fenced: &Fenced) -> Result<()> {
+    me.views.refresh().await?;
+    me.views
+        .edit(|roster| roster.shift(fenced.node(), &[State::Active, State::Leaving], State::Suspect))
+        .await?;
+    let left = Timing::NOTICE.saturating_sub(me.views.installed_at().elapsed());
+    _ = timeout(left, me.views.wait_for(|roster| roster.is_over(fenced.node()))).await;
+    Ok(())
 }
 
 /// Takes out of the view an incarnation whose generation has risen.

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{random, reached, sleep};
+use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::view::{CHANGES_MAX, Entry, Head, Roster, State};
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use allmend_iscsi::{Disk, Swap};
@@ -37,6 +37,9 @@ pub(crate) struct ViewStore {
     /// The pages as last seen, to compare against when they are next brought up to date.
     pages: RefCell<Vec<Sector>>,
     published: watch::Sender<Rc<View>>,
+    /// The disk had no later view than the copy when a read that was sent then came to it.
+    current_at: Cell<Instant>,
+    installed_at: Cell<Instant>,
     editing: Mutex<()>,
     rumoured: Cell<u64>,
     rumour: Notify,
@@ -53,6 +56,8 @@ impl ViewStore {
             published: watch::Sender::new(Rc::new(View::from(&roster))),
             roster: RefCell::new(Rc::new(roster)),
             pages: RefCell::new(pages),
+            current_at: Cell::default(),
+            installed_at: Cell::new(now()),
             editing: Mutex::default(),
             rumoured: Cell::default(),
             rumour: Notify::new(),
@@ -67,6 +72,16 @@ impl ViewStore {
 
     pub fn number(&self) -> u64 {
         self.roster.borrow().head.number
+    }
+
+    /// For how long at most the copy has been out of date.
+    pub fn age(&self) -> Duration {
+        self.current_at.get().elapsed()
+    }
+
+    /// Since when, at the latest, the disk has had this view or a later one.
+    pub fn installed_at(&self) -> Instant {
+        self.installed_at.get()
     }
 
     pub fn view(&self) -> Rc<View> {
@@ -105,20 +120,26 @@ impl ViewStore {
 
     /// Looks whether there is a newer view, at the cost of one sector.
     pub async fn poll(&self) -> Result<()> {
+        let sent = now();
         let bytes = self.disk.read(self.superblock.view_area().start, SECTOR_BYTES).await?;
         if let Some(head) = Head::decode(&bytes.as_chunks().0[0], self.superblock.volume, 0) {
             self.heard_of(head.number);
+            if head.number <= self.number() {
+                self.current_at.update(|at| at.max(sent));
+            }
         }
         Ok(())
     }
 
     /// Reads the view afresh.
     pub async fn refresh(&self) -> Result<()> {
+        let sent = now();
         let (roster, pages) = read(&self.disk, &self.superblock, Reading::Durable).await?;
         if roster.head.number >= self.number() {
             self.pages.replace(pages);
             self.install(roster);
         }
+        self.current_at.update(|at| at.max(sent));
         Ok(())
     }
 
@@ -209,6 +230,7 @@ impl ViewStore {
         if roster.head.number > self.number() {
             let view = Rc::new(View::from(&roster));
             self.roster.replace(Rc::new(roster));
+            self.installed_at.set(now());
             self.published.send_replace(view);
         }
     }

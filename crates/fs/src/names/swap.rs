@@ -19,7 +19,7 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
-use allmend_cluster::{Channel, Standing};
+use allmend_cluster::Channel;
 use allmend_env::{self as env, failpoint};
 use allmend_format::inode::Flag;
 use allmend_format::item::DirEntry;
@@ -166,16 +166,18 @@ impl Fs {
         if locked.is_in_doubt() {
             return None;
         }
-        // Checked under the lock: whoever ends a dead asker's doubt has seen it leave the view, and
-        // reads this directory either after this change or after this node has seen the same.
-        self.cluster.view().standing(asker).filter(|standing| *standing != Standing::Expired)?;
+        // From here on nobody is shown the old entries, so the change takes effect before the asker
+        // expires, however long it takes. Whoever ends a dead asker's doubt therefore finds it.
+        self.stop_caching(&locked).await;
+        if !self.cluster.is_unexpired(asker).await.ok()? {
+            return None;
+        }
         let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
         match swapped {
             // This node's own kernel must forget the old entries before anyone can see the new.
             Ok(Some(lsn)) => {
                 locked.last_swap.set(lsn);
-                locked.swapped_until.set(env::now() + LULL);
-                self.recall_directory(&locked).await;
+                self.stop_caching(&locked).await;
                 if is_monopoly(&locked, asker) {
                     locked.guard().set_sticky(false);
                 }
@@ -194,6 +196,11 @@ impl Fs {
         failpoint("fs.swap.holder_before_answer").await;
         self.counters.swaps_served.update(|count| count + 1);
         swapped.ok().map(|lsn| lsn.is_some())
+    }
+
+    async fn stop_caching(&self, dir: &Exclusive) {
+        dir.swapped_until.set(env::now() + LULL);
+        self.recall_directory(dir).await;
     }
 
     /// Step 4: the file keeps the link for its doubted name if that `exists`.

@@ -304,3 +304,34 @@ fn a_scratch_directory_on_a_slow_disk_gets_a_holder_and_keeps_it() {
         assert!(served >= 100, "only {served} of the others' 150 changes went through a holder");
     });
 }
+
+#[test]
+fn a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change() {
+    for kind in 0..AFTER.len() {
+        on_volume(256 * MIB, async |rig| {
+            let (holder, asker, dir) = held_directory(rig).await;
+            let (witness, has_asked) = (rig.mount().await, Rc::new(Cell::new(false)));
+            holder.run(async move |fs| fs.sync().await.unwrap()).await;
+            let (flag, sleeper) = (has_asked.clone(), holder.host);
+            sim::on_failpoint(move |_, step| {
+                if step == "fs.swap.before_request" && !flag.replace(true) {
+                    sleeper.pause();
+                }
+                None
+            });
+            let id = asker.run(async |fs| fs.cluster().me()).await;
+            asker.run(async move |fs| change(fs, dir, kind).await);
+            while !has_asked.get() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(5)).await;
+            rig.kill(&asker);
+            while witness.run(async move |fs| fs.cluster().view().standing(id).is_some()).await {
+                sleep(Duration::from_millis(10)).await;
+            }
+            holder.host.resume();
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(state(&holder, dir).await, BEFORE);
+        });
+    }
+}

@@ -1,0 +1,18 @@
+# A request that outlives its sender
+
+**Problem.** A fence stops a dead node's writes, but not what it had asked a directory's holder to write. The holder refused a sender
+that had expired *in its own view*. That is enough for whoever learns of the death through the file system, since messages carry
+views. It is not enough for a farm manager that waits for `allmend fence` and then looks: the simulation had a name absent on
+the holder 3.9 s after the recovery, and present afterwards.
+
+| option | |
+|---|---|
+| Excuse it in the model | `docs/recovery.md` says that a holder refuses an expired node, and an operator will rely on that. |
+| Read the view for every change | A disk command under the directory's lock, where one commit now serves many changes. |
+| Read it only after a lapse of the lease | Mends the seed and not the fault: a late packet needs no pause. |
+| Have the recoverer wait a lease after the expiry | Adds half a second to every recovery. |
+| **Give notice of an expiry** | Chosen. |
+
+Only the last was built. After the fence, the recoverer sees to it that the view has shown the node as suspect for 180 ms. Every node reads the view's
+number with each heartbeat, 100 ms apart, so a holder nearly always knows without asking that a trusted sender has not expired.
+The notice runs while the lease does, and counts from the last change of view, so a lone death is recovered as fast as before.
