@@ -56,6 +56,7 @@ impl Fs {
         self.publish(&new).await?;
         failpoint("fs.grow.before_opening").await;
         self.publish(&new.opened()).await?;
+        allmend_env::reached("a growth was finished");
         tracing::info!("the volume has grown to {} slots and {} groups", new.slots, new.groups);
         Ok(())
     }

@@ -27,6 +27,8 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a replay left a released block alone"),
     (200, "a dead node's kernel repeated an answer"),
     (200, "a paused node's kernel repeated an answer"),
+    (200, "a file was fetched ahead of a walk"),
+    (200, "a growth was finished"),
     (5000, "a torn home block was rebuilt"),
     (5000, "a replay ended at a torn commit"),
     (5000, "a holder died between its commit and its answer"),

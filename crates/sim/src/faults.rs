@@ -13,10 +13,12 @@ use rustc_hash::FxHashMap;
 use crate::dice::{self, one_in, pick, pick_any, up_to_ms};
 use crate::farm::Farm;
 use crate::mount::Mount;
-use crate::scenario::Weather;
+use crate::scenario::{MIB, Weather};
 
 /// Within a lease, past it, and long enough to be fenced and recovered.
 const OUTAGES_MS: &[u64] = &[30, 400, 1200, 5000, 6000];
+
+const GROWTH_BYTES: u64 = 160 * MIB;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blow {
@@ -66,8 +68,13 @@ impl Farm {
         sim::set_network(self.scenario.network.clone());
         self.aim_at_failpoints();
         let blows_in_four = pick(&[1, 3, 4, 4]);
-        for _ in 0..self.scenario.rushes {
+        let (mut growths, rushes) = (0, self.scenario.rushes);
+        for rush in 0..rushes {
             self.bell.notify_waiters();
+            if dice::between(1..=rushes - rush) <= self.scenario.growths - growths {
+                growths += 1;
+                self.start_growth(growths);
+            }
             // Time passes only where tasks wait, so this lands on any await of the calls under way.
             sleep(up_to_ms(&[2, 8, 30])).await;
             if dice::below(4) < blows_in_four {
@@ -78,6 +85,15 @@ impl Farm {
                 self.strike(dice::weighted(&self.scenario.blows));
             }
         }
+    }
+
+    /// Adds room for files and for one slot. Whatever cuts that short leaves it to be finished in the calm.
+    fn start_growth(&self, number: u64) {
+        self.disk.enlarge(self.scenario.volume_bytes + number * GROWTH_BYTES);
+        let Some(mount) = pick_any(self.running()) else { return };
+        let (fs, slots) = (mount.fs().expect("it is running"), self.scenario.slots + number as u16);
+        tracing::info!("mount {} is to grow the volume", mount.number);
+        mount.host.spawn(async move { _ = fs.grow(Some(slots)).await });
     }
 
     /// Ends every fault.

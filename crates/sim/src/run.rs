@@ -111,6 +111,9 @@ async fn live(farm: &Rc<Farm>) {
     };
     farm.until("every node is mounted, the dead are recovered and every call has ended", all_are_idle).await;
 
+    if farm.scenario.growths > 0 {
+        on_any_node(farm, "the growth is finished", async |_, _, fs| fs.grow(None).await.ok()).await;
+    }
     let files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
         Client::new(&farm, &mount, &fs).read_everything().await
     })

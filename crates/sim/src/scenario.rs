@@ -43,6 +43,8 @@ pub struct Scenario {
     pub volume_bytes: u64,
     /// If set, the volume is filled beforehand until about this many blocks are left.
     pub free_blocks: Option<u64>,
+    /// How many times the disk is enlarged, each time in a rush, and a node told to grow the volume.
+    pub growths: u64,
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
 
@@ -89,6 +91,7 @@ impl Scenario {
             volume_bytes: u64::from(slots) * 5 * MIB
                 + if free_blocks.is_none() && one_in(4) { 8192 } else { 256 } * MIB,
             free_blocks,
+            growths: weighted(&[(10, 0), (1, 1), (1, 2)]),
             journal: draw_journal(),
             cache_bytes: pick(&[0, 0, 200 << 10, 512 << 20, 512 << 20]),
             commons: if is_hot { pick(&[1, 1, 2]) } else { pick(&[1, 2, 3]) },

@@ -86,6 +86,7 @@ impl Fs {
             let mode =
                 if before.removes && !Lock::is_directory(file) { Mode::Exclusive } else { Mode::Shared };
             if let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await {
+                env::reached("a file was fetched ahead of a walk");
                 _ = self.load_shared(file, guard).await;
             }
         };

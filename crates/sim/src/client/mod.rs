@@ -27,6 +27,8 @@ const HEAVY_ONE_IN: u64 = 100;
 pub enum Activity {
     Lookup,
     List,
+    /// Goes through a listing in order, as `du` and `rm -r` do, which has files fetched ahead.
+    Walk,
     Create,
     Mkdir,
     MakeOther,
@@ -68,6 +70,7 @@ pub fn draw_activities(is_hot: bool, free_blocks: Option<u64>) -> Vec<(u64, Acti
     let names = [
         (10, Lookup),
         (4, List),
+        (1, Walk),
         (8, Create),
         (4, Mkdir),
         (1, MakeOther),
@@ -142,6 +145,7 @@ impl Client {
             Activity::Lookup if one_in(4) => self.resolve(self.any_name()).await,
             Activity::Lookup => self.lookup(self.any_name()).await.map(drop),
             Activity::List => self.list(self.any_dir()).await.map(drop),
+            Activity::Walk => self.walk().await,
             Activity::Create => self.create(self.any_name()).await.map(drop),
             Activity::Mkdir => self.mkdir().await,
             Activity::MakeOther => self.make_other().await,

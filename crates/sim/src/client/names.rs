@@ -248,6 +248,27 @@ impl Client {
         .map(drop)
     }
 
+    /// Looks up every name of a directory in the order of its listing, and perhaps unlinks the plots' names.
+    pub(super) async fn walk(&self) -> Option<()> {
+        let (dir, removes, mut names) = (self.any_dir(), one_in(3), Vec::new());
+        let places = self.list(dir).await?;
+        let list = self.fs.list(dir.id, 0, |listed| {
+            names.push(listed.name.to_vec());
+            true
+        });
+        self.call(("list to walk", dir.ident), list).await?.1.ok()?;
+        for name in names.iter().filter(|name| !name.starts_with(b".")) {
+            let Some(&place) = places.iter().find(|place| self.spell(**place) == *name) else {
+                _ = self.call("pass a name", self.fs.lookup(dir.id, name)).await?;
+                continue;
+            };
+            if !self.lookup(place).await?.ident.is_directory() && removes {
+                _ = self.change(place, Names::Unlink(place.name()), self.fs.unlink(dir.id, name)).await?;
+            }
+        }
+        Some(())
+    }
+
     pub(super) async fn rename(&self, from: Place) -> Option<()> {
         let to = self.any_name();
         if one_in(3) {
