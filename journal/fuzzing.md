@@ -18,3 +18,13 @@ They are in [bugs.md](bugs.md).
 
 **One program, no cargo-fuzz.** `scripts/fuzz` passes the coverage flags itself, which work on a stable compiler, so there
 is nothing to install. The targets are a library, and the ordinary tests replay old inputs without libFuzzer.
+
+## An hour of each
+
+On `162a921`, one core a target. Nothing was found.
+
+| iscsi | target | peers | locks | journal | mount | fsck |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1,167,811 | 9,850,911 | 17,471,143 | 10,290,927 | 93,254,509 | 207,392 | 107,942 |
+
+The last two run a whole volume for each input, and were still finding new paths when the hour ended.
