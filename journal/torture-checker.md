@@ -39,3 +39,11 @@ its node is struck the others must be consistent both with the shadow and withou
 - *Space that returns goes to the client that is waiting for it.* The load's new frames compete for it, and a slow round of writes was
   counted only when it ended. Both are counted now, against the same bar.
 - *A frame is one call.* Its create, writes and close together passed 30 s on a full volume, though none did alone. Each is timed by itself.
+- *A read under way on a dying node fails.* One that has copied cached pages returns those, and the error comes from the next. Three
+  such reads on 64 nodes were first blamed on invalidation. Excusing short reads on struck nodes would have hidden stale sizes, so
+  the client reads on instead, and only when the answer is short of the file's fixed size or of the size that the kernel itself has.
+
+**A second reader** listed the promises afresh and added two kinds of client. *Notes* are written once and left open, so that every
+crash and unmount finds some of each age. A *duet* is one file that two nodes change in turn, whose bytes are therefore always known;
+its first minute found a stale `lseek`, which no `stat` or `read` had shown. Its mappings are held by child processes, because a page
+fault on a stopped node can hold the address space of the very process that must resume it.

@@ -3,12 +3,14 @@
 //! A file is a row of equal pieces, each one write or a hole. No piece is ever overwritten, since a crash may
 //! tear an overwrite but never an extension.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use rand::Rng;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::client::{Client, Step, read_at, read_once, stat_at, write_once};
+use super::client::{Client, Step, open_at, read_once, stat_at, write_once};
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Via};
 use crate::pattern::Pattern;
 
@@ -20,6 +22,7 @@ const LOG_SIZES: usize = 3;
 const LONG_PIECES: u32 = 14;
 /// A read that fills this may not have reached the end.
 const READ_LIMIT_PIECES: usize = 256;
+const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy)]
 struct Grown(u32);
@@ -65,6 +68,23 @@ impl Grown {
             .collect::<Result<_, _>>()
             .map_or_else(Answer::Wrong, Answer::Pieces)
     }
+
+    /// Reads the file with one call. A mount that dies under it ends it at a page, short of the size that the
+    /// kernel itself has, and leaves the error for the next read. A stale answer would agree with that size.
+    fn read(self, file: &File) -> io::Result<Answer> {
+        let bytes = read_once(file, READ_LIMIT_PIECES * self.piece_bytes())?;
+        let (answer, len_bytes) = (self.pieces(&bytes), bytes.len() as u64);
+        let known = || statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        if matches!(&answer, Answer::Pieces(pieces) if !pieces.is_empty() && !pieces.contains(&MIXED))
+            && len_bytes.is_multiple_of(PAGE_BYTES)
+            && known().is_ok_and(|known| known.stx_size > len_bytes)
+            && let Err(error) = file.read_at(&mut [0], len_bytes)
+            && error.kind() != io::ErrorKind::Interrupted
+        {
+            return Err(error);
+        }
+        Ok(answer)
+    }
 }
 
 impl Client {
@@ -106,21 +126,20 @@ impl Client {
 
     pub fn read_grown(&mut self, index: u32, way: u32) -> Step {
         let (grown, object, root) = (Grown(index), Object::Grown(index), self.root.clone());
-        let (path, limit_bytes) = (grown.path(), READ_LIMIT_PIECES * grown.piece_bytes());
+        let path = grown.path();
         // A read that races with a truncate on another node is allowed to ask for a second try.
-        let pieces = |read: &dyn Fn() -> io::Result<Vec<u8>>| {
-            let bytes =
-                read().or_else(
-                    |error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) },
-                );
-            Ok(grown.pieces(&bytes?))
+        let pieces = |read: &dyn Fn() -> io::Result<Answer>| {
+            read()
+                .or_else(|error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) })
         };
         match way % 4 {
             0 | 2 => {
                 let file = self.held_reader(&path, way)?;
-                self.call(object, Call::Read(Via::Descriptor), || pieces(&|| read_once(&file, limit_bytes)))
+                self.call(object, Call::Read(Via::Descriptor), || pieces(&|| grown.read(&file)))
             }
-            1 => self.call(object, Call::Read(Via::Open), || pieces(&|| read_at(&root, &path, limit_bytes))),
+            1 => self.call(object, Call::Read(Via::Open), || {
+                pieces(&|| grown.read(&open_at(&root, &path, OFlags::RDONLY)?))
+            }),
             _ => self.call(object, Call::Size(Via::Stat), || Ok(grown.size(stat_at(&root, &path)?.st_size))),
         }
         .map(drop)
