@@ -20,7 +20,7 @@ nine times a publish, and such a `GETATTR` cannot be told from a `stat`. So each
 
 Combining is `611be05`; the others are `7a50e4e`, which differs from it in nothing else. An otherwise idle 32-core virtual machine,
 the disk in memory, three rounds through all variants. Runs are short: `hotdir` 1 s of warm-up and 3 s, `farm` 5 s and 4 s. Every
-run is shown, in order. During the first round the host was short of processors, which hit combining and the plain lock most.
+run is shown, in order. During the first round the host was short of processors.
 All had no wrong answer and a clean fsck. "+1 ms" is added to every disk command and every peer message.
 
 | operations a second | plain lock | 16 ranges, kept | combining |
@@ -42,13 +42,21 @@ All had no wrong answer and a clean fsck. "+1 ms" is added to every disk command
 | the same, +1 ms | 1,440 / 1,440 / 1,390 | 103 / 96 / 109 | 64 / 53 / 54 |
 | `hotdir`, 64 nodes: mutations | 590 / 447 / 565 | 340 / 389 / 266 | 258 / 299 / 299 |
 
-Waits of seconds at a fixed rate mean a queue that grew for as long as the run lasted.
+At a fixed rate, waits count from when the work was due, so seconds mean a backlog.
 
 | `hotdir`, 64 nodes, other ranges | operations a second | mutation p99 in ms |
 |---|---|---|
 | 16, gathered | 2,442 / 2,470 / 2,536 | 455 / 459 / 418 |
 | 64, kept | **10,558 / 9,924 / 10,979** | 463 / 475 / 381 |
 | 64, stale (wrong mtime) | 12,247 / 12,635 / 13,155 | 262 / 209 / 203 |
+
+Since 64 ranges won there, they got three more rounds, beside combining on `hotdir` (8,784 / 8,644 / 7,687):
+
+| 64 ranges, kept | |
+|---|---|
+| `hotdir`, 64 nodes, +1 ms | 1,941 / 1,969 / 1,967 a second |
+| `farm` flat out | 56,014 / 63,989 / 62,247 a second; mutation p99 53 / 47 / 52 ms |
+| `farm` at 40,000, +1 ms (`--split-after 3`) | p99 3,240 / 5,310 / 3,960 ms; mutations 3,600 / 5,900 / 4,650 ms |
 
 To repeat a run: `scripts/measure [--nodes 8] [--latency 1ms] -- --workload hotdir --warm-up 1s -d 3s`. On `7a50e4e` add
 `--mount-args` with `--ranges N` (0 is the plain lock), `--range-times gathered|kept|stale`, and `--split-after` 1 for `hotdir` or
@@ -60,11 +68,12 @@ combining had a bug that left stale names in the holder's kernel ([bugs](bugs.md
 
 ## The choice: combining
 
-Ranges did better than expected, and with 64 of them and no latency they beat combining on `hotdir` by 30%. But a range's lock
-still moves for every change, and a move is several round trips, while a holder's batch grows as the round trips get longer. With
-1 ms added, combining is four times as fast as 16 ranges on `hotdir`, and the only design whose `farm` at 40,000 does not queue for
-seconds. Real disks are at least that far away. And ranges owe half their speed to the node that keeps the mtime, which is half
-a holder already. Combining needs no change to a directory's layout, and leaves nothing behind when the demand has passed.
+Ranges did better than expected. With no latency, 16 of them come close on `farm`, and 64 beat combining on `hotdir` by a quarter
+or more, though they then fall behind on `farm`. But a range's lock still moves for every change, and a move is several round trips,
+while a holder's batch grows as the round trips get longer. With 1 ms added, combining is four times as fast as 16 ranges on `hotdir`
+and 1.6 times as fast as 64, and it alone usually keeps the waits of `farm` at 40,000 well under a second. (In runs this short, some
+of the ranges' queue may date from before the directories were split.) And ranges owe half their speed to the node that keeps the
+mtime, which is half a holder already. Combining changes no directory's layout, and leaves nothing behind when the demand has passed.
 
 The ranges that were measured also lack things that would cost time to add:
 
