@@ -54,4 +54,4 @@ What it was, what found it, and why earlier tests had not.
 - **File system: a hot directory never got a holder once a handoff took over 20 ms,** and its callers waited up to 50 s. Found by `farm` on 16 machines; on one, a handoff is quicker. Test: `a_scratch_directory_on_a_slow_disk_gets_a_holder_and_keeps_it`.
 - **FUSE: a walk grew the node and the kernel without bound,** since the kernel kept every inode whose lock had gone. Found by `du` over 10 million files; no earlier test outgrew the cache and looked at the kernel. Test: `the_kernel_does_not_hoard_files_whose_locks_have_gone`.
 - **Cluster: a machine that kept remounting with a bad link had a healthy one evicted in its place.** Equal sides were told apart by slot alone. Found by a one-way cut on 16 machines; earlier tests asked only that one side survive. Test: `of_two_that_are_cut_off_from_each_other_the_one_that_keeps_coming_back_goes`.
-- **Hot directories: a dead node's create took effect after that node had been recovered.** Its request lay in the socket of a paused holder, which woke, answered a lookup with "absent", and then served the request by its old view. A holder now needs a view younger than the notice that every expiry is given; see `late-requests.md`. Found by the simulation, once in 33,000 seeds; the tests of holders killed the asker or the holder, and paused neither through the other's recovery. Test: `a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change`.
+- **Hot directories: a dead node's create took effect after that node had been recovered.** Its request lay in the socket of a paused holder, which woke, answered a lookup with "absent", and then served the request by its old view. A holder now needs a view younger than the notice that every recovery gives; see `late-requests.md`. Found by the simulation, once in 33,000 seeds; the tests of holders killed the asker or the holder, and paused neither through the other's recovery. Test: `a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change`.

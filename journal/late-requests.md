@@ -11,8 +11,9 @@ the holder 3.9 s after the recovery, and present afterwards.
 | Read the view for every change | A disk command under the directory's lock, where one commit now serves many changes. |
 | Read it only after a lapse of the lease | Mends the seed and not the fault: a late packet needs no pause. |
 | Have the recoverer wait a lease after the expiry | Adds half a second to every recovery. |
-| **Give notice of an expiry** | Chosen. |
+| Mark the node as suspect after the fence, 180 ms before it expires | Built, and passed 30,000 seeds. But it is a fourth change of view for each node in a total crash, where three already fill the disk's link at 512 nodes. |
+| **End no recovery until the view has distrusted its node for 180 ms** | Chosen. It adds no disk command. |
 
-Only the last was built. After the fence, the recoverer sees to it that the view has shown the node as suspect for 180 ms. Every node reads the view's
-number with each heartbeat, 100 ms apart, so a holder nearly always knows without asking that a trusted sender has not expired.
-The notice runs while the lease does, and counts from the last change of view, so a lone death is recovered as fast as before.
+Every node reads the view's number with each heartbeat, 100 ms apart, so a holder nearly always knows without asking that a trusted
+sender has not been recovered. A lone death has been suspected for longer than the notice, and is recovered as fast as before. A node that
+nobody suspected, or one of many that die together, takes up to 180 ms more. The figures in `docs/scale.md` are from before this.

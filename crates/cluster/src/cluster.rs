@@ -159,9 +159,9 @@ impl Cluster {
         Ok(self.0.me.views.number())
     }
 
-    /// Whether `node` is a member that has not expired, by a view that may be later than [`Cluster::view`].
-    /// True is true of some moment during the call. The disk is asked only after a pause, or of a suspect.
-    pub async fn is_unexpired(&self, node: NodeId) -> Result<bool> {
+    /// Whether to act for `node`: it has not expired as far as this node has heard, and its recovery had surely
+    /// not ended when this call began. The disk is asked only after a pause, or about a suspect.
+    pub async fn may_serve(&self, node: NodeId) -> Result<bool> {
         let views = &self.0.me.views;
         let is_trusted = views.roster().state(node).is_some_and(State::is_trusted);
         if !is_trusted || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {

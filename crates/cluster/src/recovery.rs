@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use allmend_env::{Instant, failpoint, now, timeout, wall_clock};
+use allmend_env::{Instant, failpoint, now, sleep_until, wall_clock};
 use allmend_format::NodeId;
 use allmend_format::slot::Recovery;
 use allmend_format::view::State;
@@ -76,24 +76,19 @@ pub(crate) async fn recover(
     //    works them off in ordinary transactions.
 }
 
-/// Waits out the lease, and says so in the view.
+/// Waits out the lease, says so in the view, and returns once that has distrusted it for [`Timing::NOTICE`].
 async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
-    let (waited, noticed) =
-        tokio::join!(biased; lease::wait_out(me, fenced, silence), give_notice(me, fenced));
-    waited.and(noticed)?;
+    lease::wait_out(me, fenced, silence).await?;
     failpoint("cluster.recover.before_expire").await;
+    let (before, before_since) = (me.views.roster(), me.views.installed_at());
     let unexpired = [State::Active, State::Leaving, State::Suspect, State::Evicted];
-    me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await.map(drop)
-}
+    let has_written = me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await?;
 
-/// Has the view show the node as suspect for [`Timing::NOTICE`]. Being fenced, it cannot clear itself.
-async fn give_notice(me: &Registrant, fenced: &Fenced) -> Result<()> {
-    me.views.refresh().await?;
-    me.views
-        .edit(|roster| roster.shift(fenced.node(), &[State::Active, State::Leaving], State::Suspect))
-        .await?;
-    let left = Timing::NOTICE.saturating_sub(me.views.installed_at().elapsed());
-    _ = timeout(left, me.views.wait_for(|roster| roster.is_over(fenced.node()))).await;
+    // The view before counts only if no other came between, in which the node might have cleared itself.
+    let was_suspect = has_written
+        && me.views.number() == before.head.number + 1
+        && !before.state(fenced.node()).is_some_and(State::is_trusted);
+    sleep_until(if was_suspect { before_since } else { me.views.installed_at() } + Timing::NOTICE).await;
     Ok(())
 }
 

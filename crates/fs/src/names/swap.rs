@@ -167,9 +167,9 @@ impl Fs {
             return None;
         }
         // From here on nobody is shown the old entries, so the change takes effect before the asker
-        // expires, however long it takes. Whoever ends a dead asker's doubt therefore finds it.
+        // is recovered, however long it takes. Whoever ends a dead asker's doubt therefore finds it.
         self.stop_caching(&locked).await;
-        if !self.cluster.is_unexpired(asker).await.ok()? {
+        if !self.cluster.may_serve(asker).await.ok()? {
             return None;
         }
         let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
