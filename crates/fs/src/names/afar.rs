@@ -157,13 +157,14 @@ impl Fs {
         doubted: Option<&Exclusive>,
         space: &Reservation,
     ) -> Result<bool> {
+        let gains_name = swap.steps.last().is_some_and(|step| step.expected.is_none());
+        if let Some(file) = doubted.filter(|_| !gains_name) {
+            self.orphans.expect(file.id);
+        }
         let outcome = self.swap(dir, swap, space).await;
         match (doubted, &outcome) {
             (None, _) => {}
-            (Some(file), Ok(swapped)) => {
-                let gains_name = swap.steps.last().is_some_and(|step| step.expected.is_none());
-                self.end_doubt(file, *swapped == gains_name).await?;
-            }
+            (Some(file), Ok(swapped)) => self.end_doubt(file, *swapped == gains_name).await?,
             (Some(file), Err(_)) => self.orphans.schedule(file.id, Duration::ZERO),
         }
         outcome

@@ -13,6 +13,7 @@ use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::Flag;
 use futures::StreamExt;
+use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
 use super::groups::Busy;
@@ -56,6 +57,12 @@ impl Orphans {
             self.listed.notify_one();
         }
         queue.insert(key, wait);
+    }
+
+    /// Notes that `file` may lose its last name on another node at any moment, before this one hears of it.
+    /// A sweep of everything then waits for that, and no other looks at it for long.
+    pub fn expect(&self, file: FileId) {
+        self.schedule(file, RETRY_MAX);
     }
 
     fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
@@ -120,7 +127,9 @@ impl Fs {
     async fn sweep(&self, horizon: Duration, busy: Busy) -> usize {
         let _turn = self.orphans.turn.lock().await;
         let due_by = env::now() + horizon;
-        let due: Vec<_> = std::iter::from_fn(|| self.orphans.pop(due_by)).collect();
+        let mut seen = FxHashSet::default();
+        let due: Vec<_> =
+            std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
         let work = futures::stream::iter(due).map(async |(file, waited)| {
             let outcome = self.work_off(file, busy).await;
             if !matches!(outcome, Ok(Outcome::Done)) {

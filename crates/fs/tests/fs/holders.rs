@@ -7,7 +7,7 @@ use std::time::Duration;
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{sleep, timeout};
-use allmend_fs::{Error, FileId, Rename, WriteAt};
+use allmend_fs::{Allocate, Error, FileId, Rename, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -334,4 +334,28 @@ fn a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change() {
             assert_eq!(state(&holder, dir).await, BEFORE);
         });
     }
+}
+
+#[test]
+fn the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_not_heard() {
+    async fn reserve(fs: &allmend_fs::Fs, dir: FileId, name: &str) -> allmend_fs::Result<()> {
+        let handle = create(fs, dir, name).await?;
+        fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 150 * MIB).await
+    }
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        asker.run(async move |fs| reserve(fs, dir, "large").await.unwrap()).await;
+        let is_held = Rc::new(Cell::new(false));
+        let flag = is_held.clone();
+        sim::on_failpoint(move |_, step| {
+            let delay = Fault::Delay(Duration::from_secs(2));
+            (step == "fs.swap.holder_before_answer" && !flag.replace(true)).then_some(delay)
+        });
+        asker.run(async move |fs| fs.unlink(dir, b"large").await.unwrap());
+        while !is_held.get() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(holder.run(async move |fs| find(fs, dir, "large").await).await, None);
+        holder.run(async move |fs| reserve(fs, dir, "next").await).await.expect("there is room");
+    });
 }
