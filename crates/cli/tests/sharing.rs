@@ -225,6 +225,36 @@ fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
 }
 
 #[test]
+fn an_exchange_that_races_a_rename_never_succeeds_without_happening() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let farm = Farm::new(2);
+    let turn = Barrier::new(2);
+    let outcomes = in_parallel(2, |node| {
+        let (a, b) = (farm.path(node, "a"), farm.path(node, "b"));
+        // Node 1 exchanges, and has known the first file under the second name.
+        let round = |_| {
+            let mut is_set_up = node == 1 || fs::write(&b, "first").is_ok();
+            turn.wait();
+            is_set_up &= b.exists();
+            turn.wait();
+            is_set_up &= node == 1 || fs::rename(&b, &a).and_then(|()| fs::write(&b, "second")).is_ok();
+            turn.wait();
+            let flags = [RenameFlags::empty(), RenameFlags::EXCHANGE][node];
+            let has_moved = renameat_with(CWD, &a, CWD, &b, flags).is_ok();
+            turn.wait();
+            let left = if node == 0 { fs::read_to_string(&b).ok() } else { None };
+            (is_set_up, has_moved, left)
+        };
+        (0..500).map(round).collect::<Vec<_>>()
+    });
+    for (renamer, exchanger) in outcomes[0].iter().zip(&outcomes[1]) {
+        assert!(renamer.0 && exchanger.0 && renamer.1);
+        assert_eq!(renamer.2.as_deref(), Some(if exchanger.1 { "second" } else { "first" }));
+    }
+    farm.finish();
+}
+
+#[test]
 fn a_directory_that_another_node_moved_can_be_moved_on() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");

@@ -46,15 +46,17 @@ pub struct Threads(RefCell<FxHashMap<u32, Thread>>);
 
 #[derive(Default)]
 struct Thread {
-    /// What its latest lookup found. In a rename, that is the source.
-    last_found: Option<(FileId, Inode, Bytes)>,
+    /// What its latest lookups found. In a rename the source is among them, though the kernel looks
+    /// the target up twice when it had an old entry for that name.
+    last_found: [Option<(FileId, Inode, Bytes)>; 2],
     /// The files for which its rename has been given stand-ins.
     stood_in_for: Vec<FileId>,
 }
 
 impl Threads {
     pub fn found(&self, thread: u32, file: FileId, parent: Inode, name: Bytes) {
-        self.get(thread).last_found = Some((file, parent, name));
+        let last_found = &mut self.get(thread).last_found;
+        *last_found = [last_found[1].take(), Some((file, parent, name))];
     }
 
     pub fn stood_in(&self, thread: u32, file: FileId) {
@@ -91,8 +93,13 @@ impl Calls {
                 .is_some_and(|named| elsewhere(named.parent, &named.name) && still_cached(named))
         };
         self.cache.nodes.borrow().find(file).is_some_and(is_cached_elsewhere)
-            || (self.threads.get(thread).last_found.as_ref())
-                .is_some_and(|last| last.0 == file && elsewhere(last.1, &last.2))
+            || self
+                .threads
+                .get(thread)
+                .last_found
+                .iter()
+                .flatten()
+                .any(|last| last.0 == file && elsewhere(last.1, &last.2))
     }
 
     /// The kernel expires the attributes that a rename changes, but only on the stand-ins.
