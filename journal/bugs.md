@@ -56,4 +56,4 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a machine that kept remounting with a bad link had a healthy one evicted in its place.** Equal sides were told apart by slot alone. Found by a one-way cut on 16 machines; earlier tests asked only that one side survive. Test: `of_two_that_are_cut_off_from_each_other_the_one_that_keeps_coming_back_goes`.
 - **Hot directories: a dead node's create took effect after that node had been recovered.** Its request lay in the socket of a paused holder, which woke, answered a lookup with "absent", and then served the request by its old view. A holder now needs a view younger than the notice that every recovery gives; see `late-requests.md`. Found by the simulation, once in 33,000 seeds; the tests of holders killed the asker or the holder, and paused neither through the other's recovery. Test: `a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change`.
 - **Space: `ENOSPC` though a large file's name had gone.** The holder had removed the name and its answer was slow. The asker lists such a file but left it to the call, so a call-in swept past it. A call-in now waits for it. Found by the simulation, seed 21495 of d448259; it needs a full volume, a hot directory and a slow answer at once. Test: `the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_not_heard`.
-- **FUSE: a `RENAME_EXCHANGE` that raced another node's rename returned 0 and did nothing.** With an old entry for the target, the kernel looks that name up twice; the first answer made us forget the source, and the second was the source's own inode. Found by torture on 64 nodes, once in 2.75 million calls; earlier races had no exchange. Test: `an_exchange_that_races_a_rename_never_succeeds_without_happening`.
+- **FUSE: a `RENAME_EXCHANGE` that raced another node's rename returned 0 and did nothing.** With an old entry for the target, the kernel looks that name up twice; the first answer made us forget the source, and the second was the source's own inode. Found by torture on 64 nodes, once in 2.75 million calls; earlier races had no exchange. Sixteen such races side by side on busy cores gave 25 wrong in 622 before the fix and none in 382 after. `an_exchange_that_races_a_rename_never_succeeds_without_happening` has that shape, but passes without the fix too: a test that aims at the gap between the two lookups is still wanted.

@@ -8,7 +8,7 @@ nine times a publish, and such a `GETATTR` cannot be told from a `stat`. So each
 ## Three designs
 
 - **The plain lock.** It goes to whoever changes the directory, and is shared by whoever reads it.
-- **Ranges** (`7a50e4e`, branch `tried/ranges`). A directory in demand is split, in one transaction, into hidden inodes that
+- **Ranges** (`7a50e4e`). A directory in demand is split, in one transaction, into hidden inodes that
   each hold a range of name hashes under a lock of their own. A change locks one, a rename two, a listing all, side by side.
   Three ways to get the mtime were built. *Gathered* reads every range. *Kept* has each change told to the node that split the
   directory, which answers `GETATTR` with one message until there is a lull. *Stale* leaves the mtime alone: that is wrong, and
