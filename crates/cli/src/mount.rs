@@ -78,6 +78,18 @@ pub struct Args {
     /// For measurements: delay every message to a peer by this many microseconds.
     #[arg(long, hide = true, default_value_t = 0)]
     peer_latency_us: u64,
+    /// For measurements: into how many ranges a directory in demand is split. With 0, none is.
+    #[arg(long, hide = true, default_value_t = 16, value_parser = clap::value_parser!(u8).range(..=64))]
+    ranges: u8,
+    /// For measurements: how often this node must find a directory in demand before it splits it.
+    #[arg(long, hide = true, default_value_t = 2)]
+    split_after: u32,
+    /// For measurements: how soon after its last change a directory must be fetched to be in demand.
+    #[arg(long, hide = true, default_value_t = 20)]
+    demand_ms: u64,
+    /// For measurements: where a split directory's times come from (gathered, kept or stale).
+    #[arg(long, hide = true, default_value = "kept")]
+    range_times: allmend_fs::RangeTimes,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -155,6 +167,12 @@ impl Args {
         let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.listen = self.listen;
+        config.splitting = allmend_fs::Splitting {
+            ranges: self.ranges,
+            within: Duration::from_millis(self.demand_ms),
+            after: self.split_after,
+            times: self.range_times,
+        };
         let timing = &mut config.cluster.timing;
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);

@@ -64,6 +64,8 @@ pub enum Flag {
     InDoubt = 8,
     /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
     Deleting = 16,
+    /// A directory whose entries are its ranges, called `0`, `1` and so on. They hold its names.
+    Split = 32,
 }
 
 impl Inode {

@@ -41,6 +41,9 @@ impl Fs {
                 _ => Box::pin(self.shared(file)).await?,
             },
         };
+        if locked.is_split() {
+            return Box::pin(self.stat_split(locked)).await.map(|attr| (attr, None));
+        }
         if !self.journal.is_durable(locked.last_swap.get()) {
             let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
             drop(locked);

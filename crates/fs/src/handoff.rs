@@ -85,7 +85,7 @@ impl Fs {
         inode.evicted.set(true);
         self.inodes.borrow_mut().remove(&inode.id);
         if let Some(kernel) = self.kernel_cache() {
-            kernel.recall(inode.id).await;
+            kernel.recall(inode.whole.get().unwrap_or(inode.id)).await;
         }
     }
 

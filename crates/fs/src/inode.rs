@@ -21,7 +21,7 @@ use crate::data::Buffer;
 use crate::{Attr, Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
-const CONTENDED: Duration = Duration::from_secs(3);
+pub(crate) const CONTENDED: Duration = Duration::from_secs(3);
 
 /// A file whose lock this node holds.
 pub(crate) struct Inode {
@@ -53,6 +53,8 @@ pub(crate) struct Inode {
     pub questions: Cell<u32>,
     /// Set once it is known to have no file capabilities, for a write to remove.
     pub lacks_capabilities: Cell<bool>,
+    /// For a range, the directory that it is part of: what the kernel must forget when its lock goes.
+    pub whole: Cell<Option<FileId>>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -75,6 +77,7 @@ impl Inode {
             swapper: Cell::new(None),
             questions: Cell::new(0),
             lacks_capabilities: Cell::new(false),
+            whole: Cell::new(None),
             evicted: Cell::new(false),
         })
     }
@@ -119,6 +122,10 @@ impl Inode {
 
     pub fn is_in_doubt(&self) -> bool {
         self.block.borrow().inode().has(Flag::InDoubt)
+    }
+
+    pub fn is_split(&self) -> bool {
+        self.block.borrow().inode().has(Flag::Split)
     }
 
     fn is_half_deleted(&self) -> bool {
@@ -173,10 +180,6 @@ impl Deref for Shared {
 pub(crate) struct Exclusive(Shared);
 
 impl Exclusive {
-    pub fn into_guard(self) -> Guard {
-        self.0.guard.expect("only a handoff goes without a guard, and it asks for none")
-    }
-
     /// For the handoff of an exclusive lock, during which the lock cache admits no other writer.
     pub fn during_handoff(inode: Rc<Inode>) -> Self {
         Self(Shared { inode, _reading_buffer: None, guard: None })

@@ -51,6 +51,7 @@ pub use grow::order_growth;
 pub use keys::Lock;
 pub use mkfs::{mkfs, read_superblock};
 pub use mount::Config;
+pub use names::{RangeTimes, Splitting};
 pub use stats::{FsStats, Stats};
 pub use types::*;
 
@@ -72,6 +73,8 @@ pub struct Fs {
     buffered: data::Buffered,
     hints: names::Hints,
     holders: names::Holders,
+    ranges: names::Ranges,
+    tallies: names::Tallies,
     advisory: advisory::Advisory,
     /// For the next file's id.
     serial: Cell<u32>,

@@ -30,11 +30,18 @@ pub struct Config {
     pub journal: allmend_journal::Config,
     /// The most memory for cached inodes, tree nodes and their locks.
     pub cache_bytes: usize,
+    /// What becomes of a directory in demand.
+    pub splitting: crate::Splitting,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { cluster: Default::default(), journal: Default::default(), cache_bytes: 512 << 20 }
+        Self {
+            cluster: Default::default(),
+            journal: Default::default(),
+            cache_bytes: 512 << 20,
+            splitting: Default::default(),
+        }
     }
 }
 
@@ -58,8 +65,9 @@ impl Fs {
         let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
-        let fs =
-            Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        let fs = Rc::new_cyclic(|this| {
+            Self::new(this, superblock, disk, cluster, journal, config.cache_bytes, config.splitting)
+        });
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
         fs.life.tasks.borrow_mut().push(watchdog);
@@ -86,6 +94,7 @@ impl Fs {
         cluster: Cluster,
         journal: Journal,
         cache_bytes: usize,
+        splitting: crate::Splitting,
     ) -> Self {
         let slot = cluster.me().slot;
         // All pools together hold a small part of the volume, and each slot starts in groups of its own.
@@ -108,6 +117,8 @@ impl Fs {
             buffered: Default::default(),
             hints: Default::default(),
             holders: Default::default(),
+            ranges: crate::names::Ranges::new(splitting),
+            tallies: Default::default(),
             advisory: Default::default(),
             serial: Cell::new(0),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),

@@ -37,6 +37,12 @@ pub const NAMES: Channel = Channel(23);
 /// For a directory's holder: change these entries.
 pub const SWAP: Channel = Channel(24);
 
+/// For the node that split a directory: one of its ranges has changed.
+pub const TELL: Channel = Channel(26);
+
+/// For the node that split a directory: what do its ranges add up to?
+pub const TALLY: Channel = Channel(27);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

@@ -18,6 +18,8 @@ pub(crate) struct Counters {
     pub holderships: Cell<u64>,
     pub questions_answered: Cell<u64>,
     pub swaps_served: Cell<u64>,
+    /// Directories that this node split into ranges.
+    pub splits: Cell<u64>,
 }
 
 /// The counters of every layer of a node.
@@ -47,6 +49,13 @@ pub struct FsStats {
     pool_blocks: u64,
     pool_extents: usize,
     orphans: usize,
+}
+
+impl FsStats {
+    /// How many directories this node has split into ranges.
+    pub fn splits(&self) -> u64 {
+        self.counters.splits.get()
+    }
 }
 
 impl Fs {

@@ -63,6 +63,8 @@ pub(crate) struct Census {
     pub claims: Vec<Claim>,
     /// What each directory takes for its parent.
     pub parents: FxHashMap<FileNumber, FileId>,
+    /// The directories whose entries are their ranges.
+    pub split: BTreeSet<FileId>,
     /// For each file with a name in doubt, where that name would be: its directory and its hash.
     pub doubts: FxHashMap<FileNumber, (FileId, u32)>,
     /// Why the files that do not exist do not.
@@ -152,6 +154,7 @@ impl Census {
         file.trimming = inode.has(Flag::Trimming);
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
+            self.split.extend(inode.has(Flag::Split).then_some(self[number].id));
         }
         if inode.has(Flag::InDoubt) {
             self.doubts.insert(number, (inode.parent, hash_in(inode.doubted_key.get())));

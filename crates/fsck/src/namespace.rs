@@ -111,7 +111,11 @@ impl Namespace {
         };
         if kind == FileKind::Directory {
             self.links[number.index()] = self.links(number).max(2);
-            let (parent, holder) = (census.parents[&number], census[holder].id);
+            let whole = self
+                .holder(holder)
+                .map(|above| census[above].id)
+                .filter(|above| census.split.contains(above));
+            let (parent, holder) = (census.parents[&number], whole.unwrap_or(census[holder].id));
             if parent != holder {
                 census.blame(number, Problem::Parent, format_args!("it is in {holder:?}, not in {parent:?}"));
             }

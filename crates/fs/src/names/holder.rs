@@ -23,14 +23,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::make::Heritage;
-use crate::inode::{Exclusive, Inode, Shared};
+use crate::inode::{Inode, Shared};
 use crate::{Fs, Lock, Result};
 
-/// A directory is in demand if a node has to fetch its lock to change it this soon after the last change,
-/// or finds others queued behind it. The queue still tells when a handoff takes longer, or the clocks disagree.
-const DEMAND: Duration = Duration::from_millis(20);
-
-/// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
+/// A directory stops being in demand when it has not changed for this long. Its readers are better off with a copy then.
 pub const LULL: Duration = Duration::from_millis(250);
 
 /// Or when it is asked this much between two changes, which costs as much as giving everyone a copy.
@@ -189,32 +185,16 @@ impl Fs {
         if let Some(holder) = self.holders.get(dir).filter(|_| !insists && self.locks.holds(key).is_none()) {
             return Ok(Reach::There(holder.node));
         }
-        let was_here = self.is_here(dir);
         let taken = match insists {
             true => Ok(self.locks.lock(key, mode).await?),
             false => self.locks.lock_or_holder(key, mode).await?,
         };
         match taken {
-            Ok(guard) if mode == Mode::Shared || was_here => Ok(Reach::Here(guard)),
-            Ok(guard) => {
-                let locked = self.load_exclusive(dir, guard).await?;
-                self.hold_if_in_demand(&locked);
-                Ok(Reach::Here(locked.into_guard()))
-            }
+            Ok(guard) => Ok(Reach::Here(guard)),
             Err(node) => {
                 self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None, uses: 0 });
                 Ok(Reach::There(node))
             }
-        }
-    }
-
-    /// For a directory whose lock has just been fetched in order to change it.
-    pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
-        let is_in_demand = dir.guard().is_wanted() || dir.unchanged_for() < DEMAND;
-        if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
-            env::reached("a directory got a holder");
-            self.counters.holderships.update(|count| count + 1);
-            dir.guard().set_sticky(true);
         }
     }
 

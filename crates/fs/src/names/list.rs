@@ -1,6 +1,7 @@
 //! Listing a directory. A position is an entry's key, so it is good on any node and after any change.
 
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
 use allmend_cluster::Channel;
 use allmend_env::Instant;
@@ -8,12 +9,15 @@ use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_format::item::{CONTENT, DirEntry};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::holder::{Consulted, Question};
-use crate::inode::Shared;
+use super::ranges::range_of;
+use crate::inode::{Inode, Shared};
 use crate::tree::Tree;
 use crate::{Fs, Listed, Result, peers};
 
@@ -33,6 +37,9 @@ impl Fs {
         loop {
             let (batch, is_last) = match self.consult(dir, &List { from }).await? {
                 Consulted::There(answer) => answer,
+                Consulted::Here(locked) if locked.is_split() => {
+                    return Box::pin(self.list_split(locked, from, take)).await;
+                }
                 Consulted::Here(locked) => {
                     list_locked(self, &locked, from, take).await?;
                     let inode = locked.inode.clone();
@@ -46,6 +53,51 @@ impl Fs {
             }
             is_whole = false;
         }
+    }
+
+    /// Fetches the ranges side by side, and holds none while it waits for another.
+    async fn list_split(
+        &self,
+        dir: Shared,
+        from: u64,
+        mut take: impl FnMut(Listed<'_>) -> bool,
+    ) -> Result<Instant> {
+        let (ranges, id, parent) = (self.learn_ranges(&dir).await?, dir.id, dir.fields().parent);
+        let mut sources = vec![dir.inode.clone()];
+        drop(dir);
+        let dots = [(&b"."[..], id, 1), (b"..", parent, 2)];
+        let mut dots = dots.into_iter().filter(|(_, _, next)| from < *next);
+        if dots.all(|(name, file, next)| take(Listed { name, file, kind: FileKind::Directory, next })) {
+            let rest = &ranges[range_of(from, ranges.len())..];
+            let mut parts: FuturesOrdered<_> =
+                rest.iter().map(|range| self.list_range(id, *range, from.max(2))).collect();
+            'ranges: while let Some(part) = parts.next().await {
+                let (mut batch, mut is_last, inode) = part?;
+                let range = inode.id;
+                sources.push(inode);
+                loop {
+                    let mut next = from;
+                    if !unpack(&batch).inspect(|listed| next = listed.next).all(&mut take) {
+                        break 'ranges;
+                    }
+                    if is_last {
+                        break;
+                    }
+                    // Ranges that have been granted meanwhile must not be kept waiting.
+                    parts = FuturesOrdered::new();
+                    (batch, is_last, _) = self.list_range(id, range, next).await?;
+                    let later = rest.iter().skip_while(|other| **other != range).skip(1);
+                    parts.extend(later.map(|range| self.list_range(id, *range, 2)));
+                }
+            }
+        }
+        Ok(sources.iter().map(|inode| self.valid_until(inode)).min().unwrap_or(Instant::ZERO))
+    }
+
+    async fn list_range(&self, dir: FileId, range: FileId, from: u64) -> Result<(Bytes, bool, Rc<Inode>)> {
+        let locked = self.shared_range(dir, range).await?;
+        let (batch, is_last) = List { from }.answer(self, &locked).await?;
+        Ok((batch, is_last, locked.inode.clone()))
     }
 }
 

@@ -4,6 +4,7 @@
 //! while another is held.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Channel;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::{Target, check_name};
 use super::holder::Question;
-use crate::inode::Shared;
+use crate::inode::{Inode, Shared};
 use crate::tree::Tree;
 use crate::{Entry, Error, Fs, Lookup, Result, peers};
 
@@ -41,7 +42,7 @@ impl Fs {
         check_name(name)?;
         let mut vanished = None;
         loop {
-            let (found, parent) = self.answer(dir, &Find(name.into())).await?;
+            let (found, parent) = self.find_at_home(dir, name).await?;
             self.hints.note(dir, name, found);
             let Some(target) = found else {
                 return Ok(Lookup::Absent {
@@ -49,7 +50,7 @@ impl Fs {
                 });
             };
             let version = parent.as_ref().map(|parent| parent.block().version());
-            let attr = match self.shared_at_once(target.file) {
+            let attr = match self.shared_at_once(target.file).filter(|locked| !locked.is_split()) {
                 Some(locked) => Some(self.attr(&locked)),
                 None => match Box::pin(env::timeout(PATIENCE, self.getattr(target.file))).await {
                     // It was deleted since the directory was read, unless it is still there.
@@ -71,15 +72,20 @@ impl Fs {
 
     /// The file that `name` in `dir` stands for, and how long that holds. Takes only the lock of `dir`.
     pub async fn resolve(&self, dir: FileId, name: &[u8]) -> Result<(Option<FileId>, Instant)> {
-        let (found, parent) = self.answer(dir, &Find(name.into())).await?;
+        let (found, parent) = self.find_at_home(dir, name).await?;
         Ok((
             found.map(|target| target.file),
             parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
         ))
     }
 
+    async fn find_at_home(&self, dir: FileId, name: &[u8]) -> Result<(Option<Target>, Option<Rc<Inode>>)> {
+        let home = self.shared_home(dir, name).await?;
+        Ok((Tree::of(self, &home).find(name).await?, Some(home.inode.clone())))
+    }
+
     /// The answer for an entry of `parent` that has just been made.
-    pub(super) fn entry(&self, parent: &Shared, child: &Shared) -> Entry {
+    pub(super) fn entry(&self, parent: &Inode, child: &Shared) -> Entry {
         Entry {
             file: child.id,
             kind: child.kind(),

@@ -8,9 +8,8 @@ use allmend_locks::Mode;
 
 use serde::{Deserialize, Serialize};
 
-use super::afar::RACES_MAX;
 use super::entries::{Target, check_name};
-use super::holder::{Question, REDIRECTS_MAX, Reach};
+use super::holder::Question;
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
@@ -18,7 +17,7 @@ use crate::txn::Edit;
 use crate::{Attr, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Result, SetAttr, acl, peers};
 
 /// What a directory hands down to a file that is made in it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Heritage {
     /// Its group, if it is set-group-id.
     gid: Option<u32>,
@@ -76,7 +75,7 @@ impl Fs {
             return Err(Error::NotPermitted);
         }
         self.with_space(async |space| {
-            let (child, parent) = self.lock_pair(file, dir).await?;
+            let (child, parent) = self.lock_pair(file, dir, name).await?;
             self.await_swaps(&parent).await?;
             self.expect_vacant(&parent, name).await?;
             match child.kind() {
@@ -89,24 +88,24 @@ impl Fs {
             edits[0].add_links(1, time)?;
             edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
             self.commit(edits).await?;
-            Ok(self.entry(&parent, &child))
+            let home = parent.inode.clone();
+            drop(parent);
+            self.tell_changes(&[&home]).await;
+            Ok(self.entry(&home, &child))
         })
         .await
     }
 
-    async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
+    async fn lock_pair(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<(Exclusive, Exclusive)> {
         loop {
-            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
+            let home = self.home(dir, name);
+            let keys = [file, home].map(|id| (Lock::File(id).key(), Mode::Exclusive));
             let [child, parent] =
-                <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
+                <[_; 2]>::try_from(self.locks.lock_all(&keys).await?).expect("one for each key");
             let child = self.load_exclusive(file, child).await?;
-            let parent = self.load_exclusive(dir, parent).await?;
-            let Some(doubted) = [&child, &parent].into_iter().find(|inode| inode.is_in_doubt()) else {
+            if let Some(parent) = self.check_home(dir, home, self.load_exclusive(home, parent).await).await? {
                 return Ok((child, parent));
-            };
-            let doubted = doubted.id;
-            drop((child, parent));
-            Box::pin(self.exclusive(doubted)).await?;
+            }
         }
     }
 
@@ -123,19 +122,26 @@ impl Fs {
             return Err(Error::NameTooLong);
         }
         let make = self.with_space(async |space| {
-            let mut races = 0;
-            let parent = loop {
-                let redirects = if races == RACES_MAX { REDIRECTS_MAX } else { 0 };
-                if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
-                    break self.load_settled(dir, guard).await?;
+            let (parent, inherited) = loop {
+                let home = self.home(dir, name);
+                let inherited = match home == dir {
+                    true => None,
+                    false => Some(Heritage::of(self, &self.shared(dir).await?).await?),
+                };
+                let is_here = self.is_here(home);
+                let locked = self.exclusive(home).await;
+                if let Some(locked) = self.check_home(dir, home, locked).await?
+                    && (is_here || !self.split_if_in_demand(dir, &locked, space).await?)
+                {
+                    break (locked, inherited);
                 }
-                if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {
-                    return Ok(answer(entry, &child));
-                }
-                races += 1;
             };
             self.expect_vacant(&parent, name).await?;
-            let mut child = self.new_inode(dir, &Heritage::of(self, &parent).await?, new, space).await?;
+            let heritage = match inherited {
+                Some(heritage) => heritage,
+                None => Heritage::of(self, &parent).await?,
+            };
+            let mut child = self.new_inode(dir, &heritage, new, space).await?;
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
@@ -144,17 +150,12 @@ impl Fs {
             let child = self.newborn(file);
             failpoint("fs.create.after_commit").await;
             self.hints.note(dir, name, Some(Target { file, kind: new.kind }));
-            let (mut entry, inode) = (self.entry(&parent, &child), parent.inode.clone());
+            let home = parent.inode.clone();
             drop(parent);
-            if self.await_swaps(&inode).await? {
-                (entry.attr, entry.valid_until) = (Some(self.attr(&child)), allmend_env::Instant::ZERO);
-            }
-            Ok(answer(entry, &child))
+            self.tell_changes(&[&home]).await;
+            Ok(answer(self.entry(&home, &child), &child))
         });
-        match make.await {
-            refused @ Err(_) => self.after_swaps(&[dir], refused).await,
-            made => made,
-        }
+        make.await
     }
 
     async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {

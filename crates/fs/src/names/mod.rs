@@ -4,19 +4,26 @@
 //! that it has a `holder`. The checks that the kernel has made are made again here under the locks,
 //! since another node may have been quicker.
 
-mod afar;
 mod entries;
+#[allow(dead_code, reason = "no directory gets a holder")]
 mod holder;
 mod list;
 mod lookup;
 mod make;
+mod ranges;
 mod remove;
 mod rename;
 mod scope;
+mod split;
+#[allow(dead_code, reason = "no directory gets a holder")]
 mod swap;
+mod tally;
 
 pub(crate) use holder::{Consulted, Holders, Question};
+pub(crate) use ranges::Ranges;
+pub use ranges::{RangeTimes, Splitting};
 pub(crate) use scope::Hints;
+pub(crate) use tally::Tallies;
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one holds.
@@ -27,5 +34,6 @@ impl crate::Fs {
         self.serve_question::<list::List>();
         self.serve_question::<make::Inherit>();
         self.serve_swaps();
+        self.serve_tallies();
     }
 }

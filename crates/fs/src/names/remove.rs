@@ -23,21 +23,23 @@ impl Fs {
     async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
         self.room_to_unlink().await?;
         let space = Reservation::empty(&self.pool);
-        let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
-        if self.try_afar(dir, &[name], is_directory, afar).await? {
-            return Ok(());
+        if is_directory {
+            self.join_if_empty(dir, name).await?;
         }
         let scope = self.lock_names([(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         expect_removable(child, is_directory)?;
         let time = now();
-        let mut edits = [Edit::new(self, scope.inode(dir), &space), Edit::new(self, child, &space)];
+        let mut edits =
+            [Edit::new(self, scope.inode(scope.homes[0]), &space), Edit::new(self, child, &space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         failpoint("fs.unlink.before_commit").await;
         self.commit(edits).await?;
         self.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
+        let [home] = scope.into_homes();
+        self.tell_changes(&[&home]).await;
         Ok(())
     }
 }

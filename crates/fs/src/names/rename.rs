@@ -35,12 +35,10 @@ impl Fs {
         let names = [(from_dir, from), (to_dir, to)];
         self.room_to_unlink().await?;
         let rename = self.with_space(async |space| {
-            let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
-            if from_dir == to_dir
-                && rule != Rename::Exchange
-                && self.try_afar(from_dir, &[from, to], false, afar).await?
+            if rule == Rename::Replace
+                && self.hints.guess(to_dir, to).is_some_and(|target| target.is_directory())
             {
-                return Ok(());
+                self.join_if_empty(to_dir, to).await?;
             }
             let mut scope = self.lock_names(names).await?;
             let mut _moves = None;
@@ -49,7 +47,10 @@ impl Fs {
                 let (moves, locked) = Box::pin(self.lock_move(names, rule)).await?;
                 (_moves, scope) = (Some(moves), locked);
             }
-            self.rename_locked(&scope, names, rule, space).await
+            self.rename_locked(&scope, names, rule, space).await?;
+            let [from_home, to_home] = scope.into_homes();
+            self.tell_changes(&[&from_home, &to_home]).await;
+            Ok(())
         });
         self.after_swaps(&[from_dir, to_dir], rename.await).await
     }
@@ -80,9 +81,9 @@ impl Fs {
 
         let time = now();
         let edit = |file| Edit::new(self, scope.inode(file), space);
-        let mut edits = vec![edit(from_dir)];
+        let mut edits = vec![edit(scope.homes[0])];
         edits[0].set_entry(from, swapped, time).await?;
-        edits.extend((to_dir != from_dir).then(|| edit(to_dir)));
+        edits.extend((scope.homes[1] != scope.homes[0]).then(|| edit(scope.homes[1])));
         edits.last_mut().expect("there is one").set_entry(to, Some(moved), time).await?;
         for (target, parent) in [(Some(moved), to_dir), (swapped, from_dir)] {
             let Some(target) = target else { continue };

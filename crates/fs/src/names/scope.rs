@@ -6,20 +6,17 @@
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
-use std::time::Duration;
+use std::rc::Rc;
 
-use allmend_env as env;
 use allmend_format::FileId;
-use allmend_locks::{Guard, Key, Mode};
+use allmend_locks::{Guard, Mode};
 use rustc_hash::FxBuildHasher;
 
 use super::entries::{Target, check_name};
-use crate::inode::Exclusive;
+use crate::inode::{Exclusive, Inode};
+use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
-
-/// How long one directory is held at first while another is waited for.
-const PATIENCE: Duration = Duration::from_millis(200);
 
 /// What some names stood for when they were last looked up. Only ever a guess.
 pub(crate) struct Hints(Box<[Cell<Option<Hint>>]>);
@@ -52,6 +49,8 @@ impl Hints {
 pub struct Scope<const N: usize> {
     /// What each name stands for.
     pub targets: [Option<Target>; N],
+    /// Where each name is kept: its directory, or a range of that.
+    pub homes: [FileId; N],
     inodes: Vec<Exclusive>,
     guards: Vec<Guard>,
 }
@@ -60,6 +59,11 @@ impl<const N: usize> Scope<N> {
     /// One of the directories or targets.
     pub fn inode(&self, file: FileId) -> &Exclusive {
         self.inodes.iter().find(|inode| inode.id == file).expect("the file is in the scope")
+    }
+
+    /// Unlocks everything, and returns the inodes of the homes.
+    pub fn into_homes(self) -> [Rc<Inode>; N] {
+        self.homes.map(|home| self.inode(home).inode.clone())
     }
 
     fn has(&self, lock: Lock) -> bool {
@@ -76,22 +80,32 @@ impl Fs {
     pub(super) async fn lock_names<const N: usize>(&self, names: [(FileId, &[u8]); N]) -> Result<Scope<N>> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
         let mut guesses = names.map(|(dir, name)| self.hints.guess(dir, name));
-        loop {
-            let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
+        'afresh: loop {
+            let homes = names.map(|(dir, name)| self.home(dir, name));
+            let were_here = homes.map(|home| self.is_here(home));
+            let dirs = homes.into_iter().map(Lock::File);
             let mut keys: Vec<_> =
                 dirs.chain(locks_of(guesses)).map(|lock| (lock.key(), Mode::Exclusive)).collect();
             keys.sort_unstable_by_key(|(key, _)| *key);
             keys.dedup();
-            let were_here = names.map(|(dir, _)| self.is_here(dir));
-            let guards = self.lock_inodes(&keys).await?;
-            let mut scope = Scope { targets: [None; N], inodes: Vec::new(), guards };
+            let guards = self.locks.lock_all(&keys).await?;
+            let mut scope = Scope { targets: [None; N], homes, inodes: Vec::new(), guards };
             for (index, (dir, name)) in names.into_iter().enumerate() {
-                self.load_into(&mut scope, dir).await?;
-                scope.inode(dir).expect_directory()?;
-                if !were_here[index] {
-                    self.hold_if_in_demand(scope.inode(dir));
+                let home = homes[index];
+                let loaded = self.load_into(&mut scope, home).await.map(|()| scope.inode(home));
+                let Some(locked) = self.check_home(dir, home, loaded.map(|locked| &**locked)).await? else {
+                    continue 'afresh;
+                };
+                let locked = scope.inode(locked.id);
+                // A split that finds no space is left for a call that may wait for some.
+                let space = Reservation::empty(&self.pool);
+                if index == 0
+                    && !were_here[0]
+                    && self.split_if_in_demand(dir, locked, &space).await.unwrap_or(false)
+                {
+                    continue 'afresh;
                 }
-                scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
+                scope.targets[index] = Tree::of(self, locked).find(name).await?;
             }
             let is_complete = self.complete(&mut scope).await?;
             let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
@@ -107,29 +121,6 @@ impl Fs {
             if let Some(file) = doubted {
                 Box::pin(self.exclusive(file)).await?;
             }
-        }
-    }
-
-    /// Takes the locks of inodes in their order.
-    ///
-    /// A directory whose name is in doubt is held while its parent is waited for, whichever comes first
-    /// in that order. So whoever wants two directories lets go of all from time to time.
-    pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
-        let is_directory =
-            |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if Lock::is_directory(file));
-        if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
-            return Ok(self.locks.lock_all(locks).await?);
-        }
-        let mut patience = PATIENCE;
-        loop {
-            if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
-                return Ok(guards?);
-            }
-            env::reached("a caller let go of one directory to wait for another");
-            for &(key, mode) in locks {
-                drop(self.locks.lock(key, mode).await?);
-            }
-            patience *= 2;
         }
     }
 
