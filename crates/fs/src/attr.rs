@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::inode::{Shared, fleeting_attr, now};
-use crate::names::{Consulted, Question};
+use crate::names::{Consulted, Question, Still};
 use crate::txn::Edit;
 use crate::{Attr, Fs, Result, SetAttr, peers};
 
@@ -21,6 +21,10 @@ impl Question for Stat {
 
     async fn answer(&self, _: &Fs, dir: &Shared) -> Result<Self::Answer> {
         Ok(bytes::Bytes::copy_from_slice(dir.fields().as_bytes()))
+    }
+
+    fn foregone(&self, still: &Still) -> Option<Self::Answer> {
+        Some(still.fields.clone())
     }
 }
 

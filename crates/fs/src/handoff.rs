@@ -47,6 +47,9 @@ impl Fs {
     /// Makes what was changed under `lock` durable, and safe from this node's journal.
     async fn release(&self, lock: Lock, inode: Option<&Rc<Inode>>) {
         failpoint("fs.handoff.before_write_back").await;
+        if let Some(inode) = inode {
+            inode.stillness_over().await;
+        }
         if let Some(inode) = inode.filter(|inode| inode.has_unwritten()) {
             let _alone = inode.buffer_gate().write_owned().await;
             // A failure is reported to whoever has the file open.

@@ -18,6 +18,7 @@ use allmend_locks::{Guard, Mode};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 use crate::data::Buffer;
+use crate::names::{LULL, Traffic};
 use crate::{Attr, Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
@@ -43,8 +44,8 @@ pub(crate) struct Inode {
     contended_until: Instant,
     /// Set when an answer is given that may be repeated, and cleared when the kernel has forgotten those.
     pub is_cached_above: Cell<bool>,
-    /// Until when other nodes are expected to have this directory changed here, so that no answer may be.
-    pub swapped_until: Cell<Instant>,
+    /// For a directory that this node has held for others.
+    pub traffic: OnceCell<Box<Traffic>>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -62,7 +63,7 @@ impl Inode {
             shortened: Cell::default(),
             contended_until,
             is_cached_above: Cell::new(false),
-            swapped_until: Cell::new(Instant::ZERO),
+            traffic: OnceCell::new(),
             evicted: Cell::new(false),
         })
     }
@@ -295,8 +296,10 @@ impl Fs {
 
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
-        let swapped_until = inode.swapped_until.get();
-        if inode.evicted.get() || swapped_until != Instant::ZERO && env::now() < swapped_until {
+        // While other nodes have it changed here, each change would have to recall the answer.
+        if inode.evicted.get()
+            || inode.traffic.get().is_some_and(|traffic| traffic.swapped.get().elapsed() < LULL)
+        {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);

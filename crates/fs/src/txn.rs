@@ -168,6 +168,9 @@ impl Fs {
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
     {
         failpoint("fs.commit.before").await;
+        for locked in edits.as_mut().iter().filter_map(|edit| edit.locked) {
+            locked.stillness_over().await;
+        }
         let room = self.journal.room().await?;
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         let mut changes = Vec::with_capacity(8);

@@ -54,7 +54,7 @@ impl Fs {
         new: NewFile<'_>,
         space: &Reservation,
     ) -> Result<Option<(Entry, Exclusive)>> {
-        let heritage = match self.holders.get(dir).and_then(|holder| holder.heritage) {
+        let heritage = match self.holders.heritage(dir) {
             Some(heritage) => heritage,
             None => Rc::new(self.answer(dir, &Inherit).await?.0),
         };

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Channel;
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
@@ -22,6 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::make::Heritage;
+use super::stillness::{Promise, Still};
 use crate::inode::{Inode, Shared};
 use crate::{Fs, Lock, Result};
 
@@ -37,11 +38,11 @@ const REDIRECTS_MAX: u32 = 4;
 /// The holders that this node has heard of.
 pub(crate) struct Holders(RefCell<LruCache<FileId, Holder, FxBuildHasher>>);
 
-#[derive(Clone)]
-pub(super) struct Holder {
-    pub node: NodeId,
+struct Holder {
+    node: NodeId,
     /// What the directory handed down when this node last made a file in it.
-    pub heritage: Option<Rc<Heritage>>,
+    heritage: Option<Rc<Heritage>>,
+    still: Option<Still>,
 }
 
 impl Default for Holders {
@@ -51,8 +52,29 @@ impl Default for Holders {
 }
 
 impl Holders {
-    pub(super) fn get(&self, dir: FileId) -> Option<Holder> {
-        self.0.borrow_mut().get(&dir).cloned()
+    fn node(&self, dir: FileId) -> Option<NodeId> {
+        self.0.borrow_mut().get(&dir).map(|holder| holder.node)
+    }
+
+    pub(super) fn heritage(&self, dir: FileId) -> Option<Rc<Heritage>> {
+        self.0.borrow().peek(&dir)?.heritage.clone()
+    }
+
+    /// Takes note of `promise`, and lets `note` add what came with it.
+    pub(super) fn note_promise(
+        &self,
+        dir: FileId,
+        promise: Option<Promise>,
+        asked: Instant,
+        note: impl FnOnce(&mut Still),
+    ) {
+        if let (Some(holder), Some(promise)) = (self.0.borrow_mut().get_mut(&dir), promise) {
+            note(Still::renew(&mut holder.still, promise, asked));
+        }
+    }
+
+    fn foregone<Q: Question>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
+        question.foregone(self.0.borrow().peek(&dir)?.still.as_ref().filter(|still| still.holds())?)
     }
 
     pub(super) fn note_heritage(&self, dir: FileId, heritage: Option<Rc<Heritage>>) {
@@ -78,6 +100,14 @@ pub(crate) trait Question: Serialize {
     type Answer: Serialize + DeserializeOwned;
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
+
+    /// The answer, if it follows from what is known of a directory that holds still.
+    fn foregone(&self, _: &Still) -> Option<Self::Answer> {
+        None
+    }
+
+    /// Adds the answer to what is known.
+    fn note(&self, _: &Self::Answer, _: &mut Still) {}
 }
 
 /// The two ways in which a directory can be read.
@@ -105,14 +135,20 @@ impl Fs {
     }
 
     async fn consult_afar<Q: Question>(&self, dir: FileId, question: &Q) -> Result<Consulted<Q::Answer>> {
+        if let Some(answer) = self.holders.foregone(dir, question) {
+            return Ok(Consulted::There(answer));
+        }
         for redirects in 0.. {
-            match self.reach(dir, Mode::Shared, redirects).await? {
+            let node = match self.reach(dir, Mode::Shared, redirects).await? {
                 Reach::Here(guard) => return self.load_shared(dir, guard).await.map(Consulted::Here),
-                Reach::There(node) => match self.ask(node, Q::CHANNEL, &(dir, question)).await.flatten() {
-                    Some(answer) => return Ok(Consulted::There(answer)),
-                    None => self.holders.forget(dir),
-                },
+                Reach::There(node) => node,
+            };
+            let asked = env::now();
+            if let Some(Some((answer, promise))) = self.ask(node, Q::CHANNEL, &(dir, question)).await {
+                self.holders.note_promise(dir, promise, asked, |still| question.note(&answer, still));
+                return Ok(Consulted::There(answer));
             }
+            self.holders.forget(dir);
         }
         unreachable!("a node that insists gets the lock")
     }
@@ -133,6 +169,9 @@ impl Fs {
 
     /// Takes the lock of `dir`, or names the node that is thought to hold it.
     pub(super) async fn reach(&self, dir: FileId, mode: Mode, redirects: u32) -> Result<Reach> {
+        if mode == Mode::Exclusive {
+            self.next_beat(dir).await;
+        }
         let key = Lock::File(dir).key();
         if let Some(guard) = self.locks.lock_cached(key, mode) {
             return Ok(Reach::Here(guard));
@@ -140,8 +179,8 @@ impl Fs {
         if redirects >= REDIRECTS_MAX {
             return Ok(Reach::Here(self.locks.lock(key, mode).await?));
         }
-        if let Some(holder) = self.holders.get(dir).filter(|_| self.locks.holds(key).is_none()) {
-            return Ok(Reach::There(holder.node));
+        if let Some(node) = self.holders.node(dir).filter(|_| self.locks.holds(key).is_none()) {
+            return Ok(Reach::There(node));
         }
         let was_here = self.locks.holds(key) == Some(Mode::Exclusive);
         match self.locks.lock_or_holder(key, mode).await? {
@@ -156,9 +195,17 @@ impl Fs {
                 Ok(Reach::Here(locked.into_guard()))
             }
             Err(node) => {
-                self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None });
+                self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None, still: None });
                 Ok(Reach::There(node))
             }
+        }
+    }
+
+    /// Waits for the end of a stillness before the lock is taken, so that questions are answered meanwhile.
+    pub(super) async fn next_beat(&self, dir: FileId) {
+        let inode = self.inodes.borrow().get(&dir).cloned();
+        if let Some(inode) = inode {
+            inode.stillness_over().await;
         }
     }
 
@@ -175,16 +222,17 @@ impl Fs {
     /// so it is on an error, which the asker will meet for itself.
     pub(crate) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
+            let arrived = env::now();
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
             let answer = question.answer(&fs, &locked).await.ok();
             if answer.is_none() || locked.unchanged_for() > LULL {
                 locked.guard().set_sticky(false);
             }
-            let lsn = locked.last_change.get();
+            let (lsn, promise) = (locked.last_change.get(), Promise::of(&locked, arrived));
             drop(locked);
             fs.journal.durable(lsn).await.ok()?;
             fs.counters.questions_answered.update(|count| count + 1);
-            answer
+            Some((answer?, promise))
         });
     }
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::{Target, check_name};
 use super::holder::Question;
+use super::stillness::Still;
 use crate::inode::Shared;
 use crate::tree::Tree;
 use crate::{Entry, Error, Fs, Lookup, Result, peers};
@@ -32,6 +33,14 @@ impl Question for Find<'_> {
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Target>> {
         dir.expect_directory()?;
         Tree::of(fs, dir).find(&self.0).await
+    }
+
+    fn foregone(&self, still: &Still) -> Option<Option<Target>> {
+        still.names.iter().find(|(name, _)| *name == *self.0).map(|(_, target)| *target)
+    }
+
+    fn note(&self, target: &Option<Target>, still: &mut Still) {
+        still.names.push((self.0.to_vec(), *target));
     }
 }
 

@@ -13,10 +13,12 @@ mod make;
 mod remove;
 mod rename;
 mod scope;
+mod stillness;
 mod swap;
 
-pub(crate) use holder::{Consulted, Holders, Question};
+pub(crate) use holder::{Consulted, Holders, LULL, Question};
 pub(crate) use scope::Hints;
+pub(crate) use stillness::{Still, Traffic};
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one holds.

@@ -26,8 +26,9 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::entries::Target;
-use super::holder::{LULL, Question, Reach};
+use super::holder::{Question, Reach};
 use super::make::Heritage;
+use super::stillness::Promise;
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
@@ -96,9 +97,14 @@ impl Fs {
                     return Ok(self.swap_here(&locked, swap, space).await?.is_some());
                 }
             };
-            let answer = self.ask::<Option<bool>>(node, peers::SWAP, &(dir, swap)).await;
+            let asked = env::now();
+            let answer = self.ask::<Option<(bool, Option<Promise>)>>(node, peers::SWAP, &(dir, swap)).await;
             failpoint("fs.swap.after_answer").await;
-            if let Some(Some(swapped)) = answer {
+            if let Some(Some((swapped, promise))) = answer {
+                // The files that got names are locked here, so those names still stand.
+                let named = swap.steps.iter().filter(|step| swapped && step.new.is_some());
+                let named = named.map(|step| (step.name.to_vec(), step.new));
+                self.holders.note_promise(dir, promise, asked, |still| still.names.extend(named));
                 return Ok(swapped);
             }
             self.holders.forget(dir);
@@ -139,7 +145,8 @@ impl Fs {
     }
 
     /// Step 3 for another node. `None` if this node is not the holder, and then nothing has changed.
-    async fn swap_for(&self, asker: NodeId, dir: FileId, swap: &Swap<'_>) -> Option<bool> {
+    async fn swap_for(&self, asker: NodeId, dir: FileId, swap: &Swap<'_>) -> Option<(bool, Option<Promise>)> {
+        let arrived = env::now();
         let is_sound = |step: &Step| {
             let targets = [step.expected, step.new];
             DirEntry::is_name(&step.name)
@@ -153,23 +160,31 @@ impl Fs {
             return None;
         }
         self.room_to_free().await.ok()?;
+        self.next_beat(dir).await;
         let locked = self.load_exclusive(dir, self.as_holder(dir, Mode::Exclusive).await?).await.ok()?;
         // Checked under the lock: whoever ends a dead asker's doubt has seen it leave the view, and
         // reads this directory either after this change or after this node has seen the same.
         self.cluster.view().standing(asker).filter(|standing| *standing != Standing::Expired)?;
         let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
-        match swapped {
-            // This node's own kernel must forget the old entries before anyone can see the new.
-            Ok(Some(_)) => {
-                locked.swapped_until.set(env::now() + LULL);
-                self.recall_directory(&locked).await;
-            }
-            Ok(None) => {}
-            Err(_) => locked.guard().set_sticky(false),
+        let traffic = locked.traffic.get_or_init(Box::default);
+        let is_monopoly = traffic.count_swap(asker, locked.block().version());
+        // This node's own kernel must forget the old entries before anyone can see the new.
+        self.recall_directory(&locked).await;
+        if is_monopoly || swapped.is_err() {
+            locked.guard().set_sticky(false);
         }
-
-        let lsn = locked.last_change.get();
+        let (mut lsn, mut promise, is_crowded) = (locked.last_change.get(), None, traffic.is_crowded());
         drop(locked);
+        if is_crowded {
+            // The other changes of this beat come first.
+            env::yield_now().await;
+            if let Some(locked) =
+                self.shared_at_once(dir).filter(|locked| self.locks.is_sticky(locked.guard().key()))
+            {
+                locked.traffic.get_or_init(Box::default).hold_still();
+                (lsn, promise) = (lsn.max(locked.last_change.get()), Promise::of(&locked, arrived));
+            }
+        }
         failpoint("fs.swap.holder_before_durable").await;
         if self.journal.durable(lsn).await.is_err() {
             // The change may yet be replayed, so this node, which is stopping, must not deny it.
@@ -177,7 +192,7 @@ impl Fs {
         }
         failpoint("fs.swap.holder_before_answer").await;
         self.counters.swaps_served.update(|count| count + 1);
-        swapped.ok().map(|lsn| lsn.is_some())
+        Some((swapped.ok()?.is_some(), promise))
     }
 
     /// Step 4: the file keeps the link for its doubted name if that `exists`.
