@@ -28,3 +28,10 @@ On `162a921`, one core a target. Nothing was found.
 | 1,167,811 | 9,850,911 | 17,471,143 | 10,290,927 | 93,254,509 | 207,392 | 107,942 |
 
 The last two run a whole volume for each input, and were still finding new paths when the hour ended.
+
+## Two targets that are weaker than they should be
+
+Both once reported hangs that were not bugs, and what replaced them lets real ones through.
+
+- `mount` ends when a recovery keeps failing. It should also require that fsck finds that slot damaged.
+- `locks` gives up on a takeover after two tries. It should go on after a newer view, and require that the takeover ends.
