@@ -55,6 +55,14 @@ pub enum Object {
     Lock(u32),
     /// A file that is written once, and not closed.
     Note(Stamp),
+    /// A directory's mode, owner or ACL, as one word. A stranger may pass through it when that is odd.
+    Gate(u32),
+    /// A few names of directories, in the middle of deep paths.
+    Directories(u32),
+    /// A few names that each add to one link count.
+    Links(u32),
+    /// The names of one asset in the library.
+    Asset(u32),
 }
 
 /// How a client reached what it read.
@@ -91,6 +99,7 @@ pub enum Chore {
     Read,
     /// Making a mapping, or loading from one.
     Map,
+    SetMode,
 }
 
 /// What a client asked for.
@@ -133,13 +142,20 @@ pub enum Call {
     Chore(Chore),
     /// A read whose one right answer the client knows without any history.
     Verify(Promise),
+    /// Walks through a gate as a stranger.
+    Pass,
+    /// Asks a link count how many of the names exist.
+    Count,
 }
 
 impl Call {
     /// Whether the call changes its object if it succeeds.
     pub fn mutates(self) -> bool {
         use Call::*;
-        !matches!(self, Get(_) | Size(_) | Read(_) | Lookup { .. } | Listed { .. } | Chore(_) | Verify(_))
+        !matches!(
+            self,
+            Get(_) | Size(_) | Read(_) | Lookup { .. } | Listed { .. } | Chore(_) | Verify(_) | Pass | Count
+        )
     }
 }
 
@@ -155,6 +171,7 @@ pub enum Answer {
     Failed(i32),
     /// Something that no history could explain, such as bytes that nobody wrote.
     Wrong(String),
+    Denied,
 }
 
 /// One call and its answer.

@@ -24,6 +24,12 @@ pub struct Options {
     /// Calls a second, on all nodes together
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate
+    #[arg(long)]
+    pub top_up: bool,
+    /// Add clients that check permissions, moved directories and link counts through deep cached paths
+    #[arg(long)]
+    pub deep_paths: bool,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
@@ -73,14 +79,16 @@ impl Options {
             .unwrap_or_else(|| Fault::value_variants().iter().copied().filter(is_possible).collect())
     }
 
-    /// The promises that need a fault which this run does not have.
+    /// The promises that need a fault or a client which this run does not have.
     pub(crate) fn out_of_reach(&self) -> Vec<Promise> {
         let tested_by =
             |faults: &[Fault], promise: &Promise| faults.iter().any(|fault| fault.tests().contains(promise));
         let faults = self.faults();
         let needs_another =
             |promise: &&Promise| tested_by(Fault::value_variants(), promise) && !tested_by(&faults, promise);
-        Promise::ALL.iter().filter(needs_another).copied().collect()
+        let of_trails = [Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount];
+        let without_trails = of_trails.into_iter().filter(|_| !self.deep_paths);
+        Promise::ALL.iter().filter(needs_another).copied().chain(without_trails).collect()
     }
 }
 

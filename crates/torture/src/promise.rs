@@ -58,4 +58,7 @@ promises! {
     FreshMapping: "a mapping shows another node's changes",
     Sparse: "punched, allocated, cut and msynced ranges read right elsewhere",
     WholeWrite: "racing writes of 1 MiB never mix",
+    FreshPermission: "a new mode, owner or ACL decides the next walk of a deep path",
+    FreshPath: "a moved or removed directory is gone from every deep path",
+    FreshLinkCount: "a link count agrees with the names that were made and removed",
 }

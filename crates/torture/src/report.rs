@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::promise::Promise;
-use crate::timeline::{Micros, SECOND, Seconds, Timeline};
+use crate::timeline::{Answered, Micros, SECOND, Seconds, Timeline};
 
 /// How many violations of one promise are explained. The earliest are the likeliest causes of the rest.
 const EXPLAINED: usize = 3;
@@ -24,6 +24,7 @@ struct Tally {
 pub struct Report {
     seed: u64,
     load_time: Micros,
+    answered: Answered,
     faults: BTreeMap<String, u64>,
     node_failures: usize,
     out_of_reach: Vec<Promise>,
@@ -47,6 +48,7 @@ impl Report {
         Self {
             seed: timeline.seed,
             load_time: timeline.load.1.saturating_sub(timeline.load.0),
+            answered: timeline.answered,
             faults,
             node_failures: timeline.lives.iter().filter(|life| life.crashed).count(),
             out_of_reach: timeline.out_of_reach.clone(),
@@ -148,6 +150,9 @@ impl fmt::Display for Report {
             seconds(self.load_time),
             self.node_failures
         )?;
+        let rate = |calls: u64| calls * SECOND / self.load_time.max(1);
+        let Answered { all, topped_up } = self.answered;
+        writeln!(f, "{} calls a second were answered, {} of them to top up", rate(all), rate(topped_up))?;
         writeln!(f, "faults: {}", if faults.is_empty() { "none".into() } else { faults.join(", ") })?;
         writeln!(
             f,

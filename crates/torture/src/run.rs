@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
-use crate::load::{Client, Load, Mount};
+use crate::load::{Client, Extras, Load, Mount, Share, Step};
 use crate::options::Options;
 use crate::promise::Promise;
 use crate::report::Report;
@@ -19,6 +19,8 @@ use crate::{check, faults, history};
 /// What an emptied volume may be short of a new one, for each slot: lists and tables that grew and stay.
 /// Only fsck can tell those from a leak.
 const RESIDUE_BYTES: u64 = 256 << 10;
+/// How many clients make, read back and remove the trails and the library.
+const SHARES: usize = 32;
 
 /// Runs a cluster under load and faults, and judges it. Returns the verdict, and where the record was kept.
 pub fn run(options: &Options) -> Result<(Report, Option<PathBuf>)> {
@@ -52,7 +54,8 @@ pub fn recheck(dir: &Path) -> Result<Report> {
 
 fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     let clock = Clock::start();
-    let (load, batches) = Load::new(options.nodes, options.seed, clock);
+    let extras = Extras { library: options.top_up, trails: options.deep_paths };
+    let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;
     rig.say(&format!("seed {}, {} nodes, in {}", options.seed, options.nodes, dir.display()));
     thread::scope(|scope| {
@@ -79,11 +82,13 @@ fn torture(rig: &mut Rig) -> Result<()> {
     fs::create_dir(first.root()).context("cannot make a directory on a new volume")?;
     let new = rig.errand(&first, Client::space)?.context("cannot ask a new volume for its size")?;
     rig.errand(&first, Client::populate)?.context("cannot make the shared files")?;
+    ensure!(share_out(rig, Client::populate_extras)?, "cannot make the trails or the library");
 
     let start = rig.clock.now();
     rig.load.start(rig.options.rate);
-    let injected = faults::inject(rig, start + rig.options.duration.as_micros() as Micros);
-    rig.timeline.load = (start, rig.clock.now());
+    let injected = faults::inject(rig, start + rig.options.duration.as_micros() as Micros)
+        .and_then(|()| rig.wait(PATIENCE, |rig| !rig.load.is_short_of(rig.clock.now())));
+    (rig.timeline.load, rig.timeline.answered) = ((start, rig.clock.now()), rig.load.answered());
     rig.load.stop();
     injected?;
     rig.wait(Duration::MAX, |rig| rig.load.is_idle())?;
@@ -92,6 +97,7 @@ fn torture(rig: &mut Rig) -> Result<()> {
     rig.revive()?;
     rig.await_recoveries()?;
     rig.errand(&rig.mounts()[0], Client::audit)?;
+    share_out(rig, Client::audit_extras)?;
     unmount_and_fsck(rig)?;
 
     // With every cache gone, only what reached the disk can answer.
@@ -100,9 +106,21 @@ fn torture(rig: &mut Rig) -> Result<()> {
     rig.admit(&[life])?;
     let last = rig.mounts().remove(0);
     rig.errand(&last, Client::audit)?;
+    share_out(rig, Client::audit_extras)?;
+    share_out(rig, Client::empty_extras)?;
     rig.errand(&last, |client| client.empty("."))?;
     await_space(rig, &last, new.free_bytes)?;
     unmount_and_fsck(rig)
+}
+
+/// Has several clients, spread over the mounts, each do a share of `work`. Returns whether all succeeded.
+fn share_out(rig: &mut Rig, work: fn(&mut Client, Share) -> Step) -> Result<bool> {
+    let mounts = rig.mounts();
+    let start =
+        |(index, mount)| rig.load.errand(mount, move |client| work(client, Share { index, clients: SHARES }));
+    let mut errands: Vec<_> = mounts.iter().cycle().take(SHARES).enumerate().map(start).collect();
+    rig.wait(Duration::MAX, |_| errands.iter_mut().all(|errand| errand.is_done()))?;
+    Ok(errands.into_iter().all(|errand| errand.result().is_some()))
 }
 
 fn await_space(rig: &mut Rig, mount: &Mount, new_bytes: u64) -> Result<()> {

@@ -36,6 +36,16 @@ pub fn leave_shared_network() -> io::Result<()> {
     result(unsafe { libc::unshare(libc::CLONE_NEWNET) })
 }
 
+/// Runs `action` with `id` as this thread's user and group for files, and so without root's right of way.
+pub fn as_user<T>(id: u32, action: impl FnOnce() -> T) -> T {
+    // SAFETY: these calls change only this thread's credentials, and return the old ones.
+    let swap = |user, group| unsafe { (libc::setfsuid(user) as u32, libc::setfsgid(group) as u32) };
+    let (user, group) = swap(id, id);
+    let result = action();
+    swap(user, group);
+    result
+}
+
 /// Has the process killed when the thread that starts it ends, so that no run leaves one behind. It gets a
 /// process group of its own, so that Ctrl-C reaches the run alone.
 pub fn bind_to_parent(command: &mut Command) -> &mut Command {

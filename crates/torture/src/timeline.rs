@@ -103,6 +103,15 @@ pub struct Remark {
     pub wrong: Option<String>,
 }
 
+/// How many calls were answered during the load. Unlike the history, this leaves out those that failed, and
+/// has each call once even if it says something of several objects.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Answered {
+    pub all: u64,
+    /// Those on the library's assets.
+    pub topped_up: u64,
+}
+
 /// Everything about a run but its clients' calls.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
@@ -117,6 +126,8 @@ pub struct Timeline {
     pub faults: Vec<(Micros, String)>,
     /// When the load began and ended.
     pub load: (Micros, Micros),
+    #[serde(default)]
+    pub answered: Answered,
     /// Why the run was cut short, if it was.
     pub abandoned: Option<String>,
 }

@@ -12,6 +12,7 @@ mod soundness;
 mod tests;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::Result;
@@ -25,14 +26,16 @@ pub const RECOVERY_LIMIT: Micros = 30 * SECOND;
 /// How long a change may stay uncommitted: the promised second, and room for a busy machine.
 const COMMIT_LIMIT: Micros = 3 * SECOND;
 /// Each thread holds a shard in memory.
-const THREAD_LIMIT: usize = 8;
+const THREAD_LIMIT: usize = 32;
 
 /// Checks the history under `dir` against every promise.
 pub fn check(dir: &Path, timeline: &Timeline) -> Result<Report> {
     let threads = thread::available_parallelism().map_or(1, usize::from).min(THREAD_LIMIT);
-    let check_shards = |first| -> Result<Report> {
+    // Shards differ in size, so each thread takes the next when it is free.
+    let next = AtomicUsize::new(0);
+    let check_shards = || -> Result<Report> {
         let mut report = Report::default();
-        for shard in (first..SHARDS).step_by(threads) {
+        while let shard @ 0..SHARDS = next.fetch_add(1, Relaxed) {
             check_ops(&history::read_shard(dir, shard)?, timeline, &mut report);
         }
         Ok(report)
@@ -40,7 +43,7 @@ pub fn check(dir: &Path, timeline: &Timeline) -> Result<Report> {
     let mut report = Report::of(timeline);
     recovery::check(timeline, &mut report);
     thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|first| scope.spawn(move || check_shards(first))).collect();
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(check_shards)).collect();
         for worker in workers {
             report.merge(worker.join().expect("the checker does not panic")?);
         }

@@ -11,7 +11,9 @@ impl State {
     pub fn initial(object: Object) -> Self {
         Self(match object {
             Object::Grown(_) => Vec::new(),
-            Object::Names(_) => vec![NOTHING; NAMES.into()],
+            Object::Names(_) | Object::Directories(_) | Object::Links(_) | Object::Asset(_) => {
+                vec![NOTHING; NAMES.into()]
+            }
             _ => vec![NOTHING],
         })
     }
@@ -26,6 +28,8 @@ impl State {
         match call {
             Call::Get(_) => Answer::Value(self.0[0]),
             Call::Size(_) => Answer::Value(self.0.len() as u32),
+            Call::Pass if self.0[0].is_multiple_of(2) => Answer::Denied,
+            Call::Count => Answer::Value((0..NAMES).filter(|name| present(*name)).count() as u32),
             Call::Read(_) => Answer::Pieces(self.0.clone()),
             Call::Lookup { name } if present(name) => Answer::Value(self.name(name)),
             Call::Listed { name } | Call::Create { name, .. } if present(name) => Answer::Exists,

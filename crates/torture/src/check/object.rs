@@ -97,6 +97,9 @@ impl Stakes {
 
 fn coherence_promise(op: &Op) -> Promise {
     match op.call {
+        Call::Pass => Promise::FreshPermission,
+        Call::Count => Promise::FreshLinkCount,
+        Call::Lookup { .. } if matches!(op.object, Object::Directories(_)) => Promise::FreshPath,
         Call::Get(via) | Call::Size(via) | Call::Read(via) => match via {
             Via::Open => Promise::FreshOpen,
             Via::Descriptor => Promise::FreshDescriptor,

@@ -13,10 +13,13 @@ use rand::Rng;
 
 use super::client::{Client, Step};
 use super::target::Target;
+use super::trail::Trail;
 use super::{Load, Mount};
 use crate::wait::until;
 
 const WATCHERS: usize = 10;
+/// How many more watch trails, if the run has any.
+const TRAIL_WATCHERS: usize = 8;
 const WRITERS: usize = 3;
 /// A writer gives up on a fault that does not come.
 const WRITER_VISITS: usize = 200;
@@ -35,13 +38,17 @@ pub struct Ambush {
 impl Ambush {
     /// Returns once the victim's caches are warm and its writers are busy.
     pub fn lay(load: &Arc<Load>, victim: &Mount, witness: &Mount) -> Arc<Self> {
-        let ambush = Arc::new(Self { cold: WATCHERS.into(), unchanged: WATCHERS.into(), ..Self::default() });
-        for index in 0..WATCHERS + WRITERS {
+        let watchers = WATCHERS + TRAIL_WATCHERS.min(load.trails() as usize);
+        let ambush = Arc::new(Self { cold: watchers.into(), unchanged: watchers.into(), ..Self::default() });
+        for index in 0..watchers + WRITERS {
             let (ambush, victim, witness) = (ambush.clone(), victim.clone(), witness.clone());
             load.spawn(move |load| {
                 let _recorded =
-                    Client::attach(load, &victim).and_then(|victim| match index.checked_sub(WATCHERS) {
-                        None => ambush.watch(victim, Client::attach(load, &witness)?),
+                    Client::attach(load, &victim).and_then(|victim| match index.checked_sub(watchers) {
+                        None if index < WATCHERS => {
+                            ambush.watch_target(victim, Client::attach(load, &witness)?)
+                        }
+                        None => ambush.watch_trail(victim, Client::attach(load, &witness)?),
                         Some(writer) => ambush.write(victim, writer),
                     });
             });
@@ -62,18 +69,36 @@ impl Ambush {
         self.unchanged.load(SeqCst) == 0
     }
 
-    fn watch(&self, mut victim: Client, mut witness: Client) -> Step {
+    fn watch_target(&self, mut victim: Client, witness: Client) -> Step {
         let targets = victim.load.targets();
         let (target, way) = (Target(victim.rng.random_range(targets / 3..targets)), victim.rng.random());
-        victim.visit(|victim| victim.look(target, way));
+        self.watch(victim, |victim| victim.look(target, way), witness, |witness| witness.change(target))
+    }
+
+    fn watch_trail(&self, mut victim: Client, witness: Client) -> Step {
+        let trails = victim.load.trails();
+        let (trail, way) = (Trail(victim.rng.random_range(trails / 3..trails)), victim.rng.random());
+        // A first walk may be answered without leave to cache it.
+        victim.visit(|victim| victim.walk(trail, way));
+        self.watch(victim, |victim| victim.walk(trail, way), witness, |witness| witness.divert(trail))
+    }
+
+    fn watch(
+        &self,
+        mut victim: Client,
+        look: impl Fn(&mut Client) -> Step,
+        mut witness: Client,
+        change: impl Fn(&mut Client) -> Step,
+    ) -> Step {
+        victim.visit(&look);
         self.cold.fetch_sub(1, SeqCst);
         until(Duration::from_secs(10), || self.sprung.load(SeqCst));
         // One change may miss the name or the bytes that were read.
         for _ in 0..3 {
-            witness.visit(|witness| witness.change(target));
+            witness.visit(&change);
         }
         self.unchanged.fetch_sub(1, SeqCst);
-        victim.visit(|victim| victim.look(target, way));
+        victim.visit(&look);
         Ok(())
     }
 

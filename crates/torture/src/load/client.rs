@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rustix::fs::{AtFlags, Mode, OFlags, Stat, Timespec, Timestamps};
 use rustix::io::Errno;
 
+use super::names::done;
 use super::{Load, Mount};
 use crate::history::{Answer, Call, Chore, Object, Op};
 use crate::pattern::{Pattern, WORD_BYTES};
@@ -23,6 +24,11 @@ use crate::timeline::{LifeId, Micros};
 
 /// The longest write that is promised to be atomic from a buffer that is not aligned.
 pub const ATOMIC_BYTES: usize = (1 << 20) - 4096;
+/// The unit in which the kernel caches a file.
+const PAGE_BYTES: usize = 4096;
+/// What a call on a dead mount fails with.
+const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO];
+pub const OPEN_TO_ALL: Mode = Mode::from_raw_mode(0o755);
 /// How many descriptors a client keeps open between visits.
 const HELD_LIMIT: usize = 12;
 /// How many calls are sent to the recorder at a time.
@@ -48,6 +54,8 @@ pub struct Client {
     ops: Vec<Op>,
     /// Where in `ops` this visit began.
     visit: usize,
+    /// Whether the last call has yet to be counted.
+    is_uncounted: bool,
     /// When the call in progress began, or zero.
     busy_since: Arc<AtomicU64>,
 }
@@ -67,6 +75,7 @@ impl Client {
             held: Vec::new(),
             ops: Vec::new(),
             visit: 0,
+            is_uncounted: false,
             busy_since,
         };
         // The node's next life mounts in the same place, and must not be taken for this one.
@@ -96,6 +105,7 @@ impl Client {
         self.busy_since.store(start.max(1), Relaxed);
         let result = action();
         self.busy_since.store(0, Relaxed);
+        self.is_uncounted = true;
         (result, (start, self.load.clock.now() + 1))
     }
 
@@ -109,6 +119,9 @@ impl Client {
     ) -> Step<Answer> {
         let (life, (start, end)) = (self.life, span);
         self.ops.push(Op { object, life, start, end, call, answer: answer.clone(), confirmed: false });
+        if std::mem::take(&mut self.is_uncounted) && !matches!(answer, Answer::Failed(_)) {
+            self.load.count_answer(object);
+        }
         match answer {
             Answer::Failed(errno) => {
                 self.saw_failure |= errno != libc::ENOSPC;
@@ -167,6 +180,29 @@ impl Client {
         self.chore(Chore::Mkdir, || rustix::fs::mkdirat(&root, path, Mode::RWXU))
     }
 
+    /// Makes each directory of `path` that is missing, open to all users and durable.
+    pub fn make_dirs(&mut self, path: &str) -> Step {
+        let root = self.root.clone();
+        for (end, _) in path.match_indices('/').chain([(path.len(), "")]) {
+            let mkdir = || done(rustix::fs::mkdirat(&root, &path[..end], Mode::RWXU));
+            if self.chore(Chore::Mkdir, mkdir)? == Answer::Done {
+                self.set_mode(&path[..end], OPEN_TO_ALL)?;
+                self.sync_dir(&path[..end])?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn set_mode(&mut self, path: &str, mode: Mode) -> Step {
+        let root = self.root.clone();
+        self.chore(Chore::SetMode, || rustix::fs::chmodat(&root, path, mode, AtFlags::empty()))
+    }
+
+    pub fn sync_dir(&mut self, path: &str) -> Step {
+        let dir = self.open(path, OFlags::RDONLY)?;
+        self.chore(Chore::Sync, || dir.sync_all())
+    }
+
     pub fn close(&mut self, file: File) -> Step {
         self.chore(Chore::Close, || sys::close(file))
     }
@@ -186,7 +222,7 @@ impl Client {
         self.held_as(path, if way % 16 < 4 { OFlags::RDWR } else { OFlags::RDONLY })
     }
 
-    fn held_as(&mut self, path: &str, access: OFlags) -> Step<Arc<File>> {
+    pub fn held_as(&mut self, path: &str, access: OFlags) -> Step<Arc<File>> {
         if let Some((.., file)) = self.held.iter().find(|held| held.0 == path && held.1 == access) {
             return Ok(file.clone());
         }
@@ -258,14 +294,32 @@ pub fn read_once(file: &File, limit_bytes: usize) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Reads a file that should have `size_bytes`, with one call. A mount that dies under a read cuts it short and
-/// leaves the error for the next, so that one is made too. If it succeeds, the short answer stands.
-pub fn read_whole(file: &File, size_bytes: usize, pattern: Pattern) -> io::Result<Vec<u8>> {
-    let bytes = read_once(file, size_bytes + WORD_BYTES)?;
-    if (1..size_bytes).contains(&bytes.len()) && pattern.author(&bytes).is_ok() {
-        file.read_at(&mut [0; WORD_BYTES], bytes.len() as u64)?;
+/// The error that excuses a read for ending at `len_bytes`, if there is one. A mount that dies under a read
+/// cuts it short at a page, and leaves the error for the next read, which this makes.
+pub fn death_after(file: &File, len_bytes: usize) -> Option<io::Error> {
+    if len_bytes == 0 || !len_bytes.is_multiple_of(PAGE_BYTES) {
+        return None;
     }
-    Ok(bytes)
+    let error = file.read_at(&mut [0], len_bytes as u64).err()?;
+    DEAD_MOUNT_ERRNOS.contains(&Errno::from_io_error(&error)?).then_some(error)
+}
+
+/// Reads a file that should have `size_bytes`, with one call. Returns also the error that cut it short.
+pub fn read_part(
+    file: &File,
+    size_bytes: usize,
+    pattern: Pattern,
+) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+    let bytes = read_once(file, size_bytes + WORD_BYTES)?;
+    let is_prefix = bytes.len() < size_bytes && pattern.author(&bytes).is_ok();
+    let death = if is_prefix { death_after(file, bytes.len()) } else { None };
+    Ok((bytes, death))
+}
+
+/// The same for a file that is written only once, so that the part cannot be stale.
+pub fn read_whole(file: &File, size_bytes: usize, pattern: Pattern) -> io::Result<Vec<u8>> {
+    let (bytes, death) = read_part(file, size_bytes, pattern)?;
+    death.map_or(Ok(bytes), Err)
 }
 
 /// Opens `path` and reads it once.

@@ -5,12 +5,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::client::{Client, Step, open_at, read_once, stat_at, write_once};
+use super::client::{Client, Step, death_after, open_at, read_once, stat_at, write_once};
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Via};
 use crate::pattern::Pattern;
 
@@ -22,7 +21,6 @@ const LOG_SIZES: usize = 3;
 const LONG_PIECES: u32 = 14;
 /// A read that fills this may not have reached the end.
 const READ_LIMIT_PIECES: usize = 256;
-const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy)]
 struct Grown(u32);
@@ -76,10 +74,8 @@ impl Grown {
         let (answer, len_bytes) = (self.pieces(&bytes), bytes.len() as u64);
         let known = || statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         if matches!(&answer, Answer::Pieces(pieces) if !pieces.is_empty() && !pieces.contains(&MIXED))
-            && len_bytes.is_multiple_of(PAGE_BYTES)
             && known().is_ok_and(|known| known.stx_size > len_bytes)
-            && let Err(error) = file.read_at(&mut [0], len_bytes)
-            && error.kind() != io::ErrorKind::Interrupted
+            && let Some(error) = death_after(file, bytes.len())
         {
             return Err(error);
         }

@@ -8,7 +8,9 @@ mod attribute;
 mod client;
 mod duet;
 mod frames;
+mod gate;
 mod grown;
+mod library;
 mod lock;
 mod mapping;
 mod names;
@@ -18,12 +20,13 @@ mod ring;
 mod roles;
 mod space;
 mod target;
+mod trail;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, Weak};
 use std::thread;
 
 pub use ambush::Ambush;
@@ -32,15 +35,19 @@ use frames::Frame;
 use notes::Note;
 pub use space::Space;
 use target::{Target, Turns};
+use trail::Trail;
 
-use crate::history::{BLANK, Chore, Op, Stamp};
+use crate::history::{BLANK, Chore, Object, Op, Stamp};
 use crate::sys;
-use crate::timeline::{Clock, LifeId, Micros};
+use crate::timeline::{Answered, Clock, LifeId, Micros, SECOND};
 
 const WORKERS_PER_NODE: usize = 4;
 const NODES_PER_RELAY: usize = 3;
 const NODES_PER_DUET: usize = 8;
 const LOCKERS: usize = 8;
+const READERS_PER_NODE: usize = 4;
+/// How many times the rate the library's readers may go at, to make up for an outage.
+const CATCH_UP: f64 = 2.0;
 /// Enough ways of looking at an object to take each path once.
 const WAYS: u32 = 16;
 
@@ -59,12 +66,38 @@ impl Mount {
     }
 }
 
+/// The clients that a run has only if it asks for them.
+#[derive(Clone, Copy)]
+pub struct Extras {
+    pub library: bool,
+    pub trails: bool,
+}
+
+/// One client's part of a job that several do.
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub index: usize,
+    pub clients: usize,
+}
+
+impl Share {
+    fn of(self, count: u32) -> impl Iterator<Item = u32> {
+        (self.index as u32..count).step_by(self.clients)
+    }
+}
+
 /// What the clients of one run share.
 pub struct Load {
     seed: u64,
     clock: Clock,
     mounts: Vec<RwLock<Option<Mount>>>,
     turns: Vec<Turns>,
+    trail_turns: Vec<Turns>,
+    asset_turns: Vec<Turns>,
+    /// When the steady load began, and its rate.
+    schedule: OnceLock<(Micros, u32)>,
+    /// How many calls have been answered since then, and how many of those were on assets.
+    answered: [AtomicU64; 2],
     frames: Mutex<Vec<Frame>>,
     /// The notes that were open when their mounts ended.
     notes: Mutex<Vec<Note>>,
@@ -101,13 +134,18 @@ impl<T> Errand<T> {
 
 impl Load {
     /// Clients for `nodes` nodes, and the batches of calls that they will make.
-    pub fn new(nodes: usize, seed: u64, clock: Clock) -> (Arc<Self>, Receiver<Vec<Op>>) {
+    pub fn new(nodes: usize, seed: u64, clock: Clock, extras: Extras) -> (Arc<Self>, Receiver<Vec<Op>>) {
         let (recorder, batches) = mpsc::channel();
+        let turns = |count| (0..count).map(|_| Turns::default()).collect();
         let load = Self {
             seed,
             clock,
             mounts: (0..nodes).map(|_| RwLock::default()).collect(),
-            turns: (0..Target::count(nodes)).map(|_| Turns::default()).collect(),
+            turns: turns(Target::count(nodes)),
+            trail_turns: turns(if extras.trails { Trail::count(nodes) } else { 0 }),
+            asset_turns: turns(if extras.library { library::count(nodes) } else { 0 }),
+            schedule: OnceLock::new(),
+            answered: Default::default(),
             frames: Mutex::default(),
             notes: Mutex::default(),
             next_stamp: AtomicU32::new(BLANK + 1),
@@ -150,6 +188,8 @@ impl Load {
 
     /// Starts the steady load, at about `rate` calls a second in all.
     pub fn start(self: &Arc<Self>, rate: u32) {
+        self.schedule.get_or_init(|| (self.clock.now(), rate));
+        let reader_rate = CATCH_UP * f64::from(rate) / (self.nodes() * READERS_PER_NODE) as f64;
         let rate = f64::from(rate) / (self.nodes() * WORKERS_PER_NODE) as f64;
         for node in 0..self.nodes() {
             (0..WORKERS_PER_NODE).for_each(|_| self.spawn(move |load| roles::worker(load, node, rate)));
@@ -164,6 +204,39 @@ impl Load {
             if node < LOCKERS {
                 self.spawn(move |load| roles::locker(load, node));
             }
+            if self.trails() > 0 {
+                self.spawn(move |load| roles::walker(load, node));
+            }
+            if self.assets() > 0 {
+                (0..READERS_PER_NODE)
+                    .for_each(|_| self.spawn(move |load| roles::reader(load, node, reader_rate)));
+                self.spawn(move |load| roles::librarian(load, node));
+            }
+        }
+    }
+
+    /// The calls that have been answered since the steady load began.
+    pub fn answered(&self) -> Answered {
+        let [all, topped_up] = self.answered.each_ref().map(|count| count.load(Relaxed));
+        Answered { all, topped_up }
+    }
+
+    /// Whether the library's readers have calls to make up. The schedule never slips, and runs a little ahead
+    /// so that the mean does not end just below the rate.
+    pub fn is_behind(&self) -> bool {
+        self.is_short_of(self.clock.now() + SECOND / 2)
+    }
+
+    /// Whether there is a library, and fewer calls have been answered than are due by `time`.
+    pub fn is_short_of(&self, time: Micros) -> bool {
+        let due = |&(start, rate): &(Micros, u32)| time.saturating_sub(start) * u64::from(rate) / SECOND;
+        self.assets() > 0 && self.answered().all < self.schedule.get().map_or(0, due)
+    }
+
+    fn count_answer(&self, object: Object) {
+        if self.schedule.get().is_some() {
+            self.answered[0].fetch_add(1, Relaxed);
+            self.answered[1].fetch_add(matches!(object, Object::Asset(_)).into(), Relaxed);
         }
     }
 
@@ -228,6 +301,14 @@ impl Load {
         self.turns.len() as u32
     }
 
+    fn trails(&self) -> u32 {
+        self.trail_turns.len() as u32
+    }
+
+    fn assets(&self) -> u32 {
+        self.asset_turns.len() as u32
+    }
+
     fn frames(&self) -> MutexGuard<'_, Vec<Frame>> {
         self.frames.lock().unwrap()
     }
@@ -268,11 +349,36 @@ impl Client {
         self.visit(Self::collect_notes);
         self.count_ring()
     }
+
+    /// Makes a share of the trails and the library, if the run has them.
+    pub fn populate_extras(&mut self, share: Share) -> Step {
+        if self.load.trails() > 0 {
+            self.set_mode(".", client::OPEN_TO_ALL)?;
+        }
+        share.of(self.load.trails()).try_for_each(|index| self.make_trail(Trail(index)))?;
+        self.make_library(share)
+    }
+
+    /// Reads a share of them back.
+    pub fn audit_extras(&mut self, share: Share) -> Step {
+        for trail in share.of(self.load.trails()).map(Trail) {
+            self.visit(|client| (0..4).try_for_each(|way| client.walk(trail, way)));
+        }
+        self.audit_library(share);
+        Ok(())
+    }
+
+    /// Removes most of a share of them.
+    pub fn empty_extras(&mut self, share: Share) -> Step {
+        share.of(self.load.trails()).try_for_each(|index| self.empty(&Trail(index).base()))?;
+        self.empty_library(share)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
     use std::time::Duration;
 
     use super::*;
@@ -284,21 +390,24 @@ mod tests {
     use crate::{check, history};
 
     const NODES: usize = 3;
+    const ALL: Share = Share { index: 0, clients: 1 };
 
     /// Runs the load on one local directory that poses as every mount, with `meddle` just before the audit.
     fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
-        let (load, batches) = Load::new(NODES, 1, Clock::start());
+        let (load, batches) = Load::new(NODES, 1, Clock::start(), Extras { library: true, trails: true });
         let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
         fs::create_dir(mount(0).root()).unwrap();
         (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));
         load.errand(&mount(0), Client::populate).receiver.recv().unwrap();
+        load.errand(&mount(0), |client| client.populate_extras(ALL)).receiver.recv().unwrap();
         load.start(1_000_000);
         until(Duration::MAX, || load.next_stamp.load(Relaxed) > 50_000);
         load.stop();
         until(Duration::MAX, || load.is_idle());
         meddle(mount(0).root());
         load.errand(&mount(1), Client::audit).receiver.recv().unwrap();
+        load.errand(&mount(1), |client| client.audit_extras(ALL)).receiver.recv().unwrap();
         load.close_history();
         // On tmpfs a long write shows a page at a time. Allmend promises more.
         let midway = |op: &Op| {
@@ -321,6 +430,26 @@ mod tests {
         {
             assert!(report.observations(promise) > 0, "{report}");
         }
+    }
+
+    #[test]
+    fn changes_to_deep_paths_behind_the_clients_backs_are_caught() {
+        let report = rehearse(|root| {
+            let gate = root.join("trails/3/3/a/b");
+            let is_open = fs::metadata(&gate).unwrap().uid() % 2 == 1;
+            // The owner stays, so only the walk through the gate can tell.
+            fs::set_permissions(gate, fs::Permissions::from_mode(if is_open { 0o600 } else { 0o711 }))
+                .unwrap();
+            fs::hard_link(root.join("trails/2/2/a/file"), root.join("link")).unwrap();
+            let stub = root.join("trails/4/4/a/b/name.0");
+            fs::remove_dir(&stub).or_else(|_| fs::create_dir(&stub)).unwrap();
+            fs::remove_file(root.join("library/0/0/0/publish/v1/asset.0")).unwrap();
+        });
+        assert_eq!(
+            report.violated(),
+            [Promise::FreshName, Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount],
+            "{report}"
+        );
     }
 
     #[test]

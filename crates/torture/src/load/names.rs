@@ -86,8 +86,27 @@ fn named<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
     })
 }
 
-fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
+pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
     named(result.map(|_| Answer::Done))
+}
+
+/// Which write made what a path leads to, or why none did.
+type Found = io::Result<Result<Stamp, String>>;
+
+pub fn read_stamp(root: &File, path: &str) -> Found {
+    Ok(identify(&read_at(root, path, READ_LIMIT_BYTES)?))
+}
+
+pub fn stat_stamp(root: &File, path: &str) -> Found {
+    stat_at(root, path).map(|stat| match (stat.st_mtime as Stamp, stat.st_size as usize) {
+        (stamp, size) if size == size_bytes(stamp) => Ok(stamp),
+        (_, 0) => Ok(BLANK),
+        (stamp, size) => Err(format!("a size of {size} with an mtime of {stamp}")),
+    })
+}
+
+pub fn to_answer(found: Found) -> io::Result<Answer> {
+    named(found.map(|found| found.map_or_else(Answer::Wrong, Answer::Value)))
 }
 
 pub fn list(root: &File, path: &str) -> io::Result<Vec<String>> {
@@ -143,10 +162,7 @@ impl Client {
             }
         }?;
         if answer == Answer::Done && self.rng.random_ratio(1, 4) {
-            for name in [0, NAMES - 1] {
-                let dir = self.open(&group.dir(name), OFlags::RDONLY)?;
-                self.chore(Chore::Sync, || dir.sync_all())?;
-            }
+            [0, NAMES - 1].into_iter().try_for_each(|name| self.sync_dir(&group.dir(name)))?;
             self.confirm();
         }
         Ok(())
@@ -170,12 +186,17 @@ impl Client {
         if group.holds() == Holds::Links {
             self.chore(Chore::Create, || rustix::fs::symlinkat(stamp.to_string(), &root, &part))?;
         } else {
-            let file = self.open(&part, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-            self.chore(Chore::Write, || file.write_all_at(&PATTERN.fill(stamp, size_bytes(stamp)), 0))?;
-            self.chore(Chore::SetTimes, || rustix::fs::futimens(&file, &times(stamp)))?;
-            self.close(file)?;
+            self.write_stamped(&part, stamp)?;
         }
         Ok(part)
+    }
+
+    /// Makes and closes a file whose bytes, size and mtime all tell of `stamp`.
+    pub fn write_stamped(&mut self, path: &str, stamp: Stamp) -> Step {
+        let file = self.open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        self.chore(Chore::Write, || file.write_all_at(&PATTERN.fill(stamp, size_bytes(stamp)), 0))?;
+        self.chore(Chore::SetTimes, || rustix::fs::futimens(&file, &times(stamp)))?;
+        self.close(file)
     }
 
     pub fn look_up(&mut self, index: u32, way: u32) -> Step {
@@ -190,17 +211,10 @@ impl Client {
                 let target = rustix::fs::readlinkat(&root, &path, Vec::new())?;
                 Ok(target.to_string_lossy().parse().map_err(|_| format!("a link to {target:?}")))
             }
-            Holds::Files if way.is_multiple_of(2) => Ok(identify(&read_at(&root, &path, READ_LIMIT_BYTES)?)),
-            Holds::Files => {
-                stat_at(&root, &path).map(|stat| match (stat.st_mtime as Stamp, stat.st_size as usize) {
-                    (stamp, size) if size == size_bytes(stamp) => Ok(stamp),
-                    (_, 0) => Ok(BLANK),
-                    (stamp, size) => Err(format!("a size of {size} with an mtime of {stamp}")),
-                })
-            }
+            Holds::Files if way.is_multiple_of(2) => read_stamp(&root, &path),
+            Holds::Files => stat_stamp(&root, &path),
         };
-        let answer = || named(look().map(|found| found.map_or_else(Answer::Wrong, Answer::Value)));
-        self.call(Object::Names(index), Call::Lookup { name }, answer).map(drop)
+        self.call(Object::Names(index), Call::Lookup { name }, || to_answer(look())).map(drop)
     }
 
     /// Lists the directory of `name`. A listing is not a snapshot, so each name in it is judged by itself.

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::OFlags;
 
-use super::client::{Client, Step, failed, open_at, read_whole, times};
+use super::client::{Client, Step, failed, open_at, read_part, times};
 use crate::history::{Answer, Call, Chore, Object, Via};
 use crate::pattern::{Pattern, stamp_of};
 
@@ -53,15 +53,18 @@ impl Client {
         let (path, size, root) = (path(index), size_bytes(index), self.root.clone());
         let held = if way.is_multiple_of(2) { Some(self.held_reader(&path, way)?) } else { None };
         let (result, span) = self.timed(|| match &held {
-            Some(file) => read_whole(file, size, pattern(index)),
-            None => read_whole(&open_at(&root, &path, OFlags::RDONLY)?, size, pattern(index)),
+            Some(file) => read_part(file, size, pattern(index)),
+            None => read_part(&open_at(&root, &path, OFlags::RDONLY)?, size, pattern(index)),
         });
-        let [head, tail] = match result.map(|bytes| (pattern(index).author(&bytes), bytes)) {
-            Ok((Ok(_), bytes)) if bytes.len() == size => {
+        let [head, tail] = match result.map(|(bytes, death)| (pattern(index).author(&bytes), bytes, death)) {
+            Ok((Ok(_), bytes, death)) if bytes.len() == size || death.is_some() => {
                 let words = bytes.as_chunks().0;
-                [words[0], words[words.len() - 1]].map(|word| Answer::Value(stamp_of(&word)))
+                let [head, tail] =
+                    [words[0], words[words.len() - 1]].map(|word| Answer::Value(stamp_of(&word)));
+                // The part that a dying mount returned must be as fresh as any other.
+                [head, death.as_ref().map_or(tail, failed)]
             }
-            Ok((author, bytes)) => {
+            Ok((author, bytes, _)) => {
                 let what = author.err().unwrap_or_else(|| format!("{} bytes, not {size}", bytes.len()));
                 [Answer::Wrong(what.clone()), Answer::Wrong(what)]
             }

@@ -13,14 +13,20 @@ use rustix::fs::{AtFlags, OFlags};
 use super::client::{Client, Step, stat_at};
 use super::notes::Notebook;
 use super::target::Target;
+use super::trail::Trail;
 use super::{Load, Mount};
 use crate::history::{Chore, Object};
+use crate::wait::until;
 
 const PINNED_LIMIT: usize = 3;
 pub const IDLE: Duration = Duration::from_millis(20);
 const BETWEEN_NOTES: Duration = Duration::from_millis(200);
 /// A change that fails may or may not have happened, and many of those at once are costly to check.
 const AFTER_FAILURE: Duration = Duration::from_millis(200);
+const BETWEEN_DIVERSIONS: Duration = Duration::from_millis(100);
+const BETWEEN_REVISIONS: Duration = Duration::from_secs(4);
+/// How many calls a reader of the library makes between two rests.
+const READER_BURST: usize = 8;
 
 /// Runs `session` on each life of `node` in turn, until the load ends.
 fn on_each_life(load: &Arc<Load>, node: usize, mut session: impl FnMut(Client)) {
@@ -98,6 +104,57 @@ pub fn relay(load: &Arc<Load>, node: usize) {
             writer.visit(|writer| writer.change(target));
             reader.visit(|reader| reader.look(target, way));
             sleep(IDLE);
+        }
+    });
+}
+
+/// Does for trails what a relay does for the shared objects, and now and then walks one that it saw long ago.
+pub fn walker(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut walker| {
+        let Some(mut other) = walker.other_mount().and_then(|mount| Client::attach(load, &mount).ok()) else {
+            return;
+        };
+        for _ in 0..50 {
+            if !walker.is_current() || !other.is_current() || walker.saw_failure || other.saw_failure {
+                break;
+            }
+            let mut draw = || Trail((walker.rng.random::<f64>().powi(3) * f64::from(load.trails())) as u32);
+            let (trail, earlier, way) = (draw(), draw(), walker.rng.random());
+            walker.visit(|walker| {
+                [earlier, trail, trail].into_iter().try_for_each(|trail| walker.walk(trail, way))
+            });
+            other.visit(|other| other.divert(trail));
+            walker.visit(|walker| walker.walk(trail, way));
+            sleep(BETWEEN_DIVERSIONS);
+        }
+        sleep(AFTER_FAILURE);
+    });
+}
+
+/// Reads the library, at no more than `rate_limit` calls a second, whenever the load is behind its schedule.
+pub fn reader(load: &Arc<Load>, node: usize, rate_limit: f64) {
+    let mut pace = Pace { due: Instant::now(), per_call: Duration::from_secs_f64(1.0 / rate_limit) };
+    on_each_life(load, node, |mut client| {
+        while client.is_current() {
+            if load.is_behind() {
+                client.visit(|client| (0..READER_BURST).try_for_each(|_| client.browse()));
+            }
+            pace.wait(READER_BURST);
+            if client.saw_failure {
+                sleep(AFTER_FAILURE);
+            }
+        }
+    });
+}
+
+/// Changes an asset now and then.
+pub fn librarian(load: &Arc<Load>, node: usize) {
+    on_each_life(load, node, |mut client| {
+        while client.is_current() {
+            let rest = BETWEEN_REVISIONS.mul_f64(2.0 * client.rng.random::<f64>());
+            if !until(rest, || !client.is_current()) {
+                client.visit(|client| client.revise(|| sleep(AFTER_FAILURE)));
+            }
         }
     });
 }

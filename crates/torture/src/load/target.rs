@@ -60,9 +60,23 @@ impl Target {
 pub struct Turns(AtomicU8);
 
 impl Turns {
-    fn take(&self, turns: u8) -> bool {
-        let take = |taken| (taken + turns <= RACERS).then_some(taken + turns);
-        self.0.fetch_update(Ordering::AcqRel, Ordering::Acquire, take).is_ok()
+    /// Takes `count` of the turns, if so many are free.
+    pub fn take(&self, count: u8) -> Option<Turn<'_>> {
+        let take = |taken| (taken + count <= RACERS).then_some(taken + count);
+        self.0.fetch_update(Ordering::AcqRel, Ordering::Acquire, take).ok()?;
+        Some(Turn { of: self, count })
+    }
+}
+
+/// The right to change an object, until it is dropped.
+pub struct Turn<'a> {
+    of: &'a Turns,
+    count: u8,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.of.0.fetch_sub(self.count, Ordering::AcqRel);
     }
 }
 
@@ -90,17 +104,15 @@ impl Client {
     pub fn change(&mut self, target: Target) -> Step {
         let load = self.load.clone();
         let turns = &load.turns[target.0 as usize];
-        let alone = matches!(target.kind(), Kind::Grown(_)) && self.rng.random() && turns.take(RACERS);
-        if !alone && !turns.take(1) {
-            return Ok(());
-        }
-        let result = match target.kind() {
+        let wants_all = matches!(target.kind(), Kind::Grown(_)) && self.rng.random();
+        let all = if wants_all { turns.take(RACERS) } else { None };
+        let alone = all.is_some();
+        let Some(_turn) = all.or_else(|| turns.take(1)) else { return Ok(()) };
+        match target.kind() {
             Kind::Overwritten(index) => self.overwrite(index),
             Kind::Attribute(index) => self.set_attribute(index),
             Kind::Grown(index) => self.resize(index, alone),
             Kind::Names(index) => self.change_name(index),
-        };
-        turns.0.fetch_sub(if alone { RACERS } else { 1 }, Ordering::AcqRel);
-        result
+        }
     }
 }

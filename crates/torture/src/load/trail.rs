@@ -1,0 +1,200 @@
+//! Deep paths that are walked often and changed seldom, so that kernels have every step of them cached.
+//!
+//! What changes is in the middle of the path: a permission, a directory that is moved with all that is under
+//! it, or one that is removed. Other trails end in a file or a directory whose links are counted.
+
+use std::io;
+
+use rand::Rng;
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
+
+use super::client::{Client, Step, open_at, stat_at};
+use super::gate::Latch;
+use super::names::{done, read_stamp, stat_stamp, to_answer};
+use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto};
+
+/// What is under a directory that moves.
+const BRANCH: &str = "d/e";
+
+/// One deep path. The first are walked most.
+#[derive(Clone, Copy)]
+pub struct Trail(pub u32);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Gate(Latch),
+    /// Directories that are never empty, and are moved.
+    Trees,
+    /// Empty directories that are made and removed.
+    Stubs,
+    /// The same, seen only in the link count of their parent.
+    CountedStubs,
+    /// Names of one file, seen only in its link count.
+    Links,
+}
+
+const KINDS: [Kind; 8] = [
+    Kind::Gate(Latch::Mode),
+    Kind::Trees,
+    Kind::Links,
+    Kind::Gate(Latch::Owner),
+    Kind::Stubs,
+    Kind::Trees,
+    Kind::Gate(Latch::Acl),
+    Kind::CountedStubs,
+];
+
+impl Trail {
+    /// How many trails a cluster of `nodes` has.
+    pub fn count(nodes: usize) -> u32 {
+        KINDS.len() as u32 * (8 + 2 * nodes as u32)
+    }
+
+    /// The directory that holds this trail and nothing else.
+    pub fn base(self) -> String {
+        format!("trails/{}/{}", self.0 % 16, self.0)
+    }
+
+    fn kind(self) -> Kind {
+        KINDS[self.0 as usize % KINDS.len()]
+    }
+
+    fn object(self) -> Object {
+        match self.kind() {
+            Kind::Gate(_) => Object::Gate(self.0),
+            Kind::Trees | Kind::Stubs => Object::Directories(self.0),
+            Kind::CountedStubs | Kind::Links => Object::Links(self.0),
+        }
+    }
+
+    /// The directory of `name`. The first is also the gate.
+    fn dir(self, name: u8) -> String {
+        let is_apart = name >= NAMES / 2 && matches!(self.kind(), Kind::Trees | Kind::Links);
+        format!("{}/a/{}", self.base(), if is_apart { "c" } else { "b" })
+    }
+
+    fn path(self, name: u8) -> String {
+        format!("{}/name.{name}", self.dir(name))
+    }
+
+    /// The file whose links are counted.
+    fn file(self) -> String {
+        format!("{}/a/file", self.base())
+    }
+}
+
+/// Takes a rename's refusal to replace a directory that is not empty for the answer that it is.
+fn moved(result: rustix::io::Result<()>) -> io::Result<Answer> {
+    if result == Err(rustix::io::Errno::NOTEMPTY) { Ok(Answer::Exists) } else { done(result) }
+}
+
+impl Client {
+    pub fn make_trail(&mut self, trail: Trail) -> Step {
+        if let Kind::Gate(latch) = trail.kind() {
+            return self.make_gate(trail.object(), latch, &trail.dir(0));
+        }
+        self.make_dirs(&trail.dir(0))?;
+        self.make_dirs(&trail.dir(NAMES - 1))?;
+        if trail.kind() == Kind::Links {
+            self.write_stamped(&trail.file(), self.load.stamp())?;
+        }
+        Ok(())
+    }
+
+    /// Changes `trail`, unless too many others are doing so.
+    pub fn divert(&mut self, trail: Trail) -> Step {
+        let (load, root, name) = (self.load.clone(), self.root.clone(), self.rng.random_range(0..NAMES));
+        let Some(_turn) = load.trail_turns[trail.0 as usize].take(1) else { return Ok(()) };
+        let (object, path) = (trail.object(), trail.path(name));
+        let (create, remove) = (Call::Create { name, stamp: BLANK }, Call::Remove { name });
+        let (make, removal) = match trail.kind() {
+            Kind::Gate(latch) => return self.set_gate(object, latch, &trail.dir(0)),
+            Kind::Trees => return self.change_tree(trail, name),
+            Kind::Links => (Some(trail.file()), AtFlags::empty()),
+            Kind::Stubs | Kind::CountedStubs => (None, AtFlags::REMOVEDIR),
+        };
+        let answer = self.call(object, create, || match &make {
+            Some(file) => done(rustix::fs::linkat(&root, file, &root, &path, AtFlags::empty())),
+            None => done(rustix::fs::mkdirat(&root, &path, Mode::RWXU)),
+        })?;
+        if answer == Answer::Exists {
+            self.call(object, remove, || done(rustix::fs::unlinkat(&root, &path, removal)))?;
+        }
+        if self.rng.random_ratio(1, 4) {
+            self.sync_dir(&trail.dir(name))?;
+            self.confirm();
+        }
+        Ok(())
+    }
+
+    /// Plants, moves, exchanges or fells a tree. Each is one rename, to the checker and to a walker.
+    fn change_tree(&mut self, trail: Trail, name: u8) -> Step {
+        let (object, path, root) = (trail.object(), trail.path(name), self.root.clone());
+        let (stamp, to) = (self.load.stamp(), (name + self.rng.random_range(1..NAMES)) % NAMES);
+        let aside = format!("{}/{stamp}.aside", trail.dir(name));
+        let rename =
+            |from: &str, to: &str, flags| moved(rustix::fs::renameat_with(&root, from, &root, to, flags));
+        let is_aside = match self.rng.random_range(0..8) {
+            0 | 1 => {
+                for dir in ["", "/d", "/d/e"] {
+                    self.mkdir(&format!("{aside}{dir}"))?;
+                }
+                self.write_stamped(&format!("{aside}/{BRANCH}/leaf"), stamp)?;
+                let plant = || rename(&aside, &path, RenameFlags::empty());
+                self.call(object, Call::Create { name, stamp }, plant)? != Answer::Done
+            }
+            2 => {
+                let fell = || rename(&path, &aside, RenameFlags::empty());
+                self.call(object, Call::Remove { name }, fell)? == Answer::Done
+            }
+            way => {
+                let (onto, flags) = match way {
+                    3 | 4 => (Onto::Exchange, RenameFlags::EXCHANGE),
+                    _ => (Onto::Refuse, RenameFlags::empty()),
+                };
+                let call = Call::Rename { from: name, to, onto };
+                return self.call(object, call, || rename(&path, &trail.path(to), flags)).map(drop);
+            }
+        };
+        if is_aside {
+            // Or a crash could bring the name back, and leave it with nothing under it.
+            self.sync_dir(&trail.dir(name))?;
+            self.confirm();
+            self.empty(&aside)?;
+            self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &aside, AtFlags::REMOVEDIR))?;
+        }
+        Ok(())
+    }
+
+    /// Walks `trail` to each of its ends. The same `way` takes the same path through the caches.
+    pub fn walk(&mut self, trail: Trail, way: u32) -> Step {
+        let (object, root) = (trail.object(), self.root.clone());
+        let (counted, own_links) = match trail.kind() {
+            Kind::Gate(latch) => return self.try_gate(object, latch, &trail.dir(0), way),
+            Kind::Trees | Kind::Stubs => {
+                let mut names = (0..NAMES).map(|name| (name + (way / 2) as u8 % NAMES) % NAMES);
+                return names.try_for_each(|name| self.find_end(trail, name, way.is_multiple_of(2)));
+            }
+            Kind::CountedStubs => (trail.dir(0), 2),
+            Kind::Links => (trail.file(), 1),
+        };
+        let held = if way.is_multiple_of(4) { Some(self.held_as(&counted, OFlags::RDONLY)?) } else { None };
+        let count = || {
+            let stat = held.map_or_else(|| stat_at(&root, &counted), |file| Ok(rustix::fs::fstat(file)?))?;
+            Ok(Answer::Value((stat.st_nlink as u32).wrapping_sub(own_links)))
+        };
+        self.call(object, Call::Count, count).map(drop)
+    }
+
+    fn find_end(&mut self, trail: Trail, name: u8, by_opening: bool) -> Step {
+        let (root, path) = (self.root.clone(), trail.path(name));
+        let (leaf, inside) = (format!("{path}/{BRANCH}/leaf"), format!("{path}/."));
+        let find = || match (trail.kind(), by_opening) {
+            (Kind::Trees, true) => read_stamp(&root, &leaf),
+            (Kind::Trees, false) => stat_stamp(&root, &leaf),
+            (_, true) => open_at(&root, &inside, OFlags::RDONLY).map(|_| Ok(BLANK)),
+            (_, false) => stat_at(&root, &inside).map(|_| Ok(BLANK)),
+        };
+        self.call(trail.object(), Call::Lookup { name }, || to_answer(find())).map(drop)
+    }
+}
