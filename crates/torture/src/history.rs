@@ -146,6 +146,11 @@ pub enum Call {
     Pass,
     /// Asks a link count how many of the names exist.
     Count,
+    /// The part of a read that was returned before its mount died.
+    ReadFirst {
+        via: Via,
+        pieces: u32,
+    },
 }
 
 impl Call {
@@ -154,7 +159,16 @@ impl Call {
         use Call::*;
         !matches!(
             self,
-            Get(_) | Size(_) | Read(_) | Lookup { .. } | Listed { .. } | Chore(_) | Verify(_) | Pass | Count
+            Get(_)
+                | Size(_)
+                | Read(_)
+                | Lookup { .. }
+                | Listed { .. }
+                | Chore(_)
+                | Verify(_)
+                | Pass
+                | Count
+                | ReadFirst { .. }
         )
     }
 }

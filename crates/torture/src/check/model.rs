@@ -31,6 +31,9 @@ impl State {
             Call::Pass if self.0[0].is_multiple_of(2) => Answer::Denied,
             Call::Count => Answer::Value((0..NAMES).filter(|name| present(*name)).count() as u32),
             Call::Read(_) => Answer::Pieces(self.0.clone()),
+            Call::ReadFirst { pieces, .. } => {
+                Answer::Pieces(self.0.iter().copied().take(pieces as usize).collect())
+            }
             Call::Lookup { name } if present(name) => Answer::Value(self.name(name)),
             Call::Listed { name } | Call::Create { name, .. } if present(name) => Answer::Exists,
             Call::Lookup { .. } | Call::Listed { .. } => Answer::Missing,

@@ -51,7 +51,7 @@ fn bound_to_an_order<'a>(ops: &'a [Op], timeline: &Timeline) -> Vec<&'a Op> {
             timeline.life(op.life).exited.is_none_or(|exited| op.start <= exited)
         }
         // Linux reads page by page, with no lock against a truncate or a write.
-        (Call::Read(_), Answer::Pieces(pieces)) => {
+        (Call::Read(_) | Call::ReadFirst { .. }, Answer::Pieces(pieces)) => {
             !(reshapes.overlap(op) || pieces.last() == Some(&SHORT) && appends.overlap(op))
         }
         // It also shows a write in the page cache of its own node before the file system has heard of it.
@@ -100,7 +100,7 @@ fn coherence_promise(op: &Op) -> Promise {
         Call::Pass => Promise::FreshPermission,
         Call::Count => Promise::FreshLinkCount,
         Call::Lookup { .. } if matches!(op.object, Object::Directories(_)) => Promise::FreshPath,
-        Call::Get(via) | Call::Size(via) | Call::Read(via) => match via {
+        Call::Get(via) | Call::Size(via) | Call::Read(via) | Call::ReadFirst { via, .. } => match via {
             Via::Open => Promise::FreshOpen,
             Via::Descriptor => Promise::FreshDescriptor,
             Via::Stat => Promise::FreshStat,

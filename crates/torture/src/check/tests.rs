@@ -148,6 +148,23 @@ fn racing_appends_may_land_in_any_order_but_all_land() {
 }
 
 #[test]
+fn the_part_of_a_read_that_a_dying_mount_returned_must_be_fresh() {
+    let story = on(FILE).at(0, 0, Append(5), Done).at(0, 10, Truncate { pieces: 0 }, Done);
+    let story = story.at(0, 20, Append(6), Done).at(0, 30, Append(7), Done).crash(1, 45, 500);
+    let first = ReadFirst { via: Via::Open, pieces: 1 };
+    story.during(1, 40, 50, first, Pieces(vec![6])).keeps(FreshOpen);
+    story.during(1, 40, 50, first, Pieces(vec![5])).breaks(FreshOpen);
+}
+
+#[test]
+fn a_gate_lets_pass_by_its_old_setting_or_its_new_and_by_no_older() {
+    let story = on(Object::Gate(0)).at(0, 0, Set(0o711), Done).at(0, 10, Set(0o600), Done);
+    story.at(1, 20, Pass, Answer::Denied).keeps(FreshPermission);
+    story.during(0, 20, 40, Set(0o711), Done).at(1, 30, Pass, Done).keeps(FreshPermission);
+    story.during(0, 20, 40, Set(0o660), Done).at(1, 30, Pass, Done).breaks(FreshPermission);
+}
+
+#[test]
 fn only_a_recent_unclosed_unseen_write_may_die_with_its_node() {
     let written = on(WORD).at(1, 0, Set(5), Done).at(0, 10, Set(6), Done);
     let lost = |story: Story, at| story.crash(0, at, at + 500).at(1, at + 600, GET, Value(5));

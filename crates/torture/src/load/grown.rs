@@ -9,8 +9,8 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::client::{Client, Step, death_after, open_at, read_once, stat_at, write_once};
-use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Via};
+use super::client::{Client, Step, death_after, failed, open_at, read_once, stat_at, write_once};
+use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Stamp, Via};
 use crate::pattern::Pattern;
 
 /// Pieces of the first three sizes straddle pages. The kernel splits a positioned write of such a piece in
@@ -69,18 +69,26 @@ impl Grown {
 
     /// Reads the file with one call. A mount that dies under it ends it at a page, short of the size that the
     /// kernel itself has, and leaves the error for the next read. A stale answer would agree with that size.
-    fn read(self, file: &File) -> io::Result<Answer> {
+    fn read(self, file: &File) -> io::Result<Reading> {
         let bytes = read_once(file, READ_LIMIT_PIECES * self.piece_bytes())?;
-        let (answer, len_bytes) = (self.pieces(&bytes), bytes.len() as u64);
         let known = || statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
-        if matches!(&answer, Answer::Pieces(pieces) if !pieces.is_empty() && !pieces.contains(&MIXED))
-            && known().is_ok_and(|known| known.stx_size > len_bytes)
+        let authors = || bytes.chunks(self.piece_bytes()).map(|piece| self.pattern().author(piece)).collect();
+        if known().is_ok_and(|known| known.stx_size > bytes.len() as u64)
+            && let Ok::<Vec<_>, _>(authors) = authors()
+            && !authors.contains(&MIXED)
             && let Some(error) = death_after(file, bytes.len())
         {
-            return Err(error);
+            return Ok(Reading::CutShort(authors, error));
         }
-        Ok(answer)
+        Ok(Reading::Whole(self.pieces(&bytes)))
     }
+}
+
+/// What came of a read.
+enum Reading {
+    Whole(Answer),
+    /// Who wrote each piece that it reached, and how the mount then failed.
+    CutShort(Vec<Stamp>, io::Error),
 }
 
 impl Client {
@@ -123,21 +131,37 @@ impl Client {
     pub fn read_grown(&mut self, index: u32, way: u32) -> Step {
         let (grown, object, root) = (Grown(index), Object::Grown(index), self.root.clone());
         let path = grown.path();
-        // A read that races with a truncate on another node is allowed to ask for a second try.
-        let pieces = |read: &dyn Fn() -> io::Result<Answer>| {
-            read()
-                .or_else(|error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) })
-        };
         match way % 4 {
             0 | 2 => {
                 let file = self.held_reader(&path, way)?;
-                self.call(object, Call::Read(Via::Descriptor), || pieces(&|| grown.read(&file)))
+                self.read_pieces(object, Via::Descriptor, || grown.read(&file))
             }
-            1 => self.call(object, Call::Read(Via::Open), || {
-                pieces(&|| grown.read(&open_at(&root, &path, OFlags::RDONLY)?))
-            }),
+            1 => self.read_pieces(object, Via::Open, || grown.read(&open_at(&root, &path, OFlags::RDONLY)?)),
             _ => self.call(object, Call::Size(Via::Stat), || Ok(grown.size(stat_at(&root, &path)?.st_size))),
         }
         .map(drop)
+    }
+
+    fn read_pieces(
+        &mut self,
+        object: Object,
+        via: Via,
+        read: impl Fn() -> io::Result<Reading>,
+    ) -> Step<Answer> {
+        // A read that races with a truncate on another node is allowed to ask for a second try.
+        let again =
+            |error: io::Error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) };
+        let (reading, span) = self.timed(|| read().or_else(again));
+        let answer = match reading {
+            Ok(Reading::Whole(answer)) => answer,
+            // The part that a dying mount returned must be as fresh as any other.
+            Ok(Reading::CutShort(authors, error)) => {
+                let call = Call::ReadFirst { via, pieces: authors.len() as u32 };
+                self.note(object, call, span, Answer::Pieces(authors))?;
+                failed(&error)
+            }
+            Err(error) => failed(&error),
+        };
+        self.note(object, Call::Read(via), span, answer)
     }
 }
