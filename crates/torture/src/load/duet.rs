@@ -12,14 +12,14 @@ use rand::Rng;
 use rustix::fs::{AtFlags, FallocateFlags, OFlags, SeekFrom, fallocate};
 
 use super::client::{ATOMIC_BYTES, Client, Step, absent_as_none, open_at, read_once, write_once};
-use super::mapping::Mapping;
+use super::mapping::{MAPPED_BYTES, Mapper, Mapping};
 use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED};
 use crate::pattern::{Pattern, WORD_BYTES};
 use crate::promise::Promise;
 use crate::timeline::Micros;
 
-const LIMIT_BYTES: usize = 256 << 10;
+const LIMIT_BYTES: usize = MAPPED_BYTES;
 const TURNS: usize = 30;
 const PATTERN: Pattern = Pattern(7 << 32);
 
@@ -34,8 +34,8 @@ struct Part<'a> {
 }
 
 impl<'a> Part<'a> {
-    fn new(client: &'a mut Client, file: File) -> Step<Self> {
-        let mapping = client.chore(Chore::Map, || Mapping::new(&file, LIMIT_BYTES))?;
+    fn new(client: &'a mut Client, file: File, mapper: &Mapper) -> Step<Self> {
+        let mapping = client.chore(Chore::Map, || mapper.map(&file))?;
         Ok(Self { client, file, mapping })
     }
 
@@ -147,10 +147,11 @@ impl Client {
     }
 
     /// Takes turns with `partner`, with a call of `rest` after each.
-    pub fn duet(&mut self, partner: &mut Client, rest: impl Fn()) -> Step {
+    pub fn duet(&mut self, partner: &mut Client, mapper: &Mapper, rest: impl Fn()) -> Step {
         self.with_new_file(|client, path, file| {
             let theirs = partner.open(path, OFlags::RDWR)?;
-            let (mut writer, mut reader) = (Part::new(client, file)?, Part::new(partner, theirs)?);
+            let (mut writer, mut reader) =
+                (Part::new(client, file, mapper)?, Part::new(partner, theirs, mapper)?);
             let mut due = Vec::new();
             for _ in 0..TURNS {
                 let (mut changes, mut resized) = (Vec::new(), false);

@@ -11,6 +11,7 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::client::{Client, Step, stat_at};
+use super::mapping::Mapper;
 use super::notes::Notebook;
 use super::target::Target;
 use super::trail::Trail;
@@ -181,10 +182,11 @@ pub fn scribe(load: &Arc<Load>, node: usize) {
 
 /// Shares a file with one other node after another.
 pub fn duettist(load: &Arc<Load>, node: usize) {
+    let mapper = Mapper::new().expect("the machine has room for one more process");
     on_each_life(load, node, |mut client| {
         let (Some(own), Some(other)) = (load.mount(node), client.other_mount()) else { return };
         let Ok(mut partner) = Client::attach(load, &other) else { return };
-        client.visit(|client| client.duet(&mut partner, || sleep(2 * IDLE)));
+        client.visit(|client| client.duet(&mut partner, &mapper, || sleep(2 * IDLE)));
         if let Some(third) = client.other_mount() {
             let rival = if third.node == other.node { own } else { third };
             client.visit(|client| client.referee([&other, &rival]));
