@@ -11,6 +11,7 @@ mod manual;
 mod mkfs;
 mod mount;
 mod mount_helper;
+mod remount;
 mod size;
 mod status;
 mod top;

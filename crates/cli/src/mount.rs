@@ -63,11 +63,11 @@ pub struct Args {
     /// The longest that the disk takes to finish or abort a command. Too short is unsafe. [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     disk_command_timeout: Option<Duration>,
-    /// Let set-user-ID and set-group-ID programs take effect.
-    #[arg(long)]
+    /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
+    #[arg(long, alias = "allow-suid")]
     suid: bool,
-    /// Let device files be opened.
-    #[arg(long)]
+    /// Let device files be opened. In /etc/fstab, write allow-dev.
+    #[arg(long, alias = "allow-dev")]
     dev: bool,
     /// For tests: use nothing that is newer than Linux 5.14.
     #[arg(long, hide = true)]

@@ -1,7 +1,7 @@
 //! `mount.allmend`: what this program is when `mount` calls it by that name, for `/etc/fstab`.
 //!
 //! It starts `allmend mount` in the background, and returns once the node has said, as it would to
-//! systemd, that the mount is ready.
+//! systemd, that the mount is ready. A remount changes only the kernel's flags, and the node never hears of it.
 
 use std::fs::{self, File};
 use std::os::unix::net::UnixDatagram;
@@ -13,17 +13,22 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::{CommandFactory, Parser};
 
-use crate::Cli;
+use crate::{Cli, remount};
 
 const NAME: &str = "mount.allmend";
+
+/// What `mount` looks for to remount something that is not in `/etc/fstab`: the kernel's name for the type.
+const OTHER_NAME: &str = "mount.fuse.allmend";
 
 const EXAMPLES: &str = "\
 Examples:
   mount -t allmend -o name=render17,cache-size=1G iscsi://san1:3260 /mnt/farm
+  mount -o remount,ro /mnt/farm
 
 In /etc/fstab:
   iscsi://san1:3260  /mnt/farm  allmend  _netdev,chap-file=/etc/allmend/chap  0 0
 
+mount(8) drops the options suid and dev, so write allow-suid and allow-dev.
 A node that is fenced stays down until it is mounted again. The systemd unit allmend@.service does that.";
 
 /// What `mount` takes to mean that the mount failed.
@@ -75,12 +80,23 @@ pub struct Args {
     no_mtab: bool,
 }
 
+/// An option that is meant for the node.
+enum Setting {
+    Flag(String),
+    Log(PathBuf),
+}
+
 pub fn is_called() -> bool {
-    std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with(NAME))
+    std::env::args_os()
+        .next()
+        .is_some_and(|program| [NAME, OTHER_NAME].iter().any(|name| Path::new(&program).ends_with(name)))
 }
 
 pub fn main() -> ExitCode {
-    Args::parse().mount().map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+    let args = Args::parse();
+    let outcome =
+        if args.options.iter().any(|option| option == "remount") { args.remount() } else { args.mount() };
+    outcome.map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
         eprintln!("{NAME}: {error:#}");
         ExitCode::from(MOUNT_FAILURE)
     })
@@ -106,25 +122,56 @@ impl Args {
         start(command, &log)
     }
 
+    fn remount(&self) -> Result<()> {
+        let (mut flags, mut for_node) = (remount::flags_at(&self.dir)?, Vec::new());
+        for option in &self.options {
+            if !remount::apply(option, &mut flags) {
+                for_node.extend(self.translate(option)?.map(|_| option.as_str()));
+            }
+        }
+        if !self.fake {
+            remount::remount(&self.dir, flags)?;
+        }
+        // They cannot be refused, since `mount` adds those in /etc/fstab by itself.
+        if !for_node.is_empty() {
+            eprintln!("{NAME}: a remount does not change {}; for that, unmount first", for_node.join(", "));
+        }
+        Ok(())
+    }
+
     /// The flags for `allmend mount`, and where its log should go.
     fn translate_options(&self) -> Result<(Vec<String>, Option<PathBuf>)> {
-        let cli = Cli::command();
-        let known = cli.find_subcommand("mount").expect("it is one of ours");
         let (mut flags, mut log) = (Vec::new(), None);
         for option in &self.options {
-            match option.split_once('=').unwrap_or((option, "")) {
-                ("log", file) => log = Some(file.into()),
-                (key, _) if known.get_arguments().any(|flag| flag.get_long() == Some(key)) => {
-                    flags.push(format!("--{option}"));
-                }
-                // Even a sloppy caller must not get a writable mount in place of these.
-                ("ro" | "remount", _) => bail!("`{option}` is not supported; leave it out"),
-                (key, _) if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => {}
-                _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
+            match self.translate(option)? {
+                Some(Setting::Flag(flag)) => flags.push(flag),
+                Some(Setting::Log(file)) => log = Some(file),
+                None => {}
             }
         }
         Ok((flags, log))
     }
+
+    fn translate(&self, option: &str) -> Result<Option<Setting>> {
+        let cli = Cli::command();
+        let known = cli.find_subcommand("mount").expect("it is one of ours");
+        Ok(match option.split_once('=').unwrap_or((option, "")) {
+            ("log", file) => Some(Setting::Log(file.into())),
+            (key, _) if known.get_arguments().any(|flag| is_named(flag, key)) => {
+                Some(Setting::Flag(format!("--{option}")))
+            }
+            // Even a sloppy caller must not get a writable mount in its place.
+            ("ro", _) => bail!(
+                "`ro` is not supported, since every node writes to the disk; mount, and then use `-o remount,ro`"
+            ),
+            (key, _) if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => None,
+            _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
+        })
+    }
+}
+
+fn is_named(flag: &clap::Arg, name: &str) -> bool {
+    flag.get_long() == Some(name) || flag.get_all_aliases().is_some_and(|aliases| aliases.contains(&name))
 }
 
 fn start(mut command: Command, log: &Path) -> Result<()> {

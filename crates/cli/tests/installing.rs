@@ -29,7 +29,8 @@ fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outc
         format!("{url} {dir}/mnt/0 allmend _netdev,x-systemd.x=1,log={dir}/log/helper,{options} 0 0\n");
     fs::write(farm.dir().join("fstab"), line).unwrap();
     let script = format!(
-        "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; mount --fstab fstab {dir}/mnt/0; {script}"
+        "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; ln -s {PROGRAM} /sbin/mount.fuse.allmend
+        mount --fstab fstab {dir}/mnt/0; {script}"
     );
     let mut command = Command::new("unshare");
     // With a process namespace of its own too, the node cannot outlive the test.
@@ -63,6 +64,38 @@ fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() 
     refusal(&farm.url(), "heartbeat-interval=1s").expect_refusal("half the lease");
     refusal(&farm.url(), "suspect-after=5s").expect_refusal("at least as long as suspicion");
     refusal("iscsi://127.0.0.1:1", "defaults").expect_refusal("127.0.0.1:1");
+}
+
+#[test]
+fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
+    let (farm, _) = volume();
+    let other = farm.mount(1);
+    // `mount` finds the helper by one name for what is in fstab, and by another for what is not.
+    let script = r#"
+        flags() { [ "$(findmnt -no VFS-OPTIONS mnt/0)" = "$1" ] || { findmnt mnt/0; exit 1; }; }
+        refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }
+        touch empty
+        for table in fstab empty; do
+            remount() { mount --fstab $table -o "remount$1" "$PWD/mnt/0"; }
+            remount ""; flags rw,nodev,noatime
+            refused "open for writing" remount ,ro 3>mnt/0/frame
+            remount ,ro; flags ro,nodev,noatime
+            refused "Read-only" touch mnt/0/frame
+            echo $table >mnt/1/frame; [ "$(cat mnt/0/frame)" = $table ]
+            remount ,rw,noexec; flags rw,nodev,noexec,noatime
+            mount --fstab empty -o remount,nosuid "$PWD/mnt/0"; flags rw,nosuid,nodev,noexec,noatime
+            refused "not an option" remount ,colour=red
+            remount ,allow-suid,exec,cache-size=1G 2>said; flags rw,nodev,noatime
+            grep "does not change.*cache-size=1G" said
+            echo pixels >mnt/0/frame
+        done
+        refused "no Allmend volume" /sbin/mount.allmend none /sbin -o remount,ro
+        [ $(grep -c ' mounted ' log/helper) = 1 ]
+        umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done"#;
+    mount_from_fstab(&farm, &farm.url(), "allow-suid,name=render17", script).expect_success();
+    assert_eq!(fs::read(other.path("frame")).unwrap(), b"pixels\n");
+    farm.finish();
 }
 
 /// The test plays systemd's part, by the unit's own settings.

@@ -1,0 +1,62 @@
+//! `mount -o remount`: the kernel's flags on a running mount.
+//!
+//! Set-ID programs and devices are never allowed unless an option says so, and only an Allmend mount is changed.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use rustix::io::Errno;
+use rustix::mount::MountFlags;
+
+/// Which flag each option sets or clears. `mount` takes `suid`, `dev` and `exec` for granted, and drops them.
+const SWITCHES: [(&str, MountFlags, bool); 7] = [
+    ("ro", MountFlags::RDONLY, true),
+    ("rw", MountFlags::RDONLY, false),
+    ("nosuid", MountFlags::NOSUID, true),
+    ("allow-suid", MountFlags::NOSUID, false),
+    ("nodev", MountFlags::NODEV, true),
+    ("allow-dev", MountFlags::NODEV, false),
+    ("noexec", MountFlags::NOEXEC, true),
+];
+
+/// What `mount` passes back from the kernel's table, and cannot change.
+const FIXED: [&str; 5] = ["remount", "user_id", "group_id", "default_permissions", "allow_other"];
+
+/// The flags that the Allmend mount at `dir` keeps unless an option changes them.
+pub fn flags_at(dir: &Path) -> Result<MountFlags> {
+    let none = || format!("no Allmend volume is mounted on {}; leave `remount` out", dir.display());
+    let stat =
+        rustix::fs::statx(CWD, dir, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).with_context(none)?;
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let (table, start) = (String::from_utf8_lossy(&table), format!("{} ", stat.stx_mnt_id));
+    let options = (table.lines())
+        .find(|line| line.starts_with(&start) && line.contains(" - fuse.allmend "))
+        .filter(|_| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        .and_then(|line| line.split(' ').nth(5))
+        .with_context(none)?;
+    let mut flags = MountFlags::NOATIME;
+    options.split(',').for_each(|option| _ = apply(option, &mut flags));
+    Ok(flags - MountFlags::NOEXEC)
+}
+
+/// Changes `flags` as `option` says. Returns false if the option is not the kernel's.
+pub fn apply(option: &str, flags: &mut MountFlags) -> bool {
+    let switch = SWITCHES.into_iter().find(|(name, ..)| *name == option);
+    if let Some((_, flag, value)) = switch {
+        flags.set(flag, value);
+    }
+    switch.is_some() || FIXED.contains(&option.split_once('=').map_or(option, |(key, _)| key))
+}
+
+/// Gives the mount at `dir` these flags.
+pub fn remount(dir: &Path, flags: MountFlags) -> Result<()> {
+    let shown = dir.display();
+    match rustix::mount::mount_remount(dir, flags, "") {
+        Err(Errno::BUSY) => {
+            bail!("files in {shown} are open for writing; `fuser -vm {shown}` shows who must close them")
+        }
+        Err(Errno::PERM) => bail!("only root can remount {shown}; use sudo"),
+        outcome => outcome.with_context(|| format!("cannot remount {shown}; unmount it and mount it again")),
+    }
+}
