@@ -11,7 +11,7 @@ use allmend_iscsi::Disk;
 use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_key};
-use crate::mend::mend;
+use crate::mend::{Mended, mend};
 use crate::recovery::recover;
 use crate::registrant::{Registrant, Running, our_keys, register_key};
 use crate::silence::{Silence, find_dead};
@@ -23,7 +23,7 @@ const NAME: &str = "fsck";
 pub struct Exclusive {
     me: Running,
     dead: Vec<(NodeId, Silence)>,
-    mended: Vec<String>,
+    mended: Vec<Mended>,
 }
 
 impl Exclusive {
@@ -47,7 +47,7 @@ impl Exclusive {
         }
     }
 
-    async fn hold(me: Running, mended: Vec<String>) -> Result<Self> {
+    async fn hold(me: Running, mended: Vec<Mended>) -> Result<Self> {
         let mut exclusive = Self { me, dead: Vec::new(), mended };
         match exclusive.me.unless_stopped(take(&exclusive.me)).await? {
             Ok(dead) => exclusive.dead = dead,
@@ -59,8 +59,8 @@ impl Exclusive {
         Ok(exclusive)
     }
 
-    /// What [`Self::take_and_mend`] rebuilt, in words.
-    pub fn mended(&self) -> &[String] {
+    /// What [`Self::take_and_mend`] rebuilt.
+    pub fn mended(&self) -> &[Mended] {
         &self.mended
     }
 

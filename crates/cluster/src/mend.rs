@@ -17,8 +17,17 @@ use crate::registrant::our_keys;
 use crate::slots::{self, Reading};
 use crate::{Error, Result, Timing, mkfs, view_store};
 
+/// A sector that was rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mended {
+    /// The slot's control sector, from the view, or from nothing if that was damaged too.
+    Control(Slot),
+    /// The view, from the control sectors.
+    View,
+}
+
 /// Mends what is damaged, and says what that was. If anything was, `key` becomes the sentinel.
-pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationKey) -> Result<Vec<String>> {
+pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationKey) -> Result<Vec<Mended>> {
     let (roster, controls) = examine(disk, superblock).await?;
     if roster.is_some() && controls.iter().all(|(_, control)| control.is_some()) {
         return Ok(Vec::new());
@@ -31,20 +40,17 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
     let mut mended = Vec::new();
     let mut roster = Roster::empty(superblock, key);
     for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
+        mended.extend(control.is_none().then_some(Mended::Control(slot)));
         let mut control = match (control, &old) {
             (Some(control), _) => control,
             (None, None) => {
                 // Its journal, if it is open, still says whose it is, and `fsck` replays it.
-                mended.push(format!("made a new control sector for slot {slot}"));
                 Control {
                     generation: age.as_secs().min(u64::from(u32::MAX) - 1_000_000) as u32,
                     ..Control::default()
                 }
             }
-            (None, Some(old)) => {
-                mended.push(format!("rebuilt the control sector of slot {slot} from the view"));
-                control_for(old.entries[usize::from(slot.0)])
-            }
+            (None, Some(old)) => control_for(old.entries[usize::from(slot.0)]),
         };
         if let Some(tenant) = &mut control.tenant {
             (tenant.fenced, tenant.recoverer) = (true, None);
@@ -55,7 +61,7 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
         disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await?;
     }
     if old.is_none() {
-        mended.push("rebuilt the view from the control sectors".to_owned());
+        mended.push(Mended::View);
     }
     roster.head.number = old.map_or(age.as_micros() as u64, |old| old.head.number + 1);
     roster.head.folded = roster.head.number;

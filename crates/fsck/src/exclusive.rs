@@ -1,6 +1,6 @@
 //! Getting the volume to ourselves, even if the sectors that say who has it are damaged.
 
-use allmend_cluster::{Error as ClusterError, Exclusive};
+use allmend_cluster::{Error as ClusterError, Exclusive, Mended};
 use allmend_format::slot::Control;
 use allmend_format::{InSector, SECTOR_BYTES, Slot};
 
@@ -16,7 +16,13 @@ pub(crate) async fn take(
     let Volume { disk, superblock } = volume;
     if repair {
         let exclusive = Exclusive::take_and_mend(disk, superblock).await?;
-        exclusive.mended().iter().for_each(|what| findings.note(Problem::Slot, Subject::Volume, what));
+        for mended in exclusive.mended() {
+            let (subject, detail) = match *mended {
+                Mended::Control(slot) => (Subject::Slot(slot), "its control sector had to be rebuilt"),
+                Mended::View => (Subject::Volume, "the list of members had to be rebuilt"),
+            };
+            findings.note(Problem::Slot, subject, detail);
+        }
         return Ok(Some(exclusive));
     }
     let damaged = damaged_controls(volume).await?;
