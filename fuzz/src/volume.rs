@@ -4,31 +4,65 @@
 
 use std::time::Duration;
 
+use allmend_cluster::Error as ClusterError;
 use allmend_env::sim::set_time_limit;
-use allmend_fs::Error;
-use allmend_fsck::{Target, inspect};
+use allmend_format::Slot;
+use allmend_fs::{Error, VolumeError};
+use allmend_fsck::{Error as FsckError, Subject, Target, inspect};
 use allmend_specimen::{Image, Specimen, exercise};
 
 use crate::damage;
 
 const TIME_LIMIT: Duration = Duration::from_secs(300);
 
-/// A mount may refuse a damaged volume, fail any call on it, or stop. It may not panic or hang.
+/// A mount may fail any call on a damaged volume. It may refuse the volume or stop only if `fsck` finds damage,
+/// and give up on a slot only if `fsck` finds that very slot damaged. It may not panic or hang.
 pub(crate) fn mount(input: &[u8]) {
-    with_damage(input, async |specimen| {
-        let Ok(fs) = specimen.mount().await else { return };
-        let work = async {
-            exercise(&fs).await;
-            let _ = fs.unmount().await;
-        };
-        tokio::select! {
-            biased;
-            () = work => {}
-            _ = fs.stopped() => {}
-            // What a node held that cannot be recovered stays locked, and the log says so.
-            _ = fs.cluster().recovery_stuck() => {}
+    let Some(Err(excuse)) = with_damage(input, use_volume) else { return };
+    // On a new copy, so that the mount cannot have made its own excuse.
+    with_damage(input, async |specimen| confirm(specimen, &excuse).await);
+}
+
+async fn use_volume(specimen: &Specimen) -> Result<(), VolumeError> {
+    let fs = specimen.mount().await?;
+    let work = async {
+        exercise(&fs).await;
+        let _ = fs.unmount().await;
+    };
+    tokio::select! {
+        biased;
+        () = work => Ok(()),
+        reason = fs.stopped() => Err(ClusterError::Stopped(reason).into()),
+        // What a node held that cannot be recovered stays locked, and the log says so.
+        error = fs.cluster().recovery_stuck() => {
+            assert!(blamed_slot(&error).is_some(), "a recovery is stuck, and not on its slot: {error}");
+            Err(error.into())
         }
-    });
+    }
+}
+
+fn blamed_slot(error: &ClusterError) -> Option<Slot> {
+    match error {
+        ClusterError::Replay { node, .. } => Some(node.slot),
+        ClusterError::DamagedControl(slot) => Some(*slot),
+        _ => None,
+    }
+}
+
+/// Fails unless `fsck` finds the damage that a mount gave as its reason.
+async fn confirm(specimen: &Specimen, excuse: &VolumeError) {
+    // A mere check stops at the first sector that keeps it out, which may be another.
+    let report = match (specimen.repair().await, excuse) {
+        (Err(FsckError::NoSuperblock | FsckError::Superblock(_)), VolumeError::Superblock(_)) => return,
+        (report, _) => report.unwrap_or_else(|error| panic!("the mount said: {excuse}\nand fsck: {error}")),
+    };
+    let is_confirmed = match excuse {
+        VolumeError::Cluster(error) if let Some(slot) = blamed_slot(error) => {
+            report.found.described.iter().any(|finding| finding.subject == Subject::Slot(slot))
+        }
+        _ => !report.is_clean(),
+    };
+    assert!(is_confirmed, "the mount said: {excuse}\nand fsck: {report}");
 }
 
 /// A repair mends all that a check finds, and a volume that passes the check gives a mount no trouble.
@@ -40,7 +74,7 @@ pub(crate) fn repair(input: &[u8]) {
         }
 
         let report = match specimen.repair().await {
-            Err(allmend_fsck::Error::NoSuperblock | allmend_fsck::Error::Superblock(_)) => return,
+            Err(FsckError::NoSuperblock | FsckError::Superblock(_)) => return,
             report => report.expect("the repair runs"),
         };
         assert!(report.is_sound(), "{report}");
@@ -56,12 +90,12 @@ pub(crate) fn repair(input: &[u8]) {
     });
 }
 
-fn with_damage(input: &[u8], test: impl AsyncFnOnce(&Specimen)) {
-    let Some((&choice, edits)) = input.split_first() else { return };
+fn with_damage<T>(input: &[u8], test: impl AsyncFnOnce(&Specimen) -> T) -> Option<T> {
+    let (&choice, edits) = input.split_first()?;
     let image = if choice % 4 == 0 { Image::crashed() } else { Image::unmounted() };
     Specimen::with(image, choice.into(), async |specimen| {
         set_time_limit(TIME_LIMIT);
         damage::apply(specimen, edits);
-        test(specimen).await;
-    });
+        Some(test(specimen).await)
+    })
 }
