@@ -13,6 +13,9 @@ const EDITS_MAX: usize = 32;
 /// What lies before this in a metadata block only says which block it is.
 const HEADER_BYTES: usize = 56;
 
+/// The upper half of an edit's action that turns it on the control sector of a slot that is yet to be added.
+const SPARE: u8 = 0xe;
+
 /// A structure with a checksum of its own.
 #[derive(Clone, Copy)]
 struct Place {
@@ -40,7 +43,7 @@ pub(crate) fn apply(specimen: &Specimen, input: &[u8]) {
         class[usize::from(number) % class.len()]
     };
     for &[class, number, action, at_low, at_high, a, b, c] in input.as_chunks().0.iter().take(EDITS_MAX) {
-        let place = pick(class, number);
+        let place = if action / 16 == SPARE { spare_control(specimen, number) } else { pick(class, number) };
         let mut bytes = place.read(specimen);
         let old = bytes.clone();
         let at = aim(&bytes, place.seal, u16::from_le_bytes([at_low, at_high]));
@@ -102,7 +105,7 @@ fn places(specimen: &Specimen) -> Vec<Vec<Place>> {
             classes.entry((Seal::Block, kind, variety)).or_default().push(place);
         } else if let Some(seal) = seal_of_sectors(superblock, addr) {
             let sectors = (addr.offset()..).step_by(SECTOR_BYTES).zip(bytes.chunks(SECTOR_BYTES));
-            // The slots that the volume could grow to have are all alike, and would crowd out the others.
+            // The slots that the volume could grow to have would crowd out the others, so they have their own share.
             let spare =
                 superblock.control_offset(Slot(superblock.slots))..superblock.heartbeat_offset(Slot(0));
             let used =
@@ -114,6 +117,12 @@ fn places(specimen: &Specimen) -> Vec<Vec<Place>> {
         }
     }
     classes.into_values().collect()
+}
+
+fn spare_control(specimen: &Specimen, number: u8) -> Place {
+    let superblock = specimen.superblock();
+    let slot = Slot(superblock.slots + u16::from(number) % (superblock.slots_max - superblock.slots));
+    Place { offset: superblock.control_offset(slot), seal: Seal::SectorEnd }
 }
 
 /// `None` for a file's data.
