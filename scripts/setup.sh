@@ -45,7 +45,10 @@ need_rust() {
     if ! printf '%s\n' "$wanted" "${found:-0}" | sort --check=quiet --version-sort; then
         if ! command -v rustup >/dev/null; then
             need_packages ca-certificates curl
-            curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none
+            curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none || {
+                echo "Cannot download Rust. Install version $wanted or later (https://rustup.rs), and run this again." >&2
+                exit 1
+            }
         fi
         export RUSTUP_TOOLCHAIN=$wanted
         hash -r

@@ -23,8 +23,8 @@ pub struct DiskArgs {
 impl DiskArgs {
     /// How to log in.
     pub fn options(&self) -> anyhow::Result<Options> {
-        let read =
-            |file: &PathBuf| Chap::from_file(file).with_context(|| format!("cannot use {}", file.display()));
+        let advice = |file: &PathBuf| format!("cannot use {}; check --chap-file", file.display());
+        let read = |file| Chap::from_file(PathBuf::as_path(file)).with_context(|| advice(file));
         let chap = self.chap_file.as_ref().map(read).transpose()?;
         let initiator_name = self.initiator_name.clone().unwrap_or(Options::default().initiator_name);
         Ok(Options { initiator_name, chap, source: None })
@@ -41,4 +41,9 @@ impl DiskArgs {
         let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await?)?;
         Ok((disk, superblock))
     }
+}
+
+/// Whether `argument` is a URL with a login in it, as other initiators take.
+pub fn has_login(argument: &str) -> bool {
+    argument.strip_prefix("iscsi://").is_some_and(|rest| rest.contains('@'))
 }

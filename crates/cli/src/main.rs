@@ -23,9 +23,16 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
+const EXAMPLES: &str = "\
+Examples:
+  allmend up --dir /tmp/farm                    # try it: a disk and three nodes on this machine
+  allmend mkfs iscsi://san1:3260                # once
+  allmend mount iscsi://san1:3260 /mnt/farm     # on every node
+  allmend top iscsi://san1:3260                 # from anywhere";
+
 /// A cluster file system for peers that share one disk.
 #[derive(Parser)]
-#[command(name = "allmend", version)]
+#[command(name = "allmend", version, after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -76,6 +83,11 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .with_writer(std::io::stderr)
         .init();
+    // Before any parser sees it, since they repeat what they refuse, and that may end up in a log.
+    if std::env::args_os().any(|argument| connect::has_login(&argument.to_string_lossy())) {
+        let advice = "a URL must not hold a user or a secret; put USER:SECRET in a file, and give it with --chap-file\n";
+        refuse(&clap::Error::raw(clap::error::ErrorKind::InvalidValue, advice));
+    }
     if mount_helper::is_called() {
         return mount_helper::main();
     }

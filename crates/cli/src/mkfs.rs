@@ -13,7 +13,7 @@ Examples:
   allmend mkfs iscsi://127.0.0.1:3260
   allmend mkfs iscsi://san1:3260/iqn.2026-01.com.example:farm/0 --slots 256 --chap-file /etc/allmend/chap";
 
-/// Make a volume on a shared disk.
+/// Make a volume on a shared disk. Its top directory belongs to whoever runs this.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -35,7 +35,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let plan = Plan { slots: args.slots, journal_bytes: args.journal_size };
     let superblock = allmend_env::block_on(async {
         let disk = args.disk.connect().await?;
-        allmend_fs::mkfs(&disk, plan, args.force).await.with_context(|| format!("cannot format {url}"))
+        allmend_fs::mkfs_for(&disk, plan, args.force, caller())
+            .await
+            .with_context(|| format!("cannot format {url}"))
     })?;
     let shown = |blocks: u64| size::show(blocks * BLOCK_BYTES as u64);
     println!(
@@ -47,4 +49,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     println!("Mount it on each node with: allmend mount {url} DIR");
     Ok(ExitCode::SUCCESS)
+}
+
+/// The user and group of this process. A user's own mount admits nobody else, not even root to `chown` it.
+pub fn caller() -> (u32, u32) {
+    (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw())
 }

@@ -1,5 +1,6 @@
 //! `allmend mount`: runs one node.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -10,8 +11,9 @@ use allmend_fs::{Config, Fs};
 use allmend_fuse::{Ending, Session};
 use allmend_monitor::Reporter;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
+use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
@@ -82,6 +84,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
+    ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     prepare(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     allmend_env::block_on(args.serve())?;
@@ -92,10 +95,27 @@ fn prepare(dir: &Path) -> Result<()> {
     if allmend_fuse::clear_dead(dir).context("a dead mount is in the way; remove it with `umount -l`")? {
         tracing::info!("cleared a dead mount from {}", dir.display());
     }
-    ensure!(dir.is_dir(), "there is no such directory; make it first");
+    match dir.metadata() {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            bail!("it is another user's directory or mount; choose one of your own")
+        }
+        found => ensure!(found.is_ok_and(|it| it.is_dir()), "there is no such directory; make it first"),
+    }
     let attributes = rustix::fs::statx(CWD, dir, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
     if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
         bail!("a running mount is there already; unmount it, or choose another directory");
+    }
+    // Found now, these spare the cluster a node that joins only to leave.
+    ensure!(
+        rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
+        "you may not write to it; choose a directory of your own, or use sudo"
+    );
+    match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
+        Err(Errno::NOENT) => {
+            bail!("there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse")
+        }
+        Err(Errno::ACCESS) => bail!("you may not use /dev/fuse; use sudo, or give it mode 666 as is usual"),
+        _ => {}
     }
     Ok(())
 }
@@ -131,7 +151,7 @@ impl Args {
             Err(error) => {
                 fs.unmount().await?;
                 return Err(error)
-                    .with_context(|| format!("cannot mount on {dir}; check that /dev/fuse can be used"));
+                    .with_context(|| format!("cannot mount on {dir}; that takes root (in a container, --cap-add SYS_ADMIN) or the package fuse3"));
             }
         };
         let reporter = Reporter::start(&fs, session.stats_reader());

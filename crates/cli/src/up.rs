@@ -17,7 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::mount::quit_signal;
-use crate::size;
+use crate::{mkfs, size};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -140,7 +140,7 @@ impl Farm {
                 let usual = allmend_format::Superblock::plan(disk.capacity_bytes(), plan, || 0)?.slots;
                 // A killed node's successor needs a slot while the old one is being recovered.
                 plan.slots = slots.or(Some(usual.max(nodes + 2).min(allmend_format::SLOTS_MAX)));
-                allmend_fs::mkfs(&disk, plan, false).await?.slots
+                allmend_fs::mkfs_for(&disk, plan, false, mkfs::caller()).await?.slots
             }
             found => found?.open_slots,
         };

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use common::{Farm, Outcome, allmend, wait_until};
+use common::{Farm, Outcome, Setup, allmend, wait_until};
 
 const UNIT: &str = include_str!("../../../packaging/allmend@.service");
 const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
@@ -32,6 +32,14 @@ fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outc
         "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; ln -s {PROGRAM} /sbin/mount.fuse.allmend
         mount --fstab fstab {dir}/mnt/0; {script}"
     );
+    run_apart(farm, &script)
+}
+
+/// Runs `script` in a mount namespace of its own. There, `refused TEXT COMMAND...` expects a failure that says so.
+fn run_apart(farm: &Farm, script: &str) -> Outcome {
+    const REFUSED: &str =
+        r#"refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }"#;
+    let script = format!("{REFUSED}; {script}");
     let mut command = Command::new("unshare");
     // With a process namespace of its own too, the node cannot outlive the test.
     command.args(["--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", &script]);
@@ -73,7 +81,6 @@ fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
     // `mount` finds the helper by one name for what is in fstab, and by another for what is not.
     let script = r#"
         flags() { [ "$(findmnt -no VFS-OPTIONS mnt/0)" = "$1" ] || { findmnt mnt/0; exit 1; }; }
-        refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }
         touch empty
         for table in fstab empty; do
             remount() { mount --fstab $table -o "remount$1" "$PWD/mnt/0"; }
@@ -96,6 +103,43 @@ fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
     mount_from_fstab(&farm, &farm.url(), "allow-suid,name=render17", script).expect_success();
     assert_eq!(fs::read(other.path("frame")).unwrap(), b"pixels\n");
     farm.finish();
+}
+
+/// Runs `script` as root, where `user COMMAND...` runs as somebody else, and `/dev/fuse` is the script's to change.
+fn with_a_user(farm: &Farm, script: &str) -> Outcome {
+    let script = format!(
+        "exec 3<{PROGRAM}; mount -t tmpfs none /mnt; cd /mnt; install /proc/self/fd/3 allmend
+        mount -t tmpfs none /dev; mknod -m 666 /dev/fuse c 10 229; mknod -m 666 /dev/null c 1 3
+        user() {{ setpriv --reuid nobody --regid nogroup --clear-groups \"$@\"; }}
+        {script}"
+    );
+    run_apart(farm, &script)
+}
+
+#[test]
+fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
+    let script = "user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        refused 'one of your own' ./allmend mount $(cat farm/url) farm/mnt/0
+        user sh -ec 'echo hello >farm/mnt/0/greeting; cat farm/mnt/2/greeting'";
+    assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
+}
+
+#[test]
+fn whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched() {
+    let script = "mkdir roots; install -d -o nobody own; mount='./allmend mount iscsi://127.0.0.1:1'
+        refused 'directory of your own' user $mount roots
+        refused 'use sudo' user $mount own --suid
+        chmod 600 /dev/fuse; refused 'mode 666' user $mount own
+        rm /dev/fuse; refused 'modprobe fuse' $mount own";
+    with_a_user(&Farm::empty(Setup::default()), script).expect_success();
+}
+
+#[test]
+fn a_secret_in_the_url_is_refused_and_not_repeated() {
+    let outcome = Farm::empty(Setup::default()).run(["status", "iscsi://farm:correct-horse@127.0.0.1"]);
+    assert!(!outcome.output.contains("horse"), "{outcome:?}");
+    outcome.expect_refusal("--chap-file");
 }
 
 /// The test plays systemd's part, by the unit's own settings.
@@ -143,7 +187,7 @@ fn every_command_has_a_man_page_with_an_example_and_bash_completes_it() {
     }
     for page in fs::read_dir(manual.join("man8")).unwrap().map(|entry| entry.unwrap().path()) {
         let text = fs::read_to_string(&page).unwrap();
-        assert!(text.contains("Example") || text.contains(".SH SUBCOMMANDS"), "{page:?} has no example");
+        assert!(text.contains("Example"), "{page:?} has no example");
     }
     let complete = "set +u; source ../manual/allmend.bash; COMP_WORDS=(allmend mount --metr) COMP_CWORD=2
         _allmend allmend --metr mount; echo $COMPREPLY";

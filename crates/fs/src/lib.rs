@@ -49,7 +49,7 @@ pub use data::Handle;
 pub use error::{Error, Result, VolumeError};
 pub use grow::order_growth;
 pub use keys::Lock;
-pub use mkfs::{mkfs, read_superblock};
+pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
 pub use stats::{FsStats, Stats};
 pub use types::*;

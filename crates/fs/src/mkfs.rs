@@ -24,6 +24,16 @@ pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
 /// Makes an empty volume on `disk`, which must be able to fence and must not be in use. A volume
 /// that is there already is destroyed only if `force` is set.
 pub async fn mkfs(disk: &Disk, plan: Plan, force: bool) -> Result<Superblock, VolumeError> {
+    mkfs_for(disk, plan, force, (0, 0)).await
+}
+
+/// Like [`mkfs`], but the root directory belongs to this user and group.
+pub async fn mkfs_for(
+    disk: &Disk,
+    plan: Plan,
+    force: bool,
+    owner: (u32, u32),
+) -> Result<Superblock, VolumeError> {
     allmend_cluster::check_can_fence(disk).await?;
     let superblock = Superblock::plan(disk.capacity_bytes(), plan, env::random)?;
     match Superblock::decode(&disk.read(0, BLOCK_BYTES).await?) {
@@ -38,7 +48,7 @@ pub async fn mkfs(disk: &Disk, plan: Plan, force: bool) -> Result<Superblock, Vo
     allmend_journal::format_disk(disk, &superblock).await?;
 
     format_tables(disk, &superblock, Slot(0), GroupId(0)).await?;
-    disk.write(superblock.root().block().offset(), root(&superblock).sealed()).await?;
+    disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed()).await?;
     write_superblock(disk, &superblock).await?;
     Ok(superblock)
 }
@@ -77,12 +87,13 @@ pub(crate) async fn write_superblock(disk: &Disk, superblock: &Superblock) -> Re
     Ok(disk.write(0, superblock.encode()).await?)
 }
 
-fn root(superblock: &Superblock) -> Block {
+fn root(superblock: &Superblock, (uid, gid): (u32, u32)) -> Block {
     let (root, time) = (superblock.root(), now());
     let mut block = Block::new(BlockKind::Inode, superblock.volume, root.block(), root.into());
     let fields = block.inode_mut();
     (fields.mode, fields.links, fields.parent) =
         ((FileKind::Directory.mode_bits() | 0o755).into(), 2.into(), root);
+    (fields.uid, fields.gid) = (uid.into(), gid.into());
     (fields.born, fields.accessed, fields.modified, fields.changed) = (time, time, time, time);
     block
 }

@@ -23,6 +23,9 @@ pub enum Error {
     /// The caller asked for something that cannot be sent.
     #[error("invalid request to the disk: {0}")]
     Invalid(String),
+    /// The text does not say where a disk is.
+    #[error("`{0}` is not a disk's URL; write iscsi://HOST:PORT[/TARGET/LUN]")]
+    NotAUrl(String),
     /// The disk's answer makes no sense.
     #[error("the disk broke the protocol: {0}")]
     Protocol(String),

@@ -162,7 +162,7 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
             let url = address.and_then(|address| format!("iscsi://{address}").parse().ok());
             return url.map(Outcome::Moved).ok_or_else(|| violation("a redirection to nowhere"));
         }
-        0x0201 => "authentication failed; check the CHAP user and secret",
+        0x0201 => "authentication failed; check the CHAP user and secret, which go in --chap-file",
         0x0202 => "this initiator is not allowed; add its name to the target's access list",
         0x0203 | 0x0204 => "there is no such target; check the URL",
         0x0300..=0x03ff => "the target is out of order or out of resources; try again later",
@@ -172,7 +172,8 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
 }
 
 fn resolve(url: &Url) -> io::Result<Vec<SocketAddr>> {
-    Ok((url.host.as_str(), url.port).to_socket_addrs()?.collect())
+    let advise = |error| io::Error::other(format!("{error}; check the host's name, or give its address"));
+    Ok((url.host.as_str(), url.port).to_socket_addrs().map_err(advise)?.collect())
 }
 
 async fn connect(addresses: &[SocketAddr], source: Option<IpAddr>) -> io::Result<Stream> {

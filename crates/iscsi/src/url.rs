@@ -31,9 +31,7 @@ impl FromStr for Url {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Url, Error> {
-        parse(text).ok_or_else(|| {
-            Error::Invalid(format!("`{text}` is not a disk's URL; write iscsi://HOST:PORT[/TARGET/LUN]"))
-        })
+        parse(text).ok_or_else(|| Error::NotAUrl(text.to_owned()))
     }
 }
 

@@ -108,6 +108,9 @@ impl Peers {
         };
         // Only the first refusal is news: a firewall may refuse for a node that lives.
         if is_refused && !link.is_refused {
+            if let Failure::Version(_) = failure {
+                tracing::warn!("cannot talk to node {peer}: {failure}");
+            }
             self.refusals.borrow_mut().push(peer);
             self.refusal.notify_one();
         }

@@ -29,7 +29,9 @@ pub(super) enum Failure {
     Io(#[from] io::Error),
     #[error("it is not an Allmend node")]
     NotANode,
-    #[error("it speaks version {0} of the protocol and this node version {VERSION}")]
+    #[error(
+        "it speaks version {0} of the protocol and this node version {VERSION}; unmount everywhere, and install one release on all"
+    )]
     Version(u16),
     #[error("it does not know this volume's secret")]
     WrongSecret,
@@ -56,8 +58,13 @@ pub(super) async fn call(
 
 /// Shakes hands as the one who was called, and gives the caller.
 pub(super) async fn answer(stream: &mut Stream, volume: &Superblock, me: NodeId) -> Result<NodeId, Failure> {
-    let (theirs, peer) = read_greeting(stream).await?;
+    let greeted = read_greeting(stream).await;
     let ours = greeting(me);
+    if let Err(Failure::Version(_)) = greeted {
+        // So that the caller, too, can say what is wrong.
+        let _ = stream.write_all(&ours).await;
+    }
+    let (theirs, peer) = greeted?;
     let our_proof = proof(volume, b"answerer", &theirs, &ours).finalize().into_bytes();
     stream.write_all(&[&ours[..], &our_proof].concat()).await?;
     check_proof(stream, proof(volume, b"caller", &theirs, &ours)).await?;

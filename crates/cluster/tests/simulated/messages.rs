@@ -68,6 +68,18 @@ fn a_call_to_a_dead_node_fails_only_once_it_has_expired() {
 }
 
 #[test]
+fn a_caller_of_another_version_is_told_ours_and_nothing_more() {
+    simulate(4, async || {
+        let farm = Farm::start(4, 1).await;
+        let address = farm.control(farm.node(0).me().slot).tenant.unwrap().address;
+        let (mut stream, mut answer) = (net::connect(address, None).await.unwrap(), Vec::new());
+        stream.write_all(&[&b"AllmendP\xff\xff"[..], &[0; 22]].concat()).await.unwrap();
+        stream.read_to_end(&mut answer).await.unwrap();
+        assert!(answer.starts_with(b"AllmendP") && answer.len() == 32, "{answer:?}");
+    });
+}
+
+#[test]
 fn a_stranger_is_dropped_and_changes_nothing() {
     simulate(4, async || {
         let farm = Farm::start(4, 2).await;
