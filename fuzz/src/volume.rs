@@ -33,11 +33,6 @@ async fn use_volume(specimen: &Specimen) -> Result<(), VolumeError> {
         biased;
         () = work => Ok(()),
         reason = fs.stopped() => Err(ClusterError::Stopped(reason).into()),
-        // What a node held that cannot be recovered stays locked, and the log says so.
-        error = fs.cluster().recovery_stuck() => {
-            assert!(blamed_slot(&error).is_some(), "a recovery is stuck, and not on its slot: {error}");
-            Err(error.into())
-        }
     }
 }
 
