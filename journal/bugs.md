@@ -57,3 +57,7 @@ What it was, what found it, and why earlier tests had not.
 - **Hot directories: a dead node's create took effect after that node had been recovered.** Its request lay in the socket of a paused holder, which woke, answered a lookup with "absent", and then served the request by its old view. A holder now needs a view younger than the notice that every recovery gives; see `late-requests.md`. Found by the simulation, once in 33,000 seeds; the tests of holders killed the asker or the holder, and paused neither through the other's recovery. Test: `a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change`.
 - **Space: `ENOSPC` though a large file's name had gone.** The holder had removed the name and its answer was slow. The asker lists such a file but left it to the call, so a call-in swept past it. A call-in now waits for it. Found by the simulation, seed 21495 of d448259; it needs a full volume, a hot directory and a slow answer at once. Test: `the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_not_heard`.
 - **FUSE: a `RENAME_EXCHANGE` that raced another node's rename returned 0 and did nothing.** With an old entry for the target, the kernel looks that name up twice; the first answer made us forget the source, and the second was the source's own inode. Found by torture on 64 nodes, once in 2.75 million calls; earlier races had no exchange. Sixteen such races side by side on busy cores gave 25 wrong in 622 before the fix and none in 382 after. `an_exchange_that_races_a_rename_never_succeeds_without_happening` has that shape, but passes without the fix too: a test that aims at the gap between the two lookups is still wanted.
+- **`allmend up`: an ordinary user could not write to the new volume,** whose top directory was root's, and a user's mount does not admit root to change that. Found by following the README as a new user; every test ran as root. Test: `an_ordinary_user_can_write_to_the_volume_that_up_made`.
+- **`mount.allmend`: a node that was mounted by hand was ended at shutdown before the jobs that used it,** since systemd counted it to the login or service that ran `mount`. It now gets a scope, ordered between the mount and the network. Found by the first runs under a live systemd; the earlier test only played its part. Test: `scripts/test-under-systemd`.
+- **`mount.allmend`: `suid` and `dev` in `/etc/fstab` did nothing,** because `mount` drops them before it calls a helper. They are now `allow-suid` and `allow-dev`. Found while adding remounts; no test had given them through `mount`. Test: `a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running`.
+- **A secret in a URL was repeated in the error,** and so in a unit's log. Found by trying a newcomer's mistakes. Test: `a_secret_in_the_url_is_refused_and_not_repeated`.

@@ -119,7 +119,7 @@ impl Args {
             format!("/var/log/allmend/{}.log", dir.to_string_lossy().trim_matches('/').replace('/', "-"))
                 .into()
         });
-        start(command, &log)
+        start(in_own_scope(&command, &dir).unwrap_or(command), &log)
     }
 
     fn remount(&self) -> Result<()> {
@@ -172,6 +172,30 @@ impl Args {
 
 fn is_named(flag: &clap::Arg, name: &str) -> bool {
     flag.get_long() == Some(name) || flag.get_all_aliases().is_some_and(|aliases| aliases.contains(&name))
+}
+
+/// Under systemd, a node that was mounted by hand would be ended with the login or the service that ran `mount`,
+/// while jobs still use it. This runs it in a unit of its own, which is stopped after the mount and before the
+/// network. `None` without systemd, or if it is systemd that is mounting, which sees to all that.
+fn in_own_scope(node: &Command, dir: &Path) -> Option<Command> {
+    let is_ours_to_ask = rustix::process::geteuid().is_root()
+        && fs::read_to_string("/proc/1/comm").ok()? == "systemd\n"
+        && Path::new("/run/systemd/system").is_dir();
+    if !is_ours_to_ask || fs::read_to_string("/proc/self/cgroup").ok()?.contains(".mount\n") {
+        return None;
+    }
+    let mount = Command::new("systemd-escape").args(["--path", "--suffix=mount"]).arg(dir).output().ok()?;
+    let mut command = Command::new("systemd-run");
+    command.args([
+        "--scope",
+        "--quiet",
+        "--collect",
+        "--property=After=network-online.target network.target",
+    ]);
+    command.arg(format!("--property=Before={}", String::from_utf8(mount.stdout).ok()?.trim_end()));
+    command.arg(format!("--description=Allmend node for {}", dir.display()));
+    command.arg("--").arg(node.get_program()).args(node.get_args());
+    Some(command)
 }
 
 fn start(mut command: Command, log: &Path) -> Result<()> {
