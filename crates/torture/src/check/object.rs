@@ -186,6 +186,8 @@ fn explain(culprit: &Op, ops: &[&Op], states: &[State], timeline: &Timeline) -> 
     shown.extend(earlier().filter(|op| op.changes() && op.end < culprit.start).take(3));
     shown.extend(earlier().filter(|op| !op.changes() && op.end < culprit.end).take(2));
     shown.extend(earlier().find(wrote_the_answer));
+    let disagreed = |op: &&Op| !op.changes() && op.end < culprit.start && op.answer != culprit.answer;
+    shown.extend(earlier().filter(disagreed).max_by_key(|op| op.end));
     shown.sort_by_key(|op| (op.start, op.end));
     shown.dedup_by(|a, b| std::ptr::eq(*a, *b));
 
