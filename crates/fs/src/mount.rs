@@ -134,6 +134,8 @@ impl Fs {
         self.serve_call_ins();
         self.life.tasks.borrow_mut().extend([
             env::spawn(self.clone().tend_pool()),
+            env::spawn(self.clone().feed_waiters()),
+            env::spawn(self.clone().lead_call_ins()),
             env::spawn(self.clone().sweep_orphans()),
             env::spawn(self.clone().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Fs;
 
-/// Return your spare space.
+/// Free what you can. What space have you, and what do you want?
 pub const CALL_IN: Channel = Channel(16);
 
 /// How much have you used?
@@ -48,6 +48,9 @@ pub const GROWN: Channel = Channel(40);
 
 /// From a visitor: grow the volume.
 pub const GROW: Channel = Channel(41);
+
+/// This is your share of the space that was called in.
+pub const RATION: Channel = Channel(42);
 
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.

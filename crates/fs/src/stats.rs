@@ -11,7 +11,7 @@ pub(crate) struct Counters {
     pub transactions: Cell<u64>,
     /// Transactions that moved space between the pool and a group.
     pub trades: Cell<u64>,
-    /// Calls that the groups had too little for, and times that every node was asked for its spare space.
+    /// Times that the groups had too little for the calls here, and rounds of calling in that this node led.
     pub call_ins: Cell<u64>,
     pub call_in_rounds: Cell<u64>,
     /// Times that this node became a directory's holder, and what it did for others as one.

@@ -8,11 +8,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use allmend_cluster::{Standing, View};
 use allmend_env::failpoint;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, Extent, GroupId};
 use allmend_journal::Change;
 use allmend_locks::{Guard, Mode};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Claim;
 use crate::{Error, Fs, Lock, Result};
@@ -23,6 +25,9 @@ const SCAN_GROUPS: u32 = 64;
 /// How many extents change hands in one transaction. Each may touch a bitmap and three ledger pages.
 const TRADE_EXTENTS: usize = 20;
 
+/// With how many groups a node trades side by side.
+const TRADES_AT_ONCE: usize = 16;
+
 const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a pool");
 
 /// What to do about a lock that is in use, or held by a node that may be dead.
@@ -30,6 +35,8 @@ const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a 
 pub(super) enum Busy {
     Skip,
     Wait,
+    /// Wait, but only while every member is well.
+    WaitForLiving,
 }
 
 /// A group that this node may change.
@@ -41,34 +48,57 @@ struct Group {
 
 impl Fs {
     pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
-        Ok(match busy {
-            Busy::Skip => self.locks.try_lock(lock.key(), Mode::Exclusive).await?,
-            Busy::Wait => Some(self.locks.lock(lock.key(), Mode::Exclusive).await?),
-        })
+        let (wait, mut views) = (self.locks.lock(lock.key(), Mode::Exclusive), self.cluster.views());
+        match busy {
+            Busy::Skip => drop(wait),
+            Busy::Wait => return Ok(Some(wait.await?)),
+            Busy::WaitForLiving => tokio::select! {
+                biased;
+                _ = views.wait_for(|view| is_stalled(view)) => {}
+                guard = wait => return Ok(Some(guard?)),
+            },
+        }
+        Ok(self.locks.try_lock(lock.key(), Mode::Exclusive).await?)
     }
 
     /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
-    /// group has been tried.
-    pub(super) async fn borrow(&self, busy: Busy, wanted: impl Fn() -> u64) -> Result<()> {
+    /// group that is to be had at once has been tried.
+    pub(super) async fn borrow(&self, wanted: impl Fn() -> u64) -> Result<()> {
         let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
-        let batches = |range: Range<u32>| {
-            range
-                .clone()
-                .step_by(SCAN_GROUPS as usize)
-                .map(move |start| start..range.end.min(start + SCAN_GROUPS))
-        };
         for batch in batches(first..groups).chain(batches(0..first)).take_while(|_| wanted() > 0) {
             for id in self.groups_with_room(batch).await?.into_iter().take_while(|_| wanted() > 0) {
-                let Some(mut group) = self.lock_group(id, busy).await? else { continue };
-                while let blocks @ 1.. = wanted()
-                    && or_skip(self.borrow_once(&mut group, blocks).await)? == Some(true)
-                {
-                    self.pool.home_group.set(id);
-                }
-                self.close_group(group).await?;
+                self.borrow_from(id, Busy::Skip, |_| wanted()).await?;
             }
         }
         Ok(())
+    }
+
+    /// Moves so many blocks from each of these groups to the pool, and calls `arrived` whenever some have.
+    pub(super) async fn borrow_lots(&self, lots: &[(GroupId, u64)], arrived: impl Fn()) -> Result<()> {
+        let lots = lots.iter().filter(|(id, _)| id.0 < self.superblock.open_groups);
+        let arrived = &arrived;
+        let trades = lots.map(|&(id, blocks)| {
+            self.borrow_from(id, Busy::WaitForLiving, move |taken| {
+                arrived();
+                blocks.saturating_sub(taken)
+            })
+        });
+        side_by_side(trades).await.map(drop)
+    }
+
+    /// `wanted` is told how many blocks have come so far, which is also the result.
+    async fn borrow_from(&self, id: GroupId, busy: Busy, wanted: impl Fn(u64) -> u64) -> Result<u64> {
+        let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
+        let mut taken = 0;
+        while let blocks @ 1.. = wanted(taken) {
+            let Some(blocks @ 1..) = self.or_skip(id, self.borrow_once(&mut group, blocks).await)? else {
+                break;
+            };
+            taken += blocks;
+            self.pool.home_group.set(id);
+        }
+        self.close_group(group).await?;
+        Ok(taken)
     }
 
     /// Returns what is still spare of `extents` to their groups, and says how many blocks that was.
@@ -82,38 +112,74 @@ impl Fs {
                 bitmaps.map(|index| (index, self.superblock.bitmap_space(id, index).intersect(extent)));
             by_group.entry(id).or_default().extend(pieces);
         }
+        side_by_side(by_group.into_iter().map(|(id, pieces)| self.give_back_to(id, busy, pieces))).await
+    }
+
+    async fn give_back_to(&self, id: GroupId, busy: Busy, mut pieces: Vec<(usize, Extent)>) -> Result<u64> {
+        let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
+        pieces.sort_unstable();
         let mut blocks = 0;
-        for (id, mut pieces) in by_group {
-            let Some(mut group) = self.lock_group(id, busy).await? else { continue };
-            pieces.sort_unstable();
-            for pieces in pieces.chunks(TRADE_EXTENTS) {
-                blocks += or_skip(self.give_back_once(&mut group, pieces).await)?.unwrap_or(0);
-            }
-            self.close_group(group).await?;
+        for pieces in pieces.chunks(TRADE_EXTENTS) {
+            blocks += self.or_skip(id, self.give_back_once(&mut group, pieces).await)?.unwrap_or(0);
         }
+        self.close_group(group).await?;
         Ok(blocks)
     }
 
-    /// Those of `groups` whose headers, read without a lock, show room. The emptiest come first.
-    async fn groups_with_room(&self, groups: Range<u32>) -> Result<Vec<GroupId>> {
-        let start = self.superblock.group_header(GroupId(groups.start));
-        let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
+    /// Every group that has room, and how much.
+    pub(super) async fn free_in_groups(&self) -> Result<Vec<(GroupId, u64)>> {
+        let batches = stream::iter(batches(0..self.superblock.open_groups)).map(|it| self.read_headers(it));
+        let headers: Vec<_> = batches.buffered(TRADES_AT_ONCE).try_concat().await?;
         let mut found = Vec::new();
-        for (id, bytes) in groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)) {
-            let space = self.superblock.group_space(id).blocks;
-            // A header that does not verify is probably being written, so it is worth a proper look.
-            let header = Block::verify(bytes, self.superblock.volume, self.superblock.group_header(id));
-            let free = header.map_or(1, |header| space.saturating_sub(header.group().taken_blocks()));
+        for (id, mut free) in headers {
+            if free.is_none() {
+                free = self.lock_group(id, Busy::Wait).await?.map(|group| self.free_in(id, &group.header));
+            }
+            found.extend(free.filter(|free| *free > 0).map(|free| (id, free)));
+        }
+        Ok(found)
+    }
+
+    /// Those of `groups` whose headers show room. The emptiest come first.
+    async fn groups_with_room(&self, groups: Range<u32>) -> Result<Vec<GroupId>> {
+        let mut found = Vec::new();
+        for (id, free) in self.read_headers(groups).await? {
+            let (free, space) = (free.unwrap_or(1), self.superblock.group_space(id).blocks);
             found.extend((free > 0).then_some((Reverse(eighths(free, space)), id)));
         }
         found.sort_unstable();
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
 
+    /// What is free in each of `groups`, read without a lock. A header that does not verify is probably
+    /// being written, so it is worth a proper look.
+    async fn read_headers(&self, groups: Range<u32>) -> Result<Vec<(GroupId, Option<u64>)>> {
+        let start = self.superblock.group_header(GroupId(groups.start));
+        let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
+        let headers = groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)).map(|(id, bytes)| {
+            let header = Block::verify(bytes, self.superblock.volume, self.superblock.group_header(id));
+            (id, header.ok().map(|header| self.free_in(id, &header)))
+        });
+        Ok(headers.collect())
+    }
+
+    fn free_in(&self, id: GroupId, header: &Block) -> u64 {
+        self.superblock.group_space(id).blocks.saturating_sub(header.group().taken_blocks())
+    }
+
     async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
         let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
         let header = self.read_block(self.superblock.group_header(id), BlockKind::Group, id.into()).await;
-        Ok(or_skip(header)?.map(|header| Group { id, header, _guard: guard }))
+        Ok(self.or_skip(id, header)?.map(|header| Group { id, header, _guard: guard }))
+    }
+
+    /// A corrupt group has been logged, and the other groups still serve.
+    fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
+        if let Err(Error::Corrupt { .. }) = result {
+            self.pool.damaged_groups.borrow_mut().insert(id);
+            return Ok(None);
+        }
+        result.map(Some)
     }
 
     /// Sends the header home, where other nodes look for room.
@@ -121,8 +187,8 @@ impl Fs {
         Ok(self.journal.release(group.id.into()).await?)
     }
 
-    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs. False if it has none.
-    async fn borrow_once(&self, group: &mut Group, blocks: u64) -> Result<bool> {
+    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs, and says how many.
+    async fn borrow_once(&self, group: &mut Group, blocks: u64) -> Result<u64> {
         let free_in = |index: &usize| {
             let space = self.superblock.bitmap_space(group.id, *index).blocks;
             space.saturating_sub(group.header.group().taken[*index].get().into())
@@ -130,7 +196,7 @@ impl Fs {
         let with_room = (0..self.superblock.bitmaps_per_group()).filter(|index| free_in(index) > 0);
         let Some(index) = with_room.min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
         else {
-            return Ok(false);
+            return Ok(0);
         };
         let space = self.superblock.bitmap_space(group.id, index);
         let mut bitmap = self.read_bitmap(group, index).await?;
@@ -147,6 +213,10 @@ impl Fs {
         failpoint("fs.borrow.before_commit").await;
         let room = self.journal.room().await?;
         let mut ledger = self.ledger.borrow_mut();
+        // Many waiters at once can want more crumbs than a ledger has cells for. The first will soon have used theirs.
+        if ledger.extents() > ledger.capacity() / 8 * 5 {
+            return Ok(0);
+        }
         if extents.iter().any(|extent| ledger.overlaps(*extent)) {
             return Err(Error::corrupt(bitmap.addr(), OFFERED_TWICE));
         }
@@ -161,7 +231,7 @@ impl Fs {
         ledger.drain_changes(&mut changes);
         self.journal.append(room, changes);
         self.counters.trades.update(|count| count + 1);
-        Ok(true)
+        Ok(blocks - left)
     }
 
     async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {
@@ -220,6 +290,20 @@ impl Fs {
     }
 }
 
+/// Whether some member may be holding locks that it will be slow to give up.
+pub(super) fn is_stalled(view: &View) -> bool {
+    view.members.iter().any(|member| member.standing != Standing::Active)
+}
+
+fn batches(groups: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    groups.clone().step_by(SCAN_GROUPS as usize).map(move |start| start..groups.end.min(start + SCAN_GROUPS))
+}
+
+/// Adds up the blocks of `trades`. A failure cuts none of the others short.
+async fn side_by_side(trades: impl Iterator<Item = impl Future<Output = Result<u64>>>) -> Result<u64> {
+    stream::iter(trades).buffer_unordered(TRADES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
+}
+
 /// Rounds how empty something is, so that a node stays where it is until elsewhere is much better.
 fn eighths(free: u64, of: u64) -> u64 {
     (free * 8).div_ceil(of)
@@ -232,12 +316,4 @@ fn bits(space: Extent, extent: Extent) -> Range<u64> {
 fn rewritten(block: &mut Block) -> Change {
     block.set_version(block.version().wrapping_add(1));
     Change::Write(block.clone())
-}
-
-/// A corrupt group has been logged, and the other groups still serve.
-fn or_skip<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(Error::Corrupt { .. }) => Ok(None),
-        other => other.map(Some),
-    }
 }

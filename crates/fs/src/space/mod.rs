@@ -7,15 +7,17 @@
 //! its pool near a target size, and *adopts* the ledgers of slots that nobody owns.
 
 mod adopt;
+mod call_in;
 mod extent_set;
 mod groups;
 mod ledger;
 mod orphan;
 mod pool;
+mod ration;
 mod shortage;
 mod tend;
 mod usage;
-mod verdict;
+mod waiters;
 
 pub(crate) use ledger::Ledger;
 pub(crate) use orphan::Orphans;

@@ -6,6 +6,7 @@
 //! None of this is on the disk, so a crash leaves it all simply free.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use allmend_env::Instant;
@@ -13,7 +14,7 @@ use allmend_format::{BlockAddr, Extent, GroupId, Owner};
 use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
-use super::verdict::Verdicts;
+use super::waiters::Waiters;
 use crate::{Error, Result};
 
 /// A request of at least this many blocks should not have to be met in pieces.
@@ -33,15 +34,19 @@ pub(crate) struct Pool {
     pub(super) target_blocks: u64,
     /// Until when it is not refilled ahead of need, because space is short.
     pub(super) frugal_until: Cell<Instant>,
-    /// Cloned by each call that is filling the pool for itself. What it has brought so far is no surplus.
-    pub(super) gatherers: Rc<()>,
+    /// Until when the groups are not searched at all, because what they have is being rationed.
+    pub(super) scarce_until: Cell<Instant>,
+    /// Held while blocks are gathered for the waiters. Those that have come so far are reserved meanwhile.
+    pub(super) gathering: Mutex<()>,
+    /// Groups that were found corrupt. What their headers offer may not be there to be had.
+    pub(super) damaged_groups: RefCell<BTreeSet<GroupId>>,
     /// Where the search for a group with room starts.
     pub(super) home_group: Cell<GroupId>,
     /// Set when a long request had to be split.
     pub(super) lacks_runs: Cell<bool>,
     /// Signalled when the pool may want tending.
     pub(super) stirred: Notify,
-    pub(super) verdicts: Verdicts,
+    pub(super) waiters: Waiters,
 }
 
 /// Blocks in quarantine.
@@ -62,11 +67,13 @@ impl Pool {
             tending: Mutex::new(()),
             target_blocks,
             frugal_until: Cell::new(Instant::ZERO),
-            gatherers: Rc::new(()),
+            scarce_until: Cell::new(Instant::ZERO),
+            gathering: Mutex::new(()),
+            damaged_groups: RefCell::default(),
             home_group: Cell::new(home_group),
             lacks_runs: Cell::new(false),
             stirred: Notify::new(),
-            verdicts: Verdicts::default(),
+            waiters: Waiters::default(),
         })
     }
 
@@ -160,6 +167,18 @@ impl Reservation {
         }
         self.resize(self.blocks.get() + more);
         Ok(())
+    }
+
+    /// Brings it as near to `blocks` as the pool allows.
+    pub(super) fn approach(&self, blocks: u64) {
+        self.resize(blocks.min(self.blocks.get() + self.pool.spare_blocks()));
+    }
+
+    /// Makes a reservation of their own of `blocks`, which this must have.
+    pub(super) fn split_off(&self, blocks: u64) -> Self {
+        let part = Self::empty(&self.pool);
+        self.transfer(blocks, &part);
+        part
     }
 
     /// Moves `blocks`, which this must have, to `other`.

@@ -38,9 +38,7 @@ impl Fs {
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         let is_bloated = || pool.spare_blocks() > 2 * target || pool.fragments() > FRAGMENTS_MAX;
         if is_bloated() {
-            if Rc::strong_count(&pool.gatherers) == 1 {
-                self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
-            }
+            self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
             if is_bloated() {
                 pool.stirred.notify_one();
             }
@@ -49,7 +47,7 @@ impl Fs {
             let goal = pool.spare_blocks() + target;
             let is_content = || env::now() < pool.frugal_until.get() || pool.fragments() > FRAGMENTS_MAX;
             let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
-            self.borrow(Busy::Skip, wanted).await?;
+            self.borrow(wanted).await?;
             if wanted() > 0 {
                 pool.frugal_until.set(env::now() + BARREN);
             }

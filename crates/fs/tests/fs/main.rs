@@ -2,6 +2,7 @@
 
 mod advisory;
 mod contents;
+mod famine;
 mod growth;
 mod hindsight;
 mod holders;

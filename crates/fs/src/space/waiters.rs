@@ -1,0 +1,110 @@
+//! The calls on this node that wait for space.
+//!
+//! A waiter holds no lock and no blocks, so nobody is kept waiting by it. It is given all that it wants at
+//! once, or an error.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use tokio::sync::{Notify, oneshot};
+
+use super::Reservation;
+use super::ration::{Share, Ticket, Want};
+use crate::{Error, Result};
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    /// Oldest first.
+    queue: RefCell<BTreeMap<Ticket, Waiter>>,
+    tickets_issued: Cell<u64>,
+    /// Those below this were left over by a search of their own node's.
+    starving_below: Cell<Ticket>,
+    /// Signalled when one comes.
+    pub came: Notify,
+    /// Signalled when some are left that the groups had too little for.
+    pub starving: Notify,
+}
+
+struct Waiter {
+    want: Want,
+    answer: oneshot::Sender<Result<Reservation>>,
+}
+
+impl Waiters {
+    pub fn join(&self, blocks: u64) -> oneshot::Receiver<Result<Reservation>> {
+        let ticket = self.next_ticket();
+        self.tickets_issued.update(|count| count + 1);
+        let (answer, answered) = oneshot::channel();
+        let want = Want { ticket, blocks, rounds: 0, was_short: false };
+        self.queue.borrow_mut().insert(ticket, Waiter { want, answer });
+        self.came.notify_one();
+        answered
+    }
+
+    /// Whoever waits now has a lower one.
+    pub fn next_ticket(&self) -> Ticket {
+        Ticket(self.tickets_issued.get())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.borrow().is_empty()
+    }
+
+    /// Notes that a search for those below `ticket` has ended. True if it has left some waiting.
+    pub fn searched_below(&self, ticket: Ticket) -> bool {
+        self.starving_below.set(ticket);
+        self.any_starving()
+    }
+
+    pub fn any_starving(&self) -> bool {
+        self.queue.borrow().first_key_value().is_some_and(|(ticket, _)| *ticket < self.starving_below.get())
+    }
+
+    pub fn wants(&self) -> Vec<Want> {
+        self.queue.borrow().values().map(|waiter| waiter.want).collect()
+    }
+
+    /// Answers those of the `chosen` that `basket` and the pool have enough for, and says how many more blocks
+    /// the rest need. What the pool has towards that is put in the basket, out of the reach of other calls.
+    pub fn serve(&self, basket: &Reservation, chosen: impl Fn(Ticket) -> bool) -> u64 {
+        let mut wanted = 0;
+        for want in self.wants().into_iter().filter(|want| chosen(want.ticket)) {
+            let is_abandoned = self.queue.borrow()[&want.ticket].answer.is_closed();
+            if is_abandoned {
+                self.queue.borrow_mut().remove(&want.ticket);
+            } else if basket.ensure(want.blocks).is_ok() {
+                self.answer(want.ticket, Ok(basket.split_off(want.blocks)));
+            } else {
+                wanted += want.blocks;
+            }
+        }
+        basket.approach(wanted);
+        wanted.saturating_sub(basket.blocks())
+    }
+
+    /// Notes what a round has decided for a waiter. One that is short for the second time is refused.
+    pub fn note(&self, ticket: Ticket, share: Share) {
+        let mut queue = self.queue.borrow_mut();
+        let Some(Waiter { want, .. }) = queue.get_mut(&ticket) else { return };
+        want.rounds = want.rounds.saturating_add(1);
+        match share {
+            Share::Granted | Share::Deferred => {}
+            Share::Unknown => want.was_short = false,
+            Share::Short if !want.was_short => want.was_short = true,
+            Share::Short => {
+                drop(queue);
+                self.answer(ticket, Err(Error::NoSpace));
+            }
+        }
+    }
+
+    pub fn fail_all(&self, error: &Error) {
+        self.wants().into_iter().for_each(|want| self.answer(want.ticket, Err(error.clone())));
+    }
+
+    fn answer(&self, ticket: Ticket, answer: Result<Reservation>) {
+        if let Some(waiter) = self.queue.borrow_mut().remove(&ticket) {
+            _ = waiter.answer.send(answer);
+        }
+    }
+}
