@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Barrier;
+
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use common::{Farm, Setup, contents, in_parallel, wait_until};
@@ -148,138 +148,6 @@ fn an_exclusive_create_has_exactly_one_winner() {
     let mut won = won.concat();
     won.sort();
     assert_eq!(won, Vec::from_iter(0..200));
-    farm.finish();
-}
-
-#[test]
-fn a_claim_by_the_same_rename_has_exactly_one_winner() {
-    const NODES: usize = 4;
-    let farm = Farm::new(NODES);
-    // The target is absent, or there already; the source is a file or a directory.
-    farm.shell("cd 0; mkdir todo taken; touch todo/{0..399} taken/{200..399}; mkdir todo/{400..599}");
-    let start = Barrier::new(NODES);
-    let won = in_parallel(NODES, |node| {
-        let claim = |frame: usize| {
-            let from = farm.path(node, format!("todo/{frame}"));
-            if frame.is_multiple_of(2) {
-                _ = from.exists();
-            }
-            start.wait();
-            fs::rename(from, farm.path(node, format!("taken/{frame}")))
-                .map(|()| frame)
-                .map_err(|error| error.kind())
-        };
-        (0..600).map(claim).filter(|claim| *claim != Err(ErrorKind::NotFound)).collect::<Vec<_>>()
-    });
-    let mut won = won.concat();
-    won.sort();
-    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
-    farm.finish();
-}
-
-#[test]
-fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
-    const NODES: usize = 4;
-    let farm = Farm::new(NODES);
-    farm.shell("cd 0; mkdir todo taken; touch todo/{0..599}");
-    let start = Barrier::new(NODES);
-    let won = in_parallel(NODES, |node| {
-        let claim = |frame: usize| {
-            let [from, to] = ["todo", "taken"].map(|dir| farm.path(node, format!("{dir}/{frame}")));
-            start.wait();
-            renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE).map(|()| frame)
-        };
-        (0..600).map(claim).filter(|claim| *claim != Err(rustix::io::Errno::NOENT)).collect::<Vec<_>>()
-    });
-    let mut won = won.concat();
-    won.sort_by_key(|claim| claim.ok());
-    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
-    farm.finish();
-}
-
-#[test]
-fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
-    let farm = Farm::new(2);
-    farm.shell("touch 0/taken");
-    let turn = Barrier::new(2);
-    let outcomes = in_parallel(2, |node| {
-        let (todo, taken) = (farm.path(node, "todo"), farm.path(node, "taken"));
-        let claim = |_| {
-            let was_seen = taken.exists();
-            turn.wait();
-            let was_put_back = node != 0 || fs::rename(&taken, &todo).is_ok();
-            turn.wait();
-            let claimed = renameat_with(CWD, &todo, CWD, &taken, RenameFlags::NOREPLACE);
-            turn.wait();
-            (was_seen && was_put_back, claimed)
-        };
-        (0..500).map(claim).collect::<Vec<_>>()
-    });
-    let (won, lost) = ((true, Ok(())), (true, Err(rustix::io::Errno::NOENT)));
-    for round in outcomes[0].iter().copied().zip(outcomes[1].iter().copied()) {
-        assert!(round == (won, lost) || round == (lost, won), "{round:?}");
-    }
-    farm.finish();
-}
-
-#[test]
-fn an_exchange_that_races_a_rename_never_succeeds_without_happening() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
-    let farm = Farm::new(2);
-    let turn = Barrier::new(2);
-    let outcomes = in_parallel(2, |node| {
-        let (a, b) = (farm.path(node, "a"), farm.path(node, "b"));
-        // Node 1 exchanges, and has known the first file under the second name.
-        let round = |_| {
-            let mut is_set_up = node == 1 || fs::write(&b, "first").is_ok();
-            turn.wait();
-            is_set_up &= b.exists();
-            turn.wait();
-            is_set_up &= node == 1 || fs::rename(&b, &a).and_then(|()| fs::write(&b, "second")).is_ok();
-            turn.wait();
-            let flags = [RenameFlags::empty(), RenameFlags::EXCHANGE][node];
-            let has_moved = renameat_with(CWD, &a, CWD, &b, flags).is_ok();
-            turn.wait();
-            let left = if node == 0 { fs::read_to_string(&b).ok() } else { None };
-            (is_set_up, has_moved, left)
-        };
-        (0..500).map(round).collect::<Vec<_>>()
-    });
-    for (renamer, exchanger) in outcomes[0].iter().zip(&outcomes[1]) {
-        assert!(renamer.0 && exchanger.0 && renamer.1);
-        assert_eq!(renamer.2.as_deref(), Some(if exchanger.1 { "second" } else { "first" }));
-    }
-    farm.finish();
-}
-
-#[test]
-fn a_directory_that_another_node_moved_can_be_moved_on() {
-    let farm = Farm::new(2);
-    farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");
-    let open = File::open(farm.path(1, "a/dir")).unwrap();
-    fs::rename(farm.path(0, "a/dir"), farm.path(0, "b/dir")).unwrap();
-    fs::rename(farm.path(1, "b/dir"), farm.path(1, "c/dir")).unwrap();
-    assert_eq!(fs::metadata(farm.path(1, "c/dir")).unwrap().ino(), open.metadata().unwrap().ino());
-
-    // And what is in it, by a path through it.
-    assert!(farm.path(1, "c/dir/inner").exists() && !farm.path(1, "c/dir/renamed").exists());
-    fs::rename(farm.path(0, "c/dir"), farm.path(0, "a/dir")).unwrap();
-    fs::rename(farm.path(1, "a/dir/inner"), farm.path(1, "a/dir/renamed")).unwrap();
-    let exists = |name| rustix::fs::statat(&open, name, rustix::fs::AtFlags::empty()).is_ok();
-    assert!(exists("renamed") && !exists("inner"));
-    drop(open);
-    farm.finish();
-}
-
-#[test]
-fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
-    let farm = Farm::new(1);
-    farm.shell("cd 0; touch new replaced; ln replaced other");
-    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 2);
-    fs::rename(farm.path(0, "new"), farm.path(0, "replaced")).unwrap();
-    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 1);
     farm.finish();
 }
 

@@ -32,16 +32,19 @@ impl Fs {
 
     /// The attributes of `file`, and its lock unless they came from a directory's holder.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
+        let access = self.accesses.get(file);
         let locked = match self.consult(file, &Stat).await? {
             Consulted::Here(locked) => locked,
             Consulted::There(bytes) => match Inode::ref_from_bytes(&bytes) {
                 Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => {
-                    return Ok((fleeting_attr(file, fields), None));
+                    let attr = fleeting_attr(file, fields);
+                    self.heard_from_holder(access, attr);
+                    return Ok((attr, None));
                 }
                 _ => Box::pin(self.shared(file)).await?,
             },
         };
-        if !self.journal.is_durable(locked.last_swap.get()) {
+        if !self.journal.is_durable(locked.tenure.last_swap.get()) {
             let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
             drop(locked);
             return self.await_swaps(&inode).await.map(|_| (attr, None));
@@ -55,9 +58,12 @@ impl Fs {
             self.room_to_unlink().await?;
         }
         self.with_space(async |space| {
-            let locked = match change.size {
-                Some(_) => self.growable(file).await?,
-                None => self.exclusive(file).await?,
+            let (locked, _access) = match change {
+                SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
+                SetAttr { permissions: None, uid: None, gid: None, drop_privileges: false, .. } => {
+                    (self.exclusive(file).await?, None)
+                }
+                _ => self.exclusive_access(file).await?,
             };
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;

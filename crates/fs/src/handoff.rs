@@ -27,8 +27,15 @@ impl Holder for Fs {
             let lock = Lock::from_key(key)?;
             let inode = match lock {
                 Lock::File(file) => self.inodes.borrow().get(&file).cloned(),
+                Lock::Access(inode) => {
+                    if let Some((dir, kernel)) = self.accesses.forget(inode).zip(self.kernel_cache()) {
+                        kernel.recall(dir).await;
+                    }
+                    None
+                }
                 _ => None,
             };
+            inode.iter().for_each(|inode| inode.is_private.set(false));
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;

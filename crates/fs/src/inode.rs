@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::inode::{self, FileKind, Flag, PERMISSION_BITS, Time};
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId, NodeId};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, FileId};
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 use crate::data::Buffer;
+use crate::names::Tenure;
 use crate::{Attr, Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
@@ -37,20 +38,19 @@ pub(crate) struct Inode {
     pub recent_nodes: RefCell<Vec<Block>>,
     /// The last transaction that changed it on this node.
     pub last_change: Cell<Lsn>,
-    /// The last that changed it for another node.
-    pub last_swap: Cell<Lsn>,
+
     /// The last transaction that shortened the file.
     pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
     contended_until: Instant,
     /// Set when an answer is given that may be repeated, and cleared when the kernel has forgotten those.
     pub is_cached_above: Cell<bool>,
-    /// Until when other nodes are expected to have this directory changed here, so that no answer may be.
-    pub swapped_until: Cell<Instant>,
-    /// The last node to have it changed here, the version that made, and how many it has made in a row.
-    pub swapper: Cell<Option<(NodeId, u64, u32)>>,
-    /// How many questions other nodes have asked about it since it last changed.
-    pub questions: Cell<u32>,
+    /// For a directory: what this node has done as its holder.
+    pub tenure: Tenure,
+    /// A name that this node gave it in a hot directory. Nobody can take that away without the file's lock.
+    pub given_name: RefCell<Option<(FileId, Box<[u8]>)>>,
+    /// Set while no other node has had its lock.
+    pub is_private: Cell<bool>,
     /// Set once it is known to have no file capabilities, for a write to remove.
     pub lacks_capabilities: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
@@ -67,13 +67,13 @@ impl Inode {
             buffer_gate: OnceCell::new(),
             recent_nodes: RefCell::default(),
             last_change: Cell::default(),
-            last_swap: Cell::default(),
+
             shortened: Cell::default(),
             contended_until,
             is_cached_above: Cell::new(false),
-            swapped_until: Cell::new(Instant::ZERO),
-            swapper: Cell::new(None),
-            questions: Cell::new(0),
+            tenure: Tenure::default(),
+            given_name: RefCell::default(),
+            is_private: Cell::new(false),
             lacks_capabilities: Cell::new(false),
             evicted: Cell::new(false),
         })
@@ -86,7 +86,7 @@ impl Inode {
 
     pub fn set_block(&self, block: Block) {
         self.block.replace(block);
-        self.questions.set(0);
+        self.tenure.questions.set(0);
     }
 
     /// The attributes as of the last transaction.
@@ -115,6 +115,10 @@ impl Inode {
     /// By the wall clock, which may differ from the one that stamped the change. Good for guesses only.
     pub fn unchanged_for(&self) -> Duration {
         age(self.fields().changed)
+    }
+
+    pub fn is_named(&self, dir: FileId, name: &[u8]) -> bool {
+        self.given_name.borrow().as_ref().is_some_and(|given| given.0 == dir && *given.1 == *name)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -311,8 +315,7 @@ impl Fs {
 
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
-        let swapped_until = inode.swapped_until.get();
-        if inode.evicted.get() || swapped_until != Instant::ZERO && env::now() < swapped_until {
+        if inode.evicted.get() || inode.tenure.expects_swaps() {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);
@@ -358,6 +361,7 @@ pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
         changed: fields.changed,
         born: fields.born,
         contended: true,
+        is_outline: false,
         valid_until: Instant::ZERO,
     }
 }

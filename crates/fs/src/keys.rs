@@ -17,6 +17,8 @@ use allmend_locks::Key;
 pub enum Lock {
     /// Every directory's parent: held to move a directory from one parent to another.
     Moves,
+    /// What other nodes remember of the permissions of the directory with this inode.
+    Access(BlockAddr),
     /// A file's inode, tree and data.
     File(FileId),
     /// A slot's ledger. A mounted node holds its own throughout.
@@ -35,6 +37,7 @@ impl fmt::Display for Lock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Moves => write!(f, "moving directories"),
+            Self::Access(inode) => write!(f, "the permissions of directory inode {inode}"),
             Self::Advisory(inode) => write!(f, "the advisory locks of inode {inode}"),
             Self::File(dir) if Self::is_directory(dir) => write!(f, "directory inode {dir}"),
             Self::File(file) => write!(f, "file inode {file}"),
@@ -58,7 +61,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Moves | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
+            Self::Moves | Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
         }
     }
 
@@ -70,6 +73,7 @@ impl Lock {
         };
         Some(match key.space {
             0 => Self::Moves,
+            1 => Self::Access(BlockAddr(key.id)),
             2 | 3 => Self::File(file),
             4 => Self::Ledger(Slot(key.id as u16)),
             5 => Self::Shortage,
@@ -91,6 +95,7 @@ impl Lock {
         };
         match self {
             Self::Moves => plain(0, 0),
+            Self::Access(inode) => plain(1, inode.0),
             Self::File(dir) if Self::is_directory(dir) => born(3, dir),
             Self::File(file) => born(2, file),
             Self::Ledger(slot) => plain(4, slot.0.into()),

@@ -72,6 +72,7 @@ pub struct Fs {
     buffered: data::Buffered,
     hints: names::Hints,
     holders: names::Holders,
+    accesses: names::Accesses,
     walks: names::Walks,
     advisory: advisory::Advisory,
     /// For the next file's id.

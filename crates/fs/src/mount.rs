@@ -107,6 +107,7 @@ impl Fs {
             open_files: RefCell::default(),
             buffered: Default::default(),
             hints: Default::default(),
+            accesses: Default::default(),
             holders: Default::default(),
             walks: Default::default(),
             advisory: Default::default(),

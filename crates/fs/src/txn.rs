@@ -215,6 +215,7 @@ impl Fs {
                 changes.push(Change::Create(root.clone()));
                 ledger.add_files(1);
                 let inode = Inode::new(root, Instant::ZERO);
+                inode.is_private.set(true);
                 self.inodes.borrow_mut().insert(file, inode.clone());
                 inode
             }

@@ -47,6 +47,8 @@ pub struct Attr {
     pub born: Time,
     /// Whether another node changed the file lately, so that caching its pages or names may not pay.
     pub contended: bool,
+    /// Whether only the kind, the permissions, the owner and the group are sure to be current.
+    pub is_outline: bool,
     pub valid_until: Instant,
 }
 
@@ -136,6 +138,15 @@ pub enum Rename {
     NoReplace,
     /// Swaps the two. Both must exist.
     Exchange,
+}
+
+/// The files that a rename found under its two names.
+#[derive(Clone, Copy, Debug)]
+pub struct Renamed {
+    /// What the old name stood for.
+    pub moved: FileId,
+    /// What the new one did.
+    pub other: Option<FileId>,
 }
 
 /// The attributes to change.

@@ -33,7 +33,15 @@ impl Question for GetXattr<'_> {
 impl Fs {
     /// The value of the attribute `name` of `file`.
     pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
-        self.answer(file, &GetXattr(name.into())).await?.0.ok_or(Error::NoAttribute)
+        let access = self.current_access(file).filter(|_| name == acl::ACCESS);
+        if let Some(acl) = access.as_ref().and_then(|access| access.acl.get()) {
+            return acl.clone().ok_or(Error::NoAttribute);
+        }
+        let (value, _) = self.answer(file, &GetXattr(name.into())).await?;
+        if let Some(access) = access {
+            access.acl.get_or_init(|| value.clone());
+        }
+        value.ok_or(Error::NoAttribute)
     }
 
     /// The names of the attributes of `file`.
@@ -90,8 +98,9 @@ impl Fs {
         change: impl AsyncFn(&mut Edit<'_>) -> Result<()>,
     ) -> Result<()> {
         self.with_space(async |space| {
+            let (locked, _access) = self.exclusive_access(file).await?;
             // A buffer's reservation is made for the tree as it was.
-            let locked = self.written_back(file).await?;
+            self.write_back(&locked).await?;
             let mut edit = Edit::new(self, &locked, space);
             locked.lacks_capabilities.set(false);
             change(&mut edit).await?;

@@ -106,7 +106,7 @@ async fn change_directory(fs: &Fs, Name { dir, name, file, .. }: &Name) -> Resul
     fs.unlink(*file, b"exercise").await?;
     fs.unlink(*dir, b"exercise-link").await?;
     fs.rename(*dir, name, fs.root(), b"exercise-moved", Rename::NoReplace).await?;
-    fs.rename(fs.root(), b"exercise-moved", *dir, name, Rename::NoReplace).await
+    fs.rename(fs.root(), b"exercise-moved", *dir, name, Rename::NoReplace).await.map(drop)
 }
 
 async fn change_file(fs: &Fs, file: FileId) -> Result<()> {

@@ -21,7 +21,7 @@ use super::swap::{Step, Swap};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Result};
+use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// After losing this many races, a call takes the directory's lock, under which it cannot lose.
 pub const RACES_MAX: u32 = 3;
@@ -29,15 +29,15 @@ pub const RACES_MAX: u32 = 3;
 const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Fs {
-    /// Has `change` made to `names` if another node holds `dir`. False if it is still to be made.
+    /// Has `change` made to `names` if another node holds `dir`. `None` if it is still to be made.
     /// The names are to stand for directories if `are_directories`, and else for none.
-    pub(super) async fn try_afar(
+    pub(super) async fn try_afar<T>(
         &self,
         dir: FileId,
         names: &[&[u8]],
         are_directories: bool,
-        change: impl AsyncFn() -> Result<Option<()>>,
-    ) -> Result<bool> {
+        change: impl AsyncFn() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
         names.iter().try_for_each(|name| check_name(name))?;
         for _ in 0..RACES_MAX {
             let mut guesses = names.iter().filter_map(|name| self.hints.guess(dir, name));
@@ -46,11 +46,11 @@ impl Fs {
             {
                 break;
             }
-            if Box::pin(change()).await?.is_some() {
-                return Ok(true);
+            if let Some(done) = Box::pin(change()).await? {
+                return Ok(Some(done));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     pub(super) async fn make_afar(
@@ -77,7 +77,7 @@ impl Fs {
         if !made {
             return self.resolve(dir, name).await?.0.map_or(Ok(None), |_| Err(Error::Exists));
         }
-        self.hints.note(dir, name, Some(target));
+        self.gave_name(&child, dir, name);
         let attr = Some(self.attr(&child));
         Ok(Some((Entry { file: target.file, kind: new.kind, attr, valid_until: Instant::ZERO }, child)))
     }
@@ -115,7 +115,7 @@ impl Fs {
         [from, to]: [&[u8]; 2],
         rule: Rename,
         space: &Reservation,
-    ) -> Result<Option<()>> {
+    ) -> Result<Option<Renamed>> {
         let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to], false).await?
         else {
             return Ok(None);
@@ -123,8 +123,9 @@ impl Fs {
         if rule == Rename::NoReplace && replaced.is_some() {
             return Err(Error::Exists);
         }
+        let renamed = Renamed { moved: moved.file, other: replaced.map(|replaced| replaced.file) };
         if replaced == Some(moved) {
-            return Ok(Some(()));
+            return Ok(Some(renamed));
         }
         let locked =
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
@@ -145,8 +146,13 @@ impl Fs {
         edit.fields().changed = now();
         self.commit([edit]).await?;
         self.hints.note(dir, from, None);
-        self.hints.note(dir, to, Some(moved));
-        Ok(Some(()))
+        self.gave_name(locked(moved), dir, to);
+        Ok(Some(renamed))
+    }
+
+    fn gave_name(&self, file: &Exclusive, dir: FileId, name: &[u8]) {
+        self.hints.note(dir, name, Some(Target { file: file.id, kind: file.kind() }));
+        file.given_name.replace(Some((dir, name.into())));
     }
 
     /// Swaps, and ends the doubt of the file that the last step's name was or is to be for.
@@ -190,15 +196,21 @@ impl Fs {
         let keys: Vec<_> = ids.iter().map(|file| (Lock::File(*file).key(), Mode::Exclusive)).collect();
         let guards = self.locks.lock_all(&keys).await?;
 
-        let questions = names.map(|name| Find(name.into()));
-        let asking = futures::future::try_join_all(questions.iter().map(|find| self.answer(dir, find)));
-        let Ok(answers) = timeout(PATIENCE, asking).await else {
+        let is_given = |target: &Target, name| {
+            self.inodes.borrow().get(&target.file).is_some_and(|inode| inode.is_named(dir, name))
+        };
+        // The last is always asked about, to see that the holder answers before anything is in doubt.
+        let check = async |index: usize| match guesses[index] {
+            Some(target) if index + 1 < N && is_given(&target, names[index]) => Ok(Some(target)),
+            _ => self.answer(dir, &Find(names[index].into())).await.map(|(found, _)| found),
+        };
+        let Ok(answers) = timeout(PATIENCE, futures::future::try_join_all((0..N).map(check))).await else {
             // The holder may be dead, and the files need not wait for its recovery with us.
             drop(guards);
-            return self.answer(dir, &questions[0]).await.map(|_| None);
+            return self.resolve(dir, names[0]).await.map(|_| None);
         };
         let answers = answers?;
-        let found: [_; N] = std::array::from_fn(|index| answers[index].0);
+        let found: [_; N] = std::array::from_fn(|index| answers[index]);
         names.iter().zip(found).for_each(|(name, target)| self.hints.note(dir, name, target));
         if found[0].is_none() {
             return Err(Error::NotFound);
@@ -218,6 +230,7 @@ impl Fs {
         // What is published by a rename must not be seen empty. And if the holder dies in the swap, a
         // buffer left behind these locks would hold up the write-back of all that are younger.
         for file in &files {
+            file.given_name.take();
             self.write_back(file).await?;
         }
         Ok(Some((found, files)))

@@ -9,13 +9,14 @@
 //! Nothing that it says may be cached, since no recall
 //! would come. Whoever needs the lock itself still gets it, and that ends the arrangement.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Channel;
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
@@ -38,6 +39,25 @@ const QUESTIONS_MAX: u32 = 128;
 
 /// After being sent on this often, a node insists on the lock.
 pub(super) const REDIRECTS_MAX: u32 = 8;
+
+/// What a holder keeps with a directory's inode.
+#[derive(Default)]
+pub(crate) struct Tenure {
+    /// The last transaction that changed it for another node.
+    pub last_swap: Cell<Lsn>,
+    /// Until when more of those are expected, so that no answer may be repeated.
+    pub swapped_until: Cell<Option<Instant>>,
+    /// The last node to have it changed, the version that made, and how many it has made in a row.
+    pub swapper: Cell<Option<(NodeId, u64, u32)>>,
+    /// How many questions other nodes have asked about it since it last changed.
+    pub questions: Cell<u32>,
+}
+
+impl Tenure {
+    pub fn expects_swaps(&self) -> bool {
+        self.swapped_until.get().is_some_and(|until| env::now() < until)
+    }
+}
 
 /// The holders that this node has heard of.
 pub(crate) struct Holders(RefCell<LruCache<FileId, Holder, FxBuildHasher>>);
@@ -63,6 +83,10 @@ impl Holders {
         let holder = holders.get_mut(&dir)?;
         holder.uses += 1;
         Some(holder.clone())
+    }
+
+    pub(super) fn has(&self, dir: FileId) -> bool {
+        self.0.borrow().contains_key(&dir)
     }
 
     pub(super) fn note_heritage(&self, dir: FileId, heritage: Option<Rc<Heritage>>) {
@@ -160,10 +184,10 @@ impl Fs {
     /// Waits until what other nodes had changed in `dir` is durable, and says whether that took a wait.
     /// A holder's own callers must not see it sooner than anyone else's. They wait without the lock.
     pub(crate) async fn await_swaps(&self, dir: &Inode) -> Result<bool> {
-        let is_durable = self.journal.is_durable(dir.last_swap.get());
+        let is_durable = self.journal.is_durable(dir.tenure.last_swap.get());
         if !is_durable {
             env::reached("a holder's own caller waited for a swap");
-            Box::pin(self.journal.durable(dir.last_swap.get())).await?;
+            Box::pin(self.journal.durable(dir.tenure.last_swap.get())).await?;
         }
         Ok(!is_durable)
     }
@@ -237,8 +261,11 @@ impl Fs {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
             let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
-            locked.questions.update(|questions| questions + 1);
-            if answer.is_none() || locked.unchanged_for() > LULL || locked.questions.get() > QUESTIONS_MAX {
+            locked.tenure.questions.update(|questions| questions + 1);
+            if answer.is_none()
+                || locked.unchanged_for() > LULL
+                || locked.tenure.questions.get() > QUESTIONS_MAX
+            {
                 locked.guard().set_sticky(false);
             }
             let lsn = locked.last_change.get();

@@ -16,7 +16,7 @@ use super::entries::{Target, check_name};
 use super::holder::Question;
 use crate::inode::Shared;
 use crate::tree::Tree;
-use crate::{Entry, Error, Fs, Lookup, Result, peers};
+use crate::{Entry, Error, FileKind, Fs, Lookup, Result, peers};
 
 /// How long a lookup waits for the attributes of what it found. The kernel holds the directory
 /// meanwhile, and their lock may be a dead node's.
@@ -38,7 +38,15 @@ impl Question for Find<'_> {
 impl Fs {
     /// What `name` in `dir` stands for.
     pub async fn lookup(&self, dir: FileId, name: &[u8]) -> Result<Lookup> {
+        self.lookup_for(dir, name, || false).await
+    }
+
+    /// The same. A regular file whose lock is not here is fetched to be changed, if it `is_doomed`.
+    pub async fn lookup_for(&self, dir: FileId, name: &[u8], is_doomed: impl Fn() -> bool) -> Result<Lookup> {
         check_name(name)?;
+        if let Some(entry) = self.find_given_name(dir, name) {
+            return Ok(Lookup::Found(entry));
+        }
         let mut vanished = None;
         loop {
             let (found, parent) = self.answer(dir, &Find(name.into())).await?;
@@ -50,9 +58,14 @@ impl Fs {
             };
             self.visited(dir, name);
             let version = parent.as_ref().map(|parent| parent.block().version());
-            let attr = match self.shared_at_once(target.file) {
-                Some(locked) => Some(self.attr(&locked)),
-                None => match Box::pin(env::timeout(PATIENCE, self.getattr(target.file))).await {
+            let fetch = async || match target.kind == FileKind::Regular && is_doomed() {
+                true => self.exclusive(target.file).await.map(|locked| self.attr(&locked)),
+                false => self.getattr(target.file).await,
+            };
+            let at_once = self.shared_at_once(target.file).map(|locked| self.attr(&locked));
+            let attr = match at_once.or_else(|| self.outline(target.file)) {
+                Some(attr) => Some(attr),
+                None => match Box::pin(env::timeout(PATIENCE, fetch())).await {
                     // It was deleted since the directory was read, unless it is still there.
                     Ok(Err(Error::Stale)) if vanished.replace(target) != Some(target) => continue,
                     Ok(Err(Error::Stale)) => return Err(self.diagnose(target.file).await),
@@ -68,6 +81,14 @@ impl Fs {
             let valid_until = unchanged.map_or(Instant::ZERO, |parent| self.valid_until(&parent));
             return Ok(Lookup::Found(Entry { file: target.file, kind: target.kind, attr, valid_until }));
         }
+    }
+
+    /// Answers for a name that this node gave in a directory that another holds, without asking that one.
+    fn find_given_name(&self, dir: FileId, name: &[u8]) -> Option<Entry> {
+        let Target { file, kind } = self.holders.has(dir).then(|| self.hints.guess(dir, name))??;
+        let locked = self.shared_at_once(file).filter(|locked| locked.is_named(dir, name))?;
+        env::reached("a name was answered for by its file's lock");
+        Some(Entry { file, kind, attr: Some(self.attr(&locked)), valid_until: Instant::ZERO })
     }
 
     /// The file that `name` in `dir` stands for, and how long that holds. Takes only the lock of `dir`.

@@ -4,6 +4,7 @@
 //! that it has a `holder`. The checks that the kernel has made are made again here under the locks,
 //! since another node may have been quicker.
 
+mod access;
 mod afar;
 mod ahead;
 mod entries;
@@ -16,8 +17,9 @@ mod rename;
 mod scope;
 mod swap;
 
+pub(crate) use access::Accesses;
 pub(crate) use ahead::Walks;
-pub(crate) use holder::{Consulted, Holders, Question};
+pub(crate) use holder::{Consulted, Holders, Question, Tenure};
 pub(crate) use scope::Hints;
 
 impl crate::Fs {

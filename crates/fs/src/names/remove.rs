@@ -25,7 +25,7 @@ impl Fs {
         self.walks.removed_from(dir);
         let space = Reservation::empty(&self.pool);
         let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
-        if self.try_afar(dir, &[name], is_directory, afar).await? {
+        if self.try_afar(dir, &[name], is_directory, afar).await?.is_some() {
             return Ok(());
         }
         let scope = self.lock_names([(dir, name)]).await?;

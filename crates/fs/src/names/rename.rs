@@ -14,7 +14,7 @@ use super::scope::Scope;
 use crate::inode::now;
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Error, Fs, Lock, Rename, Result};
+use crate::{Error, Fs, Lock, Rename, Renamed, Result};
 
 /// How long all other moves are kept waiting at first for a lock that may be a dead node's.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -31,16 +31,16 @@ impl Fs {
         to_dir: FileId,
         to: &[u8],
         rule: Rename,
-    ) -> Result<()> {
+    ) -> Result<Renamed> {
         let names = [(from_dir, from), (to_dir, to)];
         self.room_to_unlink().await?;
         let rename = self.with_space(async |space| {
             let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
-                && self.try_afar(from_dir, &[from, to], false, afar).await?
+                && let Some(renamed) = self.try_afar(from_dir, &[from, to], false, afar).await?
             {
-                return Ok(());
+                return Ok(renamed);
             }
             let mut scope = self.lock_names(names).await?;
             let mut _moves = None;
@@ -60,13 +60,14 @@ impl Fs {
         names: Names<'_>,
         rule: Rename,
         space: &Reservation,
-    ) -> Result<()> {
+    ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
+        let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
             (Rename::NoReplace, Some(_)) => return Err(Error::Exists),
             (Rename::Exchange, None) => return Err(Error::NotFound),
-            (_, Some(other)) if other == moved => return Ok(()),
+            (_, Some(other)) if other == moved => return Ok(renamed),
             (Rename::Replace, Some(other)) => {
                 expect_removable(scope.inode(other.file), moved.is_directory())?
             }
@@ -103,7 +104,7 @@ impl Fs {
         self.hints.note(from_dir, from, swapped);
         self.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;
-        Ok(())
+        Ok(renamed)
     }
 
     /// Locks `names` for a rename that may give a directory another parent, and refuses a loop.

@@ -100,6 +100,9 @@ impl Fs {
                 for target in scope.targets.into_iter().flatten().filter(|target| target.is_directory()) {
                     self.await_swaps(scope.inode(target.file)).await?;
                 }
+                for target in scope.targets.into_iter().flatten() {
+                    scope.inode(target.file).given_name.take();
+                }
                 return Ok(scope);
             }
             guesses = scope.targets;

@@ -176,7 +176,7 @@ impl Fs {
         match swapped {
             // This node's own kernel must forget the old entries before anyone can see the new.
             Ok(Some(lsn)) => {
-                locked.last_swap.set(lsn);
+                locked.tenure.last_swap.set(lsn);
                 self.stop_caching(&locked).await;
                 if is_monopoly(&locked, asker) {
                     locked.guard().set_sticky(false);
@@ -199,7 +199,7 @@ impl Fs {
     }
 
     async fn stop_caching(&self, dir: &Exclusive) {
-        dir.swapped_until.set(env::now() + LULL);
+        dir.tenure.swapped_until.set(Some(env::now() + LULL));
         self.recall_directory(dir).await;
     }
 
@@ -249,8 +249,8 @@ impl Fs {
 /// Counts the change that `asker` has just had made, and says whether nobody else makes any.
 fn is_monopoly(dir: &Exclusive, asker: NodeId) -> bool {
     let version = dir.block().version();
-    let run = dir.swapper.get().filter(|(last, before, _)| *last == asker && before + 1 == version);
+    let run = dir.tenure.swapper.get().filter(|(last, before, _)| *last == asker && before + 1 == version);
     let swaps = run.map_or(1, |(_, _, swaps)| swaps + 1);
-    dir.swapper.set(Some((asker, version, swaps)));
+    dir.tenure.swapper.set(Some((asker, version, swaps)));
     swaps >= MONOPOLY_SWAPS
 }

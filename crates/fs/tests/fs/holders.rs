@@ -30,8 +30,8 @@ async fn change(fs: &allmend_fs::Fs, dir: FileId, kind: usize) {
     match kind {
         0 => _ = create(fs, dir, "c").await.unwrap(),
         1 => fs.unlink(dir, b"a").await.unwrap(),
-        2 => fs.rename(dir, b"a", dir, b"c", Rename::NoReplace).await.unwrap(),
-        _ => fs.rename(dir, b"a", dir, b"b", Rename::Replace).await.unwrap(),
+        2 => _ = fs.rename(dir, b"a", dir, b"c", Rename::NoReplace).await.unwrap(),
+        _ => _ = fs.rename(dir, b"a", dir, b"b", Rename::Replace).await.unwrap(),
     }
 }
 

@@ -78,7 +78,7 @@ fn of_opposing_directory_moves_one_wins() {
                 })
             });
             let outcomes = join_all(moves).await;
-            assert!(matches!(outcomes[..], [Ok(()), Err(Error::Invalid)] | [Err(Error::Invalid), Ok(())]));
+            assert!(matches!(outcomes[..], [Ok(_), Err(Error::Invalid)] | [Err(Error::Invalid), Ok(_)]));
         }
     });
 }

@@ -7,9 +7,11 @@
 
 mod listing;
 pub mod names;
+mod news;
 pub mod nodes;
 pub mod pages;
 mod recall;
+mod renamed;
 mod shed;
 mod size;
 mod write_back;
@@ -25,7 +27,8 @@ use allmend_fs::Attr;
 use bytes::Bytes;
 
 use self::names::{Belief, LATE_START_MAX};
-use self::nodes::{Access, Directory, Named, Node, Nodes};
+use self::news::News;
+use self::nodes::{Access, Directory, Node, Nodes};
 use crate::kernel::abi;
 use crate::kernel::device::{Device, Entry};
 use crate::kernel::notifier::Notifier;
@@ -33,12 +36,17 @@ use crate::kernel::notifier::Notifier;
 /// The transfer size that `stat` recommends. Every write is a round trip, so bigger than a page.
 const PREFERRED_TRANSFER_BYTES: u32 = 128 << 10;
 
+/// How long a request or a reply is taken to be on its way. Nothing bounds it, so what rests on this
+/// narrows a race without closing it.
+const IN_TRANSIT_MAX: Duration = Duration::from_millis(10);
+
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
 pub struct Cache {
     pub device: Device,
     pub notifier: Notifier,
     pub nodes: RefCell<Nodes>,
+    pub news: News,
     pub counters: Counters,
     /// Once the file system is unmounted there is nothing left to take back.
     pub unmounted: Cell<bool>,
@@ -52,6 +60,7 @@ pub struct Cache {
 #[derive(Default)]
 pub struct Counters {
     pub attributes_expired: Cell<u64>,
+    pub checked_by_outline: Cell<u64>,
     pub names_checked: Cell<u64>,
     pub names_dropped: Cell<u64>,
     pub callers_sent_back: Cell<u64>,
@@ -69,6 +78,7 @@ impl Cache {
             device,
             notifier,
             nodes: RefCell::new(Nodes::new(root)),
+            news: News::default(),
             counters: Counters::default(),
             unmounted: Cell::new(false),
             to_sweep: RefCell::default(),
@@ -83,7 +93,10 @@ impl Cache {
         if let Some(directory) = node.directory().filter(|_| attr.contended) {
             directory.recalled.set(Some(now()));
         }
-        node.access.set(Some(Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid }));
+        let access = Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid };
+        if node.access.replace(Some(access)).map_or(node.guesses.get() > 0, |old| old != access) {
+            self.news.begin(node.inode);
+        }
         abi::Attr {
             ino: attr.file.block().0,
             size: attr.size,
@@ -107,9 +120,11 @@ impl Cache {
     /// How long the kernel may keep the attributes in a reply to `LOOKUP` or `GETATTR`. In any
     /// other it keeps none, since it would apply them even after a later invalidation.
     pub fn grant_attributes(&self, node: &Node, attr: &Attr) -> Instant {
-        if node.directory().is_none() && node.size.is_news() {
+        if self.news.is_untold(node.inode) || node.directory().is_none() && node.size.is_news() {
             return Instant::ZERO;
         }
+        // A reply without validity can still be acted on late, and put an old mode over a new one.
+        node.attributes_live.update(|is_live| is_live || node.directory().is_some());
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
         let unguarded = node.is_stand_in || node.acl_unguarded.get();
         if gate_closed || unguarded || node.size.is_changing() || attr.valid_until <= now() {
@@ -159,6 +174,7 @@ impl Cache {
     ) -> Entry {
         let node = self.nodes.borrow_mut().introduce(found.file, found.kind, 0);
         node.guesses.update(|guesses| guesses.wrapping_add(1));
+        node.note_name(parent, &name);
         if let Some(directory) = self.record(parent) {
             directory.names().looked_up(name, belief(found), None);
         }
@@ -208,51 +224,6 @@ impl Cache {
         }
     }
 
-    /// The kernel moves its entries, timeouts and all. They may not be for the files that really
-    /// moved, if another node got in after the kernel's lookups, so they arrive suspect.
-    pub fn renamed(&self, from: (&Rc<Node>, Bytes), to: (&Rc<Node>, Bytes), exchanged: bool) {
-        for (parent, name) in [&from, &to].into_iter().filter(|(parent, _)| parent.is_stand_in) {
-            self.changed_behind_its_back(parent.file, name);
-        }
-        let take = |(parent, name): &(&Rc<Node>, Bytes)| parent.directory()?.names().take(name);
-        let (source, target) = (take(&from), take(&to));
-        match (source, target) {
-            (_, Some(target)) if exchanged => self.arrived(from, target),
-            (Some(source), _) if !exchanged => {
-                let absent = names::Told { belief: Belief::Absent, ..source };
-                from.0.directory().inspect(|directory| directory.names().suspect(from.1, absent));
-            }
-            _ => {}
-        }
-        if let Some(source) = source {
-            let until = target.map_or(source.until, |target| target.until.max(source.until));
-            self.arrived(to, names::Told { until, ..source });
-        }
-    }
-
-    /// The kernel takes the change for one to a stand-in, and not to the directory's own inode.
-    fn changed_behind_its_back(&self, file: FileId, name: &[u8]) {
-        let Some(node) = self.nodes.borrow().find(file) else { return };
-        if let Some(directory) = node.directory() {
-            directory.names().suspect_one(name);
-            directory.listing.recall();
-        }
-    }
-
-    fn arrived(&self, (parent, name): (&Rc<Node>, Bytes), told: names::Told) {
-        if let Belief::File(file) = told.belief
-            && let Some(node) = self.nodes.borrow().find(file)
-        {
-            note_name(&node, parent, &name, told.until);
-            // Its `..` may have changed.
-            node.directory().inspect(|directory| _ = directory.listing.recall());
-        }
-        if let Some(directory) = self.record(parent) {
-            directory.names().suspect(name, told);
-        }
-        self.try_expire_attributes(parent);
-    }
-
     fn introduce(
         &self,
         parent: &Node,
@@ -263,10 +234,10 @@ impl Cache {
         let node = self.nodes.borrow_mut().introduce(named.file, named.kind, attr.size);
         let name_until = match named.kind {
             // A directory's name seldom turns out false, and every path below it needs it.
-            FileKind::Directory if !parent.is_stand_in => named.valid_until,
+            FileKind::Directory => in_step_with(parent, |directory| &directory.misled, named.valid_until),
             _ => while_quiet(parent, named.valid_until),
         };
-        note_name(&node, parent, name, name_until);
+        node.note_name(parent, name);
         let entry = Entry { name_until, ..Entry::uncached(node.inode, self.tell_attributes(&node, attr)) };
         (node, entry)
     }
@@ -306,19 +277,15 @@ impl Cache {
 /// A name that turns out false can hold up the directory's callers until it times out. So names
 /// last a tenth as long as their directory has been left alone, and in a busy one not at all.
 fn while_quiet(parent: &Node, until: Instant) -> Instant {
-    match parent.directory().and_then(|directory| directory.recalled.get()).map(Instant::elapsed) {
+    in_step_with(parent, |directory| &directory.recalled, until)
+}
+
+fn in_step_with(parent: &Node, event: fn(&Directory) -> &Cell<Option<Instant>>, until: Instant) -> Instant {
+    match parent.directory().and_then(|directory| event(directory).get()).map(Instant::elapsed) {
         _ if parent.is_stand_in => Instant::ZERO,
         None => until,
         Some(quiet) if quiet < QUIET_MIN => Instant::ZERO,
         Some(quiet) => until.min(now() + quiet / 10),
-    }
-}
-
-fn note_name(node: &Node, parent: &Node, name: &Bytes, until: Instant) {
-    // A name that is not cached is only for the log, and must not hide one that is.
-    let none_cached = || node.named.borrow().as_ref().is_none_or(|named| named.until == Instant::ZERO);
-    if node.directory().is_some() || until != Instant::ZERO || none_cached() {
-        node.named.replace(Some(Named { parent: parent.inode, name: name.clone(), until }));
     }
 }
 

@@ -24,8 +24,10 @@ pub struct Node {
     pub file: FileId,
     /// A second inode for a file, good for one rename. No recall reaches it, so it is granted nothing.
     pub is_stand_in: bool,
-    /// Where the kernel has its entry: a directory's only one, or the latest of a file's to be cached.
+    /// The name that it was last told under.
     pub named: RefCell<Option<Named>>,
+    /// Whether it has been told under another as well. Nothing says when the kernel is done with that.
+    has_had_other_names: Cell<bool>,
     pub size: Size,
     /// As last told, or `None` while the kernel has only seen made-up attributes.
     pub access: Cell<Option<Access>>,
@@ -48,7 +50,12 @@ pub struct Node {
 pub struct Named {
     pub parent: Inode,
     pub name: Bytes,
-    pub until: Instant,
+}
+
+impl Named {
+    pub fn is(&self, parent: &Node, name: &[u8]) -> bool {
+        self.parent == parent.inode && self.name == name
+    }
 }
 
 /// What the kernel checks permissions against.
@@ -66,6 +73,8 @@ pub struct Directory {
     pub awaits_sweep: Cell<bool>,
     /// When it last may have been changed by another node.
     pub recalled: Cell<Option<Instant>>,
+    /// When a name that the kernel had cached here last turned out false.
+    pub misled: Cell<Option<Instant>>,
 }
 
 /// Kept only for files that have used the page cache.
@@ -86,6 +95,18 @@ impl Node {
 
     pub fn contents_if_used(&self) -> Option<&Contents> {
         self.contents.get().map(Box::as_ref)
+    }
+
+    /// Whether the kernel may have an entry for it, cached or in use, other than `name` in `parent`.
+    pub fn may_have_other_name(&self, parent: &Node, name: &[u8]) -> bool {
+        self.has_had_other_names.get()
+            || self.named.borrow().as_ref().is_some_and(|named| !named.is(parent, name))
+    }
+
+    /// The kernel is being told that this is `name` in `parent`. A directory has only one entry, which moves.
+    pub fn note_name(&self, parent: &Node, name: &Bytes) {
+        self.has_had_other_names.set(self.directory.is_none() && self.may_have_other_name(parent, name));
+        self.named.replace(Some(Named { parent: parent.inode, name: name.clone() }));
     }
 
     pub fn is_forgotten(&self) -> bool {
@@ -138,7 +159,7 @@ impl Nodes {
     pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
         let (mut node, mut path) = (self.find(file)?, Vec::new());
         while node.inode != Inode::ROOT && path.len() < libc::PATH_MAX as usize {
-            let Named { parent, name, .. } = node.named.borrow().clone()?;
+            let Named { parent, name } = node.named.borrow().clone()?;
             path = [b"/", &name[..], &path].concat();
             node = self.get(parent)?;
         }
@@ -167,6 +188,7 @@ impl Nodes {
             file,
             is_stand_in,
             named: RefCell::default(),
+            has_had_other_names: Cell::default(),
             size: Size::new(size),
             access: Cell::default(),
             guesses: Cell::default(),

@@ -50,6 +50,7 @@ impl KernelCache for Cache {
 
 impl Cache {
     async fn take_back(&self, node: &Node) {
+        self.news.taken(node.inode).await;
         if let Some(directory) = node.directory() {
             directory.recalled.set(Some(now()));
             directory.names().suspect_all();
@@ -77,6 +78,12 @@ impl Cache {
         while !self.try_expire_attributes(node) && !node.is_forgotten() && !self.unmounted.get() {
             sleep(RETRY).await;
         }
+    }
+
+    /// The request being answered has changed `node`. The kernel expects only some of what that does to the
+    /// attributes, and that only once the caller runs again, by when another node may have seen the change.
+    pub fn changed_here(&self, node: &Node) {
+        self.try_expire_attributes(node);
     }
 
     /// Cannot fail for a file that the request being answered holds on to.

@@ -30,6 +30,9 @@ impl Cache {
     /// The kernel has forgotten so many of the replies that named `inode`.
     pub fn forget(&self, inode: Inode, lookups: u64) {
         let forgotten = self.nodes.borrow_mut().forget(inode, lookups);
+        if forgotten.is_some() {
+            self.news.forget(inode);
+        }
         // A directory cannot go before what is in it.
         let parent = forgotten.and_then(|node| Some(node.named.borrow().as_ref()?.parent));
         if let Some(parent) = parent.filter(|parent| self.to_shed.borrow().last() != Some(parent)) {

@@ -7,13 +7,11 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep_until};
 
-/// How long a request or a reply is taken to be on its way. Nothing bounds it, so against a
-/// shrinking file, unlike a growing one, this narrows the race without closing it.
-const IN_TRANSIT_MAX: Duration = Duration::from_millis(10);
+use super::IN_TRANSIT_MAX;
+use super::news::WAKING_MAX;
 
 /// Bounds on the kernel's size that hold whichever replies it discarded.
 pub struct Size {
@@ -28,6 +26,8 @@ pub struct Size {
     news_until: Cell<Instant>,
     /// Unanswered requests that may change the size. The kernel takes no other size until they end.
     resizers: Cell<u32>,
+    /// A higher floor, which holds once this thread has acted on the reply that it was sent at this time.
+    rising: Cell<Option<(u64, u32, Instant)>>,
 }
 
 /// Held for as long as such a request is unanswered.
@@ -50,6 +50,7 @@ impl Size {
             lowering_until: Instant::ZERO.into(),
             news_until: Instant::ZERO.into(),
             resizers: Cell::new(0),
+            rising: Cell::new(None),
         }
     }
 
@@ -62,7 +63,7 @@ impl Size {
         if self.told.replace(bytes) != bytes {
             self.news_until.set(now() + IN_TRANSIT_MAX);
         }
-        self.floor.update(|floor| floor.min(bytes));
+        self.lower_floor(bytes);
         self.ceiling.update(|ceiling| ceiling.max(bytes));
     }
 
@@ -72,19 +73,35 @@ impl Size {
         now() < self.news_until.get()
     }
 
-    /// Notes a truncation on this node, which the kernel always follows.
-    pub fn truncated_to(&self, bytes: u64) {
-        [&self.told, &self.floor, &self.ceiling].iter().for_each(|size| size.set(bytes));
+    fn lower_floor(&self, bytes: u64) {
+        self.floor.update(|floor| floor.min(bytes));
+        self.rising.update(|rising| rising.filter(|(higher, ..)| *higher <= bytes));
     }
 
-    /// The kernel raises the size by itself when a write ends past it.
-    pub fn written_up_to(&self, end: u64) {
-        [&self.told, &self.floor, &self.ceiling].iter().for_each(|size| size.set(size.get().max(end)));
+    /// Notes a truncation by `thread` on this node, which the kernel always follows.
+    pub fn truncated_to(&self, bytes: u64, thread: u32) {
+        [&self.told, &self.ceiling].iter().for_each(|size| size.set(bytes));
+        self.lower_floor(bytes);
+        self.rising.set(Some((bytes, thread, now())));
     }
 
-    /// Whether the kernel's size is at least `bytes`. If not, the caller raises it by a
-    /// notification, which is never discarded.
-    pub fn is_surely(&self, bytes: u64) -> bool {
+    /// The kernel raises the size by itself when a write of `thread` ends past it.
+    pub fn written_up_to(&self, end: u64, thread: u32) {
+        [&self.told, &self.ceiling].iter().for_each(|size| size.set(size.get().max(end)));
+        if !self.is_surely(end, thread) {
+            self.rising.set(Some((end, thread, now())));
+        }
+    }
+
+    /// Whether the kernel's size is at least `bytes`, for a request of `thread`. If not, the caller
+    /// raises it by a notification, which is never discarded.
+    pub fn is_surely(&self, bytes: u64, thread: u32) -> bool {
+        if let Some((higher, raiser, replied)) = self.rising.get()
+            && (raiser == thread || replied.elapsed() > WAKING_MAX)
+        {
+            self.floor.update(|floor| floor.max(higher));
+            self.rising.set(None);
+        }
         self.floor.get() >= bytes
     }
 
@@ -136,6 +153,8 @@ impl Size {
         }
         if pages > 1 || arrived < self.deaf_until.get() {
             self.deaf_until.update(|until| until.min(now()));
+            // The repeat must not meet another invalidation.
+            self.lowering_until.set(now() + IN_TRANSIT_MAX);
             return false;
         }
         self.tell(end.min(self.told.get()));
@@ -151,17 +170,28 @@ impl Size {
 mod tests {
     use super::*;
 
+    const WRITER: u32 = 7;
+
     #[test]
     fn only_growth_that_the_kernel_did_not_cause_is_forced_on_it() {
         let size = Size::new(10);
-        size.written_up_to(20);
-        assert!(size.is_surely(20));
+        size.written_up_to(20, WRITER);
+        assert!(size.is_surely(20, WRITER));
         size.tell(30);
-        assert!(!size.is_surely(30));
+        assert!(!size.is_surely(30, WRITER));
         size.raised_to(30);
-        assert!(size.is_surely(30));
+        assert!(size.is_surely(30, WRITER));
         size.tell(5);
-        assert!(!size.is_surely(30));
+        assert!(!size.is_surely(30, WRITER));
+    }
+
+    #[test]
+    fn growth_counts_only_once_the_thread_that_caused_it_has_run() {
+        let size = Size::new(10);
+        let began = now();
+        size.truncated_to(20, WRITER);
+        assert!(!size.is_surely(20, WRITER + 1) || began.elapsed() > WAKING_MAX);
+        assert!(size.is_surely(20, WRITER) && size.is_surely(20, WRITER + 1));
     }
 
     #[test]

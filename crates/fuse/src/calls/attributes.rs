@@ -10,8 +10,10 @@ use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use super::{Answer, Calls, errno};
+use crate::cache::count;
 use crate::cache::nodes::Node;
 use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
+use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
 
@@ -24,7 +26,15 @@ impl Calls {
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
             Box::pin(self.pass_gate(node, directory, request)).await?;
         }
-        let mut attr = self.fs.getattr(node.file).await.map_err(errno)?;
+        // Most are the kernel's permission checks, which only the caller's system call tells from a `stat`.
+        let is_check = |_: &_| self.callers.glance(request.header.thread) != Call::Unknown;
+        let mut attr = match node.directory().and_then(|_| self.fs.outline(node.file)).filter(is_check) {
+            Some(outline) => {
+                count(&self.cache.counters.checked_by_outline);
+                outline
+            }
+            None => self.fs.getattr(node.file).await.map_err(errno)?,
+        };
         while flags & GETATTR_HANDLE != 0 && node.size.is_stuck_above(attr.size) {
             sleep(RESIZE_POLL).await;
             attr = self.fs.getattr(node.file).await.map_err(errno)?;
@@ -35,7 +45,7 @@ impl Calls {
             // and check permissions against the guess.
             return Err(self.retries.ask_again(request));
         }
-        if flags & GETATTR_HANDLE != 0 && !node.size.is_surely(attr.size) {
+        if flags & GETATTR_HANDLE != 0 && !node.size.is_surely(attr.size, request.header.thread) {
             self.cache.notifier.raise_size(node.inode, attr.size).await;
             node.size.raised_to(attr.size);
             return Ok(Reply::Attributes(told, Instant::ZERO));
@@ -74,8 +84,9 @@ impl Calls {
         };
         self.settle(node).await;
         let attr = self.fs.setattr(node.file, change).await.map_err(errno)?;
+        self.cache.changed_here(node);
         if has(set::SIZE) {
-            node.size.truncated_to(attr.size);
+            node.size.truncated_to(attr.size, request.header.thread);
         }
         Ok(Reply::Attributes(self.cache.tell_attributes(node, &attr), Instant::ZERO))
     }

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use allmend_env::{failpoint, now};
+use allmend_env::failpoint;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Allocate, Attr, Claim, Error, Handle, IfExists, Locker, Seek, SetAttr, WriteAt};
 use bytes::Bytes;
@@ -36,9 +36,10 @@ impl Calls {
         }
         let (handle, attr) = self.fs.open(node.file).await.map_err(errno)?;
         if has(flags, libc::O_TRUNC) {
-            Box::pin(self.empty(node, open_flags & abi::OPEN_KILL_SUIDGID != 0)).await?;
+            Box::pin(self.empty(node, request.header.thread, open_flags & abi::OPEN_KILL_SUIDGID != 0))
+                .await?;
         }
-        self.retries.succeeded(request);
+
         Ok(Reply::small(self.opened_file(node, handle, &attr, flags)))
     }
 
@@ -47,12 +48,12 @@ impl Calls {
         self.open.borrow().values().any(runs)
     }
 
-    async fn empty(&self, node: &Node, drop_privileges: bool) -> Result<(), Errno> {
+    async fn empty(&self, node: &Node, thread: u32, drop_privileges: bool) -> Result<(), Errno> {
         self.settle(node).await;
         let change = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
         self.fs.setattr(node.file, change).await.map_err(errno)?;
-        node.size.truncated_to(0);
-        self.after_privileges(node, drop_privileges);
+        self.cache.changed_here(node);
+        node.size.truncated_to(0, thread);
         Ok(())
     }
 
@@ -103,7 +104,7 @@ impl Calls {
 
     pub(super) async fn read(&self, node: &Node, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, flags, .. } = request.take()?;
-        let (open, arrived) = (self.handle(handle)?, now());
+        let open = self.handle(handle)?;
         failpoint("fuse.read.begin").await;
         let fills_pages = flags & abi::TRANSFER_LOCK_OWNER == 0;
         let _locked = fills_pages.then(|| node.contents().locked.reading(offset..offset + u64::from(size)));
@@ -111,7 +112,7 @@ impl Calls {
         let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
         if fills_pages {
             let (end, asked) = (offset + data.len() as u64, offset..offset + u64::from(size));
-            if end < asked.end && !node.size.may_end_at(end, asked, arrived) {
+            if end < asked.end && !node.size.may_end_at(end, asked, request.arrived) {
                 return Err(Errno::INTR);
             }
             node.pages_live.set(true);
@@ -139,7 +140,7 @@ impl Calls {
         let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
         self.settle(node).await;
         let start = self.fs.write(&open.handle, at, &data, drop_privileges).await.map_err(errno)?;
-        self.after_privileges(node, drop_privileges);
+        self.cache.changed_here(node);
 
         if through_pages {
             node.pages_live.set(true);
@@ -154,7 +155,7 @@ impl Calls {
         if has(file_flags, libc::O_DSYNC) {
             self.fs.flush(&open.handle).await.map_err(errno)?;
         }
-        node.size.written_up_to(end);
+        node.size.written_up_to(end, request.header.thread);
         Ok(written)
     }
 
@@ -172,13 +173,6 @@ impl Calls {
             self.fs.write(&open.handle, WriteAt::Offset(offset), &data, false).await.map_err(errno)?;
         }
         Ok(())
-    }
-
-    /// The kernel leaves it to us to clear the set-ID bits, and does not notice that we have.
-    fn after_privileges(&self, node: &Node, dropped: bool) {
-        if dropped && node.has_permission_bits(PRIVILEGE_BITS) {
-            self.cache.try_expire_attributes(node);
-        }
     }
 
     /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.
@@ -231,10 +225,9 @@ impl Calls {
         }
         self.fs.allocate(&open.handle, how, offset, length).await.map_err(errno)?;
         if mode == 0 {
-            node.size.written_up_to(offset + length);
+            node.size.written_up_to(offset + length, request.header.thread);
         }
-        // The kernel does not expect the count of blocks to have changed unless the size has.
-        self.cache.try_expire_attributes(node);
+        self.cache.changed_here(node);
         Ok(Reply::Empty)
     }
 

@@ -17,7 +17,7 @@ use super::Calls;
 use crate::cache::count;
 use crate::cache::names::{Belief, Dropping, LATE_START_MAX};
 use crate::cache::nodes::{Directory, Node};
-use crate::kernel::caller::{Call, call_of};
+use crate::kernel::caller::Call;
 use crate::kernel::request::Request;
 
 const CHECKS_PER_TURN: usize = 256;
@@ -39,11 +39,9 @@ impl Calls {
             let timed_out = until + LATE_START_MAX;
             if call.is_none() && now() < timed_out && timeout(BLOCKED_AFTER, dropping.clone()).await.is_err()
             {
-                match *call.insert(call_of(request.header.thread).await) {
+                match *call.insert(self.callers.call_of(request.header.thread).await) {
                     Call::UseDescriptor => return Ok(()),
-                    Call::Rename | Call::RenameToVacant | Call::ChangeName
-                        if !self.retries.is_retrying(request) =>
-                    {
+                    call if call.may_lock_a_directory() && !self.retries.is_retrying(request) => {
                         count(&counters.callers_sent_back);
                         return Err(self.retries.ask_again(request));
                     }
@@ -67,6 +65,7 @@ impl Calls {
             let (truth, until) = self.truth(node, &name, believed).await;
             let drop = || {
                 count(&counters.names_dropped);
+                directory.misled.set(Some(now()));
                 self.cache.notifier.drop_name(node.inode, &name).boxed_local()
             };
             let (dropping, until) = directory.names().judge(&name, truth, until > now(), drop)?;

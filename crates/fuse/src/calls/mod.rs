@@ -22,11 +22,12 @@ use rustix::io::Errno;
 use tokio::sync::Notify;
 
 use self::advisory::LockWaits;
-use self::moved::Threads;
+
 use self::retries::Retries;
 use crate::cache::nodes::Node;
 use crate::cache::{Cache, count};
 use crate::kernel::abi::{ForgetOne, Inode, Opcode, OpenOut, ReleaseIn};
+use crate::kernel::caller::Callers;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
 
@@ -41,7 +42,7 @@ pub struct Calls {
     open: RefCell<FxHashMap<u64, Open>>,
     last_handle: Cell<u64>,
     retries: Retries,
-    threads: Threads,
+    callers: Callers,
     lock_waits: LockWaits,
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
@@ -52,7 +53,11 @@ pub struct Calls {
 
 enum Open {
     File(Rc<OpenFile>),
-    Directory { flags: u32 },
+    Directory {
+        flags: u32,
+        /// Where the listing under way has been found to end.
+        end: Option<u64>,
+    },
 }
 
 struct OpenFile {
@@ -78,7 +83,7 @@ impl Calls {
             open: RefCell::default(),
             last_handle: Cell::default(),
             retries: Retries::default(),
-            threads: Threads::default(),
+            callers: Callers::new(),
             lock_waits: LockWaits::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
@@ -103,6 +108,15 @@ impl Calls {
             Err(Errno::IO) => Err(Errno::IO).inspect_err(|_| count(&self.io_errors)),
             answer => answer,
         };
+        if !matches!(answer, Err(Errno::STALE)) {
+            self.retries.answered(&request);
+        }
+        let described = match &answer {
+            Ok(Reply::Attributes(..)) => Some(request.inode()),
+            Ok(Reply::Entry(entry) | Reply::Created(entry, _)) => entry.inode,
+            _ => None,
+        };
+        described.inspect(|inode| self.cache.news.carried(*inode, request.header.thread, request.arrived));
         self.cache.device.reply(request.header.unique, answer);
         self.unanswered.update(|count| count - 1);
         if self.closing.get() && self.unanswered.get() == 0 {
@@ -200,7 +214,7 @@ impl Calls {
         self.last_handle.update(|handle| handle + 1);
         let flags = match &open {
             Open::File(file) => file.flags,
-            Open::Directory { flags } => *flags,
+            Open::Directory { flags, .. } => *flags,
         };
         let reply = OpenOut { handle: self.last_handle.get(), flags, ..Default::default() };
         self.open.borrow_mut().insert(reply.handle, open);
@@ -218,7 +232,7 @@ impl Calls {
         let release: ReleaseIn = request.take()?;
         let open = self.open.borrow_mut().remove(&release.handle).ok_or(Errno::BADF)?;
         node.open_count.update(|count| count - 1);
-        if let (Some(directory), Open::Directory { flags }) = (node.directory(), open) {
+        if let (Some(directory), Open::Directory { flags, .. }) = (node.directory(), open) {
             directory.listing.close(flags);
         }
         Ok(Reply::Empty)

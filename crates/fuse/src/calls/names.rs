@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use allmend_env::{Instant, failpoint, now};
+use allmend_env::{Instant, failpoint};
 use allmend_format::inode::{FileKind, PERMISSION_BITS};
 use allmend_fs::{Error, Lookup, NewFile, Rename};
-use bytes::Bytes;
+
 use rustix::io::Errno;
 
 use super::moved::Tell;
@@ -28,59 +28,47 @@ pub(super) fn new_file(request: &Request, kind: FileKind, mode: u32, umask: u32)
 impl Calls {
     pub(super) async fn lookup(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
         let name = request.take_name()?;
-        let (thread, arrived) = (request.header.thread, now());
         failpoint("fuse.lookup.begin").await;
         let retrying = self.retries.is_retrying(request);
-        let mut tell = None;
-        let mut found = loop {
-            match self.fs.lookup(parent.file, &name).await.map_err(errno)? {
-                Lookup::Found(found)
-                    if tell.is_none() && self.seems_moved(found.file, parent, &name, thread, arrived) =>
-                {
-                    tell = Some(Box::pin(self.prepare_for_moved(&found, parent, &name, request)).await?);
-                }
-                Lookup::Found(found) => break found,
+        // A file that is about to lose this name is fetched once, and not first to be read.
+        let is_doomed = || self.callers.glance(request.header.thread).takes_a_name_away();
+        let (mut judged, mut tell) = (None, Tell::Truth);
+        // A look at the caller takes time, so the file is then found afresh.
+        let found = loop {
+            let mut found = match self.fs.lookup_for(parent.file, &name, is_doomed).await.map_err(errno)? {
+                Lookup::Found(found) => found,
                 Lookup::Absent { valid_until } => {
                     self.retries.ended_walks(request);
                     return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
                 }
-            }
-        };
-        let mut tell = tell.unwrap_or(Tell::Truth);
-        let to_hold = retrying && found.kind != FileKind::Directory;
-        // A guess can end in `ESTALE`, and a thread that is retrying has had its one.
-        if found.attr.is_none() && !retrying && tell == Tell::Truth && may_guess(parent, found.kind) {
-            self.threads.found(thread, found.file, parent.inode, name.clone());
-            return Ok(Reply::Entry(self.cache.tell_guess(parent, name, &found, request.header.uid)));
-        }
-        if found.attr.is_none() || to_hold {
-            let Some(held) = Box::pin(self.find_and_hold(parent, &name, found, request)).await? else {
-                return Err(Errno::NOENT);
             };
-            if retrying && found.attr.is_none() {
-                self.retries.prolong(request);
+            // A guess can end in `ESTALE`, and a thread that is retrying has had its one.
+            let to_hold = match found.attr {
+                Some(_) => retrying && found.kind != FileKind::Directory,
+                None => retrying || tell == Tell::StandIn || !may_guess(parent, found.kind),
+            };
+            if to_hold {
+                let held = Box::pin(self.find_and_hold(parent, &name, found, request)).await?;
+                if retrying && found.attr.is_none() {
+                    self.retries.prolong(request);
+                }
+                found = held.ok_or(Errno::NOENT)?;
             }
-            // It may be another file by now.
-            if tell == Tell::Truth
-                && held.file != found.file
-                && self.seems_moved(held.file, parent, &name, thread, arrived)
-            {
-                tell = Box::pin(self.prepare_for_moved(&held, parent, &name, request)).await?;
+            if judged.replace(found.file) == Some(found.file) {
+                break found;
             }
-            found = held;
-        }
-        let attr = found.attr.expect("a file that is held has its attributes");
-        // After anything but the truth the kernel may ask again, and must not be told the truth then.
-        let told_as = if tell == Tell::Truth { name.clone() } else { Bytes::new() };
-        self.threads.found(thread, found.file, parent.inode, told_as);
-        match tell {
-            Tell::Truth => Ok(Reply::Entry(self.cache.tell_found(parent, name, &found, &attr))),
-            Tell::StandIn => {
-                self.threads.stood_in(thread, found.file);
-                Ok(Reply::Entry(self.cache.tell_stand_in(parent, name, &found, &attr)))
+            tell = Tell::Truth;
+            if !self.seems_moved(&found, parent, &name) && !self.seems_late(&found, parent, request) {
+                break found;
             }
-            Tell::Absent => Err(Errno::NOENT),
-        }
+            tell = Box::pin(self.prepare_for_moved(&found, parent, &name, request)).await?;
+        };
+        Ok(Reply::Entry(match (tell, found.attr) {
+            (Tell::Absent, _) => return Err(Errno::NOENT),
+            (Tell::StandIn, Some(attr)) => self.cache.tell_stand_in(parent, name, &found, &attr),
+            (_, Some(attr)) => self.cache.tell_found(parent, name, &found, &attr),
+            (_, None) => self.cache.tell_guess(parent, name, &found, request.header.uid),
+        }))
     }
 
     /// Opens what `name` stands for, however long that takes and however often it is replaced.
@@ -162,12 +150,11 @@ impl Calls {
             libc::RENAME_EXCHANGE => Rename::Exchange,
             _ => return Err(Errno::INVAL),
         };
-        self.retries.ended_walks(request);
         let new_parent = self.node(Inode(new_directory))?;
         let (name, new_name) = (request.take_name()?, request.take_name()?);
-        self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;
-        self.cache.renamed((parent, name), (&new_parent, new_name), how == Rename::Exchange);
-        self.expire_behind_stand_ins(request.header.thread).await;
+        let files =
+            self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;
+        self.cache.renamed((parent, name), (&new_parent, new_name), files, how == Rename::Exchange).await;
         Ok(Reply::Empty)
     }
 }

@@ -15,7 +15,7 @@ use allmend_fs::Handle;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
-use crate::kernel::abi::Inode;
+use crate::kernel::abi::{Inode, Opcode};
 use crate::kernel::request::Request;
 
 /// How long after `ESTALE` a thread counts as retrying.
@@ -71,7 +71,7 @@ impl Retries {
         self.0.borrow().get(&request.header.thread).is_none_or(|retry| !retry.is_walking)
     }
 
-    /// The request is a rename, or found a name absent: a rename looks nothing up after either.
+    /// The request has found a name absent, after which a rename looks nothing up.
     pub fn ended_walks(&self, request: &Request) {
         if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
             retry.is_walking = false;
@@ -91,10 +91,15 @@ impl Retries {
         }
     }
 
-    /// The thread has got what it wanted, and needs nothing held for it.
-    pub fn succeeded(&self, request: &Request) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            retry.held.clear();
+    /// If the request is the last of its system call, the thread's next has a retry of its own.
+    pub fn answered(&self, request: &Request) {
+        use Opcode::*;
+        let opcode = Opcode::from_number(request.header.opcode);
+        if matches!(
+            opcode,
+            Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
+        ) {
+            self.0.borrow_mut().remove(&request.header.thread);
         }
     }
 

@@ -99,6 +99,7 @@ impl Calls {
             "unanswered": self.unanswered.get() - own_calls,
             "io_errors": self.io_errors.get(),
             "attributes_expired": counters.attributes_expired.get(),
+            "checked_by_outline": counters.checked_by_outline.get(),
             "names_checked": counters.names_checked.get(),
             "names_dropped": counters.names_dropped.get(),
             "callers_sent_back": counters.callers_sent_back.get(),

@@ -1,74 +1,205 @@
 //! Which system call a request is for. The protocol does not say, but `/proc` does.
 //!
-//! This takes a trip to another thread, so it is only for rare cases; and each of those must be safe
-//! with [`Call::Unknown`], which is all that a node without the right to trace its callers ever gets.
+//! Every use must be safe with [`Call::Unknown`], which is all that a node without the right to trace
+//! its callers ever gets. The thread must be waiting for our reply to a `LOOKUP` or a `GETATTR`. It can
+//! then neither exit nor be in the part of `execve` that locks `/proc` out, so looking cannot hang.
 
+use std::cell::Cell;
 use std::ffi::CStr;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, timeout};
+
+/// Some kernels take a whole tick over a look. Those that can be done without get this share of the time.
+const GLANCE_SHARE: u32 = 20;
+const GLANCE_SLOW: Duration = Duration::from_micros(500);
+
+const POLL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
     Rename,
     /// One with `RENAME_NOREPLACE`.
     RenameToVacant,
-    /// Any other that may lock a directory to change a name. Like a rename, it starts again once on `ESTALE`.
-    ChangeName,
+    Remove,
+    /// Any other that may lock a directory to change a name. Like those above, it starts again once on `ESTALE`.
+    OpenOrMake,
+    /// One that walks a path, locks no directory on the way, and does not return attributes.
+    Walk,
     /// One that works on an open directory and looks nothing up.
     UseDescriptor,
     Unknown,
 }
 
-/// What `thread` is doing, which must be waiting for one of our replies.
-pub async fn call_of(thread: u32) -> Call {
-    let call = tokio::task::spawn_blocking(move || number_and_arguments(thread)).await.ok().flatten();
-    let is_to_vacant = call.is_some_and(|(_, [.., flags])| flags & u64::from(libc::RENAME_NOREPLACE) != 0);
-    match call.map(|(number, _)| number) {
-        Some(libc::SYS_renameat2) if is_to_vacant => Call::RenameToVacant,
-        Some(libc::SYS_renameat2) => Call::Rename,
-        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-        Some(libc::SYS_renameat) => Call::Rename,
-        #[cfg(target_arch = "x86_64")]
-        Some(libc::SYS_rename) => Call::Rename,
-        Some(libc::SYS_openat | libc::SYS_openat2 | libc::SYS_mkdirat | libc::SYS_mknodat)
-        | Some(libc::SYS_linkat | libc::SYS_symlinkat | libc::SYS_unlinkat) => Call::ChangeName,
-        #[cfg(target_arch = "x86_64")]
-        Some(libc::SYS_open | libc::SYS_creat | libc::SYS_mkdir | libc::SYS_mknod)
-        | Some(libc::SYS_link | libc::SYS_symlink | libc::SYS_unlink | libc::SYS_rmdir) => Call::ChangeName,
-        Some(libc::SYS_getdents64 | libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr) => {
-            Call::UseDescriptor
+impl Call {
+    pub fn takes_a_name_away(self) -> bool {
+        matches!(self, Self::Rename | Self::RenameToVacant | Self::Remove)
+    }
+
+    pub fn may_lock_a_directory(self) -> bool {
+        self.takes_a_name_away() || self == Self::OpenOrMake
+    }
+
+    fn of(number: libc::c_long, [.., flags]: Arguments) -> Self {
+        match number {
+            libc::SYS_renameat2 if flags & u64::from(libc::RENAME_NOREPLACE) != 0 => Self::RenameToVacant,
+            libc::SYS_renameat2 => Self::Rename,
+            #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+            libc::SYS_renameat => Self::Rename,
+            libc::SYS_unlinkat => Self::Remove,
+            libc::SYS_openat
+            | libc::SYS_openat2
+            | libc::SYS_mkdirat
+            | libc::SYS_mknodat
+            | libc::SYS_linkat
+            | libc::SYS_symlinkat => Self::OpenOrMake,
+            libc::SYS_fchmodat
+            | libc::SYS_fchownat
+            | libc::SYS_faccessat
+            | libc::SYS_faccessat2
+            | libc::SYS_readlinkat
+            | libc::SYS_chdir => Self::Walk,
+            libc::SYS_getdents64 | libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr => {
+                Self::UseDescriptor
+            }
+            #[cfg(target_arch = "x86_64")]
+            _ => match number {
+                libc::SYS_rename => Self::Rename,
+                libc::SYS_unlink | libc::SYS_rmdir => Self::Remove,
+                libc::SYS_open
+                | libc::SYS_creat
+                | libc::SYS_mkdir
+                | libc::SYS_mknod
+                | libc::SYS_link
+                | libc::SYS_symlink => Self::OpenOrMake,
+                libc::SYS_chmod
+                | libc::SYS_chown
+                | libc::SYS_lchown
+                | libc::SYS_access
+                | libc::SYS_readlink => Self::Walk,
+                _ => Self::Unknown,
+            },
+            #[cfg(not(target_arch = "x86_64"))]
+            _ => Self::Unknown,
         }
-        _ => Call::Unknown,
     }
 }
 
-/// The last components of the old and the new path, for a `thread` that is in `renameat2`.
-pub async fn renamed_names(thread: u32) -> Option<[Vec<u8>; 2]> {
-    let read = move || {
-        let (libc::SYS_renameat2, [_, old, _, new, _]) = number_and_arguments(thread)? else { return None };
-        let memory = std::fs::File::open(format!("/proc/{thread}/mem")).ok()?;
-        let last_component = |address| {
-            let mut bytes = [0; libc::PATH_MAX as usize];
-            let len = memory.read_at(&mut bytes, address).ok()?;
-            let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
-            Some(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty())?.to_vec())
+type Arguments = [u64; 5];
+
+enum Sight {
+    Asleep(libc::c_long, Arguments),
+    /// It has sent its request, and not got as far as sleeping.
+    Running,
+    Hidden,
+}
+
+pub struct Callers {
+    /// Whether `/proc` numbers threads as the kernel's requests do.
+    are_visible: bool,
+    next_glance: Cell<Instant>,
+}
+
+impl Callers {
+    pub fn new() -> Self {
+        let own = std::fs::read_link("/proc/self");
+        let are_visible = own.is_ok_and(|own| own.as_os_str() == &*std::process::id().to_string());
+        Self { are_visible, next_glance: Cell::new(Instant::ZERO) }
+    }
+
+    /// What `thread` is doing, if that can be told at once.
+    pub fn glance(&self, thread: u32) -> Call {
+        let began = now();
+        if began < self.next_glance.get() {
+            return Call::Unknown;
+        }
+        let mut sight = self.look(thread);
+        if matches!(sight, Sight::Running) {
+            // Waking us may have cost it the processor.
+            std::thread::yield_now();
+            sight = self.look(thread);
+        }
+        if began.elapsed() > GLANCE_SLOW {
+            self.next_glance.set(began + began.elapsed() * GLANCE_SHARE);
+        }
+        match sight {
+            Sight::Asleep(number, arguments) => Call::of(number, arguments),
+            Sight::Running | Sight::Hidden => Call::Unknown,
+        }
+    }
+
+    /// What `thread` is doing.
+    pub async fn call_of(&self, thread: u32) -> Call {
+        self.watch(thread).await.map_or(Call::Unknown, |(number, arguments)| Call::of(number, arguments))
+    }
+
+    /// The last components of the old and the new path, for a `thread` that is in `renameat2`.
+    pub async fn renamed_names(&self, thread: u32) -> Option<[Vec<u8>; 2]> {
+        let (libc::SYS_renameat2, [_, old, _, new, _]) = self.watch(thread).await? else { return None };
+        let read = move || {
+            let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
+            let last_component = |address| {
+                let mut bytes = [0; libc::PATH_MAX as usize];
+                let len = memory.read_at(&mut bytes, address).ok()?;
+                let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+                Some(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty())?.to_vec())
+            };
+            Some([last_component(old)?, last_component(new)?])
         };
-        Some([last_component(old)?, last_component(new)?])
-    };
-    tokio::task::spawn_blocking(read).await.ok().flatten()
+        // The paths may lie in a mapping of one of our own files.
+        tokio::task::spawn_blocking(read).await.ok().flatten()
+    }
+
+    /// Waits for `thread` to sleep, which it does as soon as it is given a processor.
+    async fn watch(&self, thread: u32) -> Option<(libc::c_long, Arguments)> {
+        loop {
+            match self.look(thread) {
+                Sight::Asleep(number, arguments) => return Some((number, arguments)),
+                Sight::Running => sleep(POLL).await,
+                Sight::Hidden => return None,
+            }
+        }
+    }
+
+    fn look(&self, thread: u32) -> Sight {
+        let read = || {
+            let mut line = [0; 256];
+            let len = File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;
+            let mut words = str::from_utf8(&line[..len]).ok()?.split_ascii_whitespace();
+            let number = match words.next()? {
+                "running" => return Some(Sight::Running),
+                number => number.parse().ok()?,
+            };
+            let mut arguments = Arguments::default();
+            for argument in &mut arguments {
+                *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+            }
+            Some(Sight::Asleep(number, arguments))
+        };
+        self.are_visible.then(read).flatten().unwrap_or(Sight::Hidden)
+    }
 }
 
-fn number_and_arguments(thread: u32) -> Option<(libc::c_long, [u64; 5])> {
-    // It may not have got as far as sleeping.
-    for _ in 0..10_000 {
-        let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
-        if !call.starts_with("running") {
-            let mut words = call.split(' ');
-            let number = words.next()?.parse().ok()?;
-            let arguments = words.take(5).map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
-            return Some((number, arguments.collect::<Option<Vec<_>>>()?.try_into().ok()?));
+/// Waits until `thread`, which has been sent a reply, has run since; or else until `deadline`.
+pub async fn has_run(thread: u32, deadline: Instant) {
+    // The processor time that it has used, if it wants more.
+    let ticks_if_runnable = move || {
+        let stat = std::fs::read_to_string(format!("/proc/{thread}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        (fields[0] == "R").then_some(fields.get(11..13)?.join(" "))
+    };
+    // Not on this thread: it is not waiting for us, so it may be anywhere in `execve`.
+    let look = async || tokio::task::spawn_blocking(ticks_if_runnable).await.ok().flatten();
+    let watch = async {
+        let Some(first) = look().await else { return };
+        while look().await.is_some_and(|ticks| ticks == first) {
+            sleep(POLL).await;
         }
-        std::thread::sleep(Duration::from_micros(100));
+    };
+    if now() < deadline {
+        _ = timeout(deadline.saturating_duration_since(now()), watch).await;
     }
-    None
 }

@@ -2,6 +2,7 @@
 //!
 //! A request too short for its opcode gives `EINVAL`, never a panic.
 
+use allmend_env::{Instant, now};
 use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
@@ -10,13 +11,14 @@ use super::abi::{InHeader, Inode};
 
 pub struct Request {
     pub header: InHeader,
+    pub arrived: Instant,
     arguments: Bytes,
 }
 
 impl Request {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
-        Some(Self { header, arguments: Bytes::copy_from_slice(arguments) })
+        Some(Self { header, arrived: now(), arguments: Bytes::copy_from_slice(arguments) })
     }
 
     pub fn inode(&self) -> Inode {

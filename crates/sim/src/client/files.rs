@@ -109,7 +109,13 @@ impl Client {
             let (_, target) = self.look(file, "readlink", self.fs.readlink(file.id)).await?;
             assert!(target == link_target(file.ident), "{file:?} points to the wrong place");
         }
-        let (span, attr) = self.look(file, "getattr", self.fs.getattr(file.id)).await?;
+        let getattr = async {
+            match self.fs.outline(file.id).filter(|_| one_in(2)) {
+                Some(outline) => Ok(outline),
+                None => self.fs.getattr(file.id).await,
+            }
+        };
+        let (span, attr) = self.look(file, "getattr", getattr).await?;
         self.saw_attr(span, &attr);
         Some(attr)
     }

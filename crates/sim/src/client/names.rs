@@ -55,7 +55,8 @@ impl Client {
 
     pub(super) async fn lookup(&self, place: Place) -> Option<Known> {
         let name = self.spell(place);
-        let (span, answer) = self.call(("lookup", place.name()), self.fs.lookup(place.dir.id, &name)).await?;
+        let lookup = self.fs.lookup_for(place.dir.id, &name, || one_in(4));
+        let (span, answer) = self.call(("lookup", place.name()), lookup).await?;
         match answer {
             Ok(Lookup::Found(entry)) => return self.saw_entry(span, place, &entry),
             Ok(Lookup::Absent { valid_until }) => self.saw_name(span, place, None, valid_until),

@@ -1,0 +1,94 @@
+//! The kernel's permission checks go by the current mode, however fast it changes and whoever holds the directory.
+
+mod common;
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+use common::{Farm, in_parallel, wait_until};
+use rustix::process::Uid;
+
+const VERSIONS: u32 = 1500;
+
+/// Three different modes in a row let a stranger in, and then three keep him out.
+fn mode(version: u32) -> u32 {
+    0o700 | ((version % 3) << 1) | if admits(version) { 0o011 } else { 0 }
+}
+
+fn admits(version: u32) -> bool {
+    version % 6 < 3
+}
+
+/// Has node 0 go through the modes of `dir`, while a stranger on node 1 walks through it and
+/// `bystanders` more nodes make files there. Returns how often the answer was certain, and how often wrong.
+fn race_with_modes(bystanders: usize) -> (usize, usize) {
+    let farm = Farm::new(2 + bystanders);
+    farm.shell("mkdir -m 711 0/dir");
+    let root = File::open(farm.path(1, "")).unwrap();
+    let [begun, done, entered] = [0; 3].map(AtomicU32::new);
+    let change = |version| {
+        while entered.load(SeqCst) != version - 1 {
+            std::thread::yield_now();
+        }
+        begun.store(version, SeqCst);
+        fs::set_permissions(farm.path(0, "dir"), Permissions::from_mode(mode(version))).unwrap();
+        done.store(version, SeqCst);
+    };
+    let enter = || {
+        let oldest = done.load(SeqCst);
+        entered.store(oldest, SeqCst);
+        let is_in = rustix::fs::openat(&root, "dir/.", rustix::fs::OFlags::PATH, 0.into()).is_ok();
+        (oldest / 3 == begun.load(SeqCst) / 3).then_some(is_in == admits(oldest))
+    };
+    let verdicts = in_parallel(2 + bystanders, |node| {
+        let rounds = (0..).take_while(|_| done.load(SeqCst) < VERSIONS);
+        match node {
+            0 => (1..=VERSIONS).for_each(change),
+            1 => {
+                rustix::thread::set_thread_uid(Uid::from_raw(7000)).unwrap();
+                return rounds.filter_map(|_| enter()).collect();
+            }
+            _ => rounds
+                .for_each(|round| _ = File::create(farm.path(node, format!("dir/{node}.{round}"))).unwrap()),
+        }
+        Vec::new()
+    });
+    drop(root);
+    farm.finish();
+    (verdicts[1].len(), verdicts[1].iter().filter(|is_right| !**is_right).count())
+}
+
+#[test]
+fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
+    for bystanders in [0, 2] {
+        let (certain, wrong) = race_with_modes(bystanders);
+        assert!(certain > 0 && wrong == 0, "{wrong} of {certain} were wrong, with {bystanders} bystanders");
+    }
+}
+
+#[test]
+fn a_hot_directory_is_checked_without_its_holder_and_yet_shows_every_change() {
+    let farm = Farm::new(3);
+    let counter = |name: &str| (0..3).map(|node| farm.node(node).counter(name)).sum::<u64>();
+    let mut dirs = 0..;
+    wait_until("permissions to be checked on the spot", || {
+        let dir = dirs.next().unwrap().to_string();
+        fs::create_dir(farm.path(0, &dir)).unwrap();
+        let modified = |node| fs::metadata(farm.path(node, &dir)).unwrap().modified().unwrap();
+        for round in 0..30 {
+            let (maker, watcher) = (round % 3, (round + 1) % 3);
+            let before = modified(watcher);
+            File::create(farm.path(maker, format!("{dir}/{round}"))).unwrap();
+            assert!(modified(watcher) > before && modified(watcher) == modified(maker));
+        }
+        farm.shell(&format!(
+            "guest() {{ setpriv --reuid 7000 --regid 7000 --clear-groups \"$@\"; }}
+             for n in 0 1 2; do guest cat $n/{dir}/0; touch $n/{dir}/more$n; done
+             chmod 700 0/{dir}
+             for n in 1 2 0 1 2; do touch $n/{dir}/still$n$RANDOM; if guest cat $n/{dir}/0; then exit 1; fi; done"
+        ));
+        counter("/fuse/checked_by_outline") >= 100
+    });
+    farm.finish();
+}

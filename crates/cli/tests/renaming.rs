@@ -1,0 +1,210 @@
+//! Renames that the kernel would settle by itself, and wrongly, because another node got in between its lookups.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Barrier;
+use std::thread;
+
+use common::{Farm, in_parallel, wait_until};
+
+/// What the loser's kernel knows of `todo/frame` and `taken/frame`: a script, run with `$0` as the
+/// winner's side and `$1` as the loser's.
+const PASTS: [&str; 6] = [
+    "touch $0/todo/frame",
+    "touch $1/todo/frame",
+    "touch $1/todo/frame $1/taken/frame",
+    // It has to look the target up twice, since its entry is for a file that has been replaced.
+    "touch $1/taken/frame $0/todo/frame $0/taken/new; mv $0/taken/new $0/taken/frame",
+    "touch $1/taken/frame; mv $0/taken/frame $0/todo/frame",
+    // It has the source cached, and yet last saw the file under the target's name.
+    "touch $1/todo/frame; ln $1/todo/frame $1/taken/frame; rm $0/taken/frame",
+];
+
+/// Two for each name, at the most.
+const LOOKUPS_MAX: usize = 4;
+
+#[test]
+fn a_rename_that_is_overtaken_at_any_of_its_lookups_loses() {
+    let farm = Farm::new(2);
+    let (loser, mut overtaken) = (farm.node(1), 0);
+    let holds = || loser.log().matches("failpoint fuse.lookup.begin").count();
+    for (number, past) in PASTS.iter().enumerate() {
+        for lookups in 0..LOOKUPS_MAX {
+            let case = format!("{number}-{lookups}");
+            farm.shell(&format!("mkdir -p 1/{case}/todo 1/{case}/taken"));
+            let open = |node, dir| File::open(farm.path(node, format!("{case}/{dir}"))).unwrap();
+            let sides = [0, 1].map(|node| (open(node, "todo"), open(node, "taken")));
+            let claim = |node: usize| rustix::fs::renameat(&sides[node].0, "frame", &sides[node].1, "frame");
+            farm.shell(&format!("bash -ec '{past}' 0/{case} 1/{case}"));
+
+            let before = holds();
+            loser.set_failpoints(&format!("fuse.lookup.begin hold {lookups}"));
+            let outcomes = thread::scope(|scope| {
+                let slow = scope.spawn(|| claim(1));
+                wait_until("the rename to be held or done", || holds() > before || slow.is_finished());
+                overtaken += usize::from(holds() > before);
+                let quick = claim(0);
+                loser.set_failpoints("");
+                [quick, slow.join().unwrap()]
+            });
+            let has_one_winner =
+                outcomes.contains(&Ok(())) && outcomes.contains(&Err(rustix::io::Errno::NOENT));
+            assert!(has_one_winner, "{outcomes:?} after {lookups} lookups, and `{past}`");
+        }
+    }
+    assert!(overtaken >= PASTS.len());
+    farm.finish();
+}
+
+#[test]
+fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let farm = Farm::new(2);
+    farm.shell("touch 0/source");
+    farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
+    let outcome = thread::scope(|scope| {
+        let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
+        let rename = scope.spawn(|| renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE));
+        farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+        farm.shell("rm 0/source; touch 0/target");
+        farm.node(1).set_failpoints("");
+        rename.join().unwrap()
+    });
+    assert_eq!(outcome, Err(rustix::io::Errno::NOENT));
+    farm.finish();
+}
+
+#[test]
+fn a_claim_by_the_same_rename_has_exactly_one_winner() {
+    const NODES: usize = 4;
+    let farm = Farm::new(NODES);
+    // The target is absent, or there already; the source is a file or a directory.
+    farm.shell("cd 0; mkdir todo taken; touch todo/{0..399} taken/{200..399}; mkdir todo/{400..599}");
+    let start = Barrier::new(NODES);
+    let won = in_parallel(NODES, |node| {
+        let claim = |frame: usize| {
+            let from = farm.path(node, format!("todo/{frame}"));
+            if frame.is_multiple_of(2) {
+                _ = from.exists();
+            }
+            start.wait();
+            fs::rename(from, farm.path(node, format!("taken/{frame}")))
+                .map(|()| frame)
+                .map_err(|error| error.kind())
+        };
+        (0..600).map(claim).filter(|claim| *claim != Err(ErrorKind::NotFound)).collect::<Vec<_>>()
+    });
+    let mut won = won.concat();
+    won.sort();
+    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
+    farm.finish();
+}
+
+#[test]
+fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    const NODES: usize = 4;
+    let farm = Farm::new(NODES);
+    farm.shell("cd 0; mkdir todo taken; touch todo/{0..599}");
+    let start = Barrier::new(NODES);
+    let won = in_parallel(NODES, |node| {
+        let claim = |frame: usize| {
+            let [from, to] = ["todo", "taken"].map(|dir| farm.path(node, format!("{dir}/{frame}")));
+            start.wait();
+            renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE).map(|()| frame)
+        };
+        (0..600).map(claim).filter(|claim| *claim != Err(rustix::io::Errno::NOENT)).collect::<Vec<_>>()
+    });
+    let mut won = won.concat();
+    won.sort_by_key(|claim| claim.ok());
+    assert_eq!(won, Vec::from_iter((0..600).map(Ok)));
+    farm.finish();
+}
+
+#[test]
+fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let farm = Farm::new(2);
+    farm.shell("touch 0/taken");
+    let turn = Barrier::new(2);
+    let outcomes = in_parallel(2, |node| {
+        let (todo, taken) = (farm.path(node, "todo"), farm.path(node, "taken"));
+        let claim = |_| {
+            let was_seen = taken.exists();
+            turn.wait();
+            let was_put_back = node != 0 || fs::rename(&taken, &todo).is_ok();
+            turn.wait();
+            let claimed = renameat_with(CWD, &todo, CWD, &taken, RenameFlags::NOREPLACE);
+            turn.wait();
+            (was_seen && was_put_back, claimed)
+        };
+        (0..500).map(claim).collect::<Vec<_>>()
+    });
+    let (won, lost) = ((true, Ok(())), (true, Err(rustix::io::Errno::NOENT)));
+    for round in outcomes[0].iter().copied().zip(outcomes[1].iter().copied()) {
+        assert!(round == (won, lost) || round == (lost, won), "{round:?}");
+    }
+    farm.finish();
+}
+
+#[test]
+fn an_exchange_that_races_a_rename_never_succeeds_without_happening() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let farm = Farm::new(2);
+    let turn = Barrier::new(2);
+    let outcomes = in_parallel(2, |node| {
+        let (a, b) = (farm.path(node, "a"), farm.path(node, "b"));
+        // Node 1 exchanges, and has known the first file under the second name.
+        let round = |_| {
+            let mut is_set_up = node == 1 || fs::write(&b, "first").is_ok();
+            turn.wait();
+            is_set_up &= b.exists();
+            turn.wait();
+            is_set_up &= node == 1 || fs::rename(&b, &a).and_then(|()| fs::write(&b, "second")).is_ok();
+            turn.wait();
+            let flags = [RenameFlags::empty(), RenameFlags::EXCHANGE][node];
+            let has_moved = renameat_with(CWD, &a, CWD, &b, flags).is_ok();
+            turn.wait();
+            let left = if node == 0 { fs::read_to_string(&b).ok() } else { None };
+            (is_set_up, has_moved, left)
+        };
+        (0..500).map(round).collect::<Vec<_>>()
+    });
+    for (renamer, exchanger) in outcomes[0].iter().zip(&outcomes[1]) {
+        assert!(renamer.0 && exchanger.0 && renamer.1);
+        assert_eq!(renamer.2.as_deref(), Some(if exchanger.1 { "second" } else { "first" }));
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_another_node_moved_can_be_moved_on() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/a/dir/inner 0/b 0/c");
+    let open = File::open(farm.path(1, "a/dir")).unwrap();
+    fs::rename(farm.path(0, "a/dir"), farm.path(0, "b/dir")).unwrap();
+    fs::rename(farm.path(1, "b/dir"), farm.path(1, "c/dir")).unwrap();
+    assert_eq!(fs::metadata(farm.path(1, "c/dir")).unwrap().ino(), open.metadata().unwrap().ino());
+
+    // And what is in it, by a path through it.
+    assert!(farm.path(1, "c/dir/inner").exists() && !farm.path(1, "c/dir/renamed").exists());
+    fs::rename(farm.path(0, "c/dir"), farm.path(0, "a/dir")).unwrap();
+    fs::rename(farm.path(1, "a/dir/inner"), farm.path(1, "a/dir/renamed")).unwrap();
+    let exists = |name| rustix::fs::statat(&open, name, rustix::fs::AtFlags::empty()).is_ok();
+    assert!(exists("renamed") && !exists("inner"));
+    drop(open);
+    farm.finish();
+}
+
+#[test]
+fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; touch new replaced; ln replaced other");
+    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 2);
+    fs::rename(farm.path(0, "new"), farm.path(0, "replaced")).unwrap();
+    assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 1);
+    farm.finish();
+}

@@ -1,0 +1,79 @@
+//! Follows what the kernel does by itself once a rename has succeeded.
+//!
+//! It moves the entries that it looked up, timeouts and all, and expires the attributes of their inodes.
+//! But those may be stand-ins, or not the files that really moved, if another node got in after the lookups.
+
+use std::rc::Rc;
+
+use allmend_fs::Renamed;
+use bytes::Bytes;
+
+use super::Cache;
+use super::names::{Belief, Told};
+use super::nodes::{Named, Node};
+
+/// A name, and its directory.
+pub type Place<'a> = (&'a Rc<Node>, Bytes);
+
+impl Cache {
+    pub async fn renamed(&self, from: Place<'_>, to: Place<'_>, files: Renamed, exchanged: bool) {
+        let find = |file| self.nodes.borrow().find(file);
+        let (moved, other) = (find(files.moved), files.other.and_then(find));
+        moved.iter().for_each(|node| follow(node, &from, &to));
+        other.iter().filter(|_| exchanged).for_each(|node| follow(node, &to, &from));
+
+        let parents = [&from, &to].map(|place| self.behind_stand_in(place));
+        self.move_entries(from, to, exchanged);
+        for node in [moved, other].into_iter().chain(parents).flatten() {
+            self.expire_attributes(&node).await;
+        }
+    }
+
+    /// A change made through a stand-in is news to the directory's own inode, which is returned.
+    fn behind_stand_in(&self, (parent, name): &Place) -> Option<Rc<Node>> {
+        let node = self.nodes.borrow().find(parent.file).filter(|_| parent.is_stand_in)?;
+        let directory = node.directory()?;
+        directory.names().suspect_one(name);
+        directory.listing.recall();
+        Some(node)
+    }
+
+    /// Whatever is moved arrives suspect.
+    fn move_entries(&self, from: Place, to: Place, exchanged: bool) {
+        let take = |(parent, name): &Place| parent.directory()?.names().take(name);
+        let (source, target) = (take(&from), take(&to));
+        match (source, target) {
+            (_, Some(target)) if exchanged => self.arrived(from, target),
+            (Some(source), _) if !exchanged => {
+                let absent = Told { belief: Belief::Absent, ..source };
+                from.0.directory().inspect(|directory| directory.names().suspect(from.1, absent));
+            }
+            _ => {}
+        }
+        if let Some(source) = source {
+            let until = target.map_or(source.until, |target| target.until.max(source.until));
+            self.arrived(to, Told { until, ..source });
+        }
+    }
+
+    fn arrived(&self, (parent, name): Place, told: Told) {
+        if let Belief::File(file) = told.belief
+            && let Some(node) = self.nodes.borrow().find(file)
+        {
+            node.note_name(parent, &name);
+        }
+        if let Some(directory) = self.record(parent) {
+            directory.names().suspect(name, told);
+        }
+        self.try_expire_attributes(parent);
+    }
+}
+
+fn follow(node: &Node, from: &Place, to: &Place) {
+    let mut named = node.named.borrow_mut();
+    if named.as_ref().is_some_and(|named| named.is(from.0, &from.1)) {
+        *named = Some(Named { parent: to.0.inode, name: to.1.clone() });
+    }
+    // Its `..` may have changed.
+    node.directory().inspect(|directory| _ = directory.listing.recall());
+}
