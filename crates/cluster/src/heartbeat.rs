@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use allmend_env::{failpoint, now, random, sleep_until};
+use allmend_env::{Alarm, failpoint, now, random};
 use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
@@ -25,7 +25,7 @@ pub(crate) type Pulse = Option<Heartbeat>;
 impl Registrant {
     /// Beats, and looks for a new view, until the disk says that this node is fenced.
     pub async fn keep_beating(&self) {
-        let mut complaint = None;
+        let (mut alarm, mut complaint) = (Alarm::default(), None);
         loop {
             let started = now();
             let (beat, _) = tokio::join!(biased; self.beat(), self.views.poll());
@@ -43,7 +43,7 @@ impl Registrant {
                 // Those who share a sector of the lobby must not always cover each other.
                 None => started + self.timing.beat * (50 + random() % 50) as u32 / 100,
             };
-            sleep_until(next).await;
+            alarm.sleep_until(next).await;
         }
     }
 

@@ -162,9 +162,21 @@ impl Registrant {
         instant + Duration::from_nanos(period - (instant.as_nanos() + shift) % period)
     }
 
-    pub async fn next_tick(&self) {
-        sleep_until(self.next_on_grid(now(), self.timing.tick())).await;
+    /// The next tick, or with `Pace::Idle` the next that falls on a heartbeat.
+    pub fn next_at(&self, pace: Pace) -> Instant {
+        self.next_on_grid(now(), if pace == Pace::Idle { self.timing.beat } else { self.timing.tick() })
     }
+
+    pub async fn next_tick(&self) {
+        sleep_until(self.next_at(Pace::Busy)).await;
+    }
+}
+
+/// Whether periodic work needs the tick between two heartbeats, which costs a wake-up of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Busy,
+    Idle,
 }
 
 /// A registrant that stops when this is dropped. Its key stays, as if it had died.

@@ -16,12 +16,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::reached;
+use allmend_env::{Alarm, reached};
 use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
 use crate::cluster::Node;
 use crate::duty::Duty;
+use crate::registrant::Pace;
 use crate::ring::Ring;
 use crate::silence::Silence;
 use crate::{Result, Stopped};
@@ -49,29 +50,35 @@ struct Watch {
 pub(crate) async fn keep_watch(node: Rc<Node>) {
     let mut views = node.me.views.subscribe();
     let mut watch = Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new() };
+    let mut alarm = Alarm::default();
     loop {
-        if let Err(error) = watch.look_around().await {
+        let pace = watch.look_around().await.unwrap_or_else(|error| {
             tracing::debug!("cannot watch the others: {error}");
-        }
+            Pace::Busy
+        });
         tokio::select! {
             biased;
             () = node.peers.refusal.notified() => {}
             _ = views.changed() => {}
-            () = node.me.next_tick() => {}
+            () = alarm.sleep_until(node.me.next_at(pace)) => {}
         }
     }
 }
 
 impl Watch {
-    async fn look_around(&mut self) -> Result<()> {
+    /// It is idle only if a look at the next tick could find nothing, so no death is noticed later for it.
+    async fn look_around(&mut self) -> Result<Pace> {
+        let timing = self.node.me.timing;
         self.mind_own_standing().await?;
         self.accuse(&self.node.peers.take_refusals(), "its port refuses connections").await?;
 
         let (roster, ring) = (self.node.me.views.roster(), self.node.peers.ring());
-        let overdue = self.overdue(&ring);
+        let mut overdue = self.unheard(&ring, timing.doubt_after() - timing.tick());
+        let is_trusted = roster.state(self.node.id).is_some_and(State::is_trusted);
+        let is_idle = is_trusted && overdue.is_empty() && ring.wards.is_empty();
+        overdue.retain(|_, unheard| *unheard >= timing.doubt_after());
         self.read_heartbeats(&roster, &ring, &overdue).await?;
 
-        let timing = self.node.me.timing;
         let is_silent = |node, case: &Case| match overdue.get(node) {
             Some(overdue) if *overdue >= timing.suspect_after => {
                 case.silence.length() >= timing.doubt_after()
@@ -84,7 +91,7 @@ impl Watch {
         for ward in &ring.wards {
             self.recover_if_dead(*ward);
         }
-        Ok(())
+        Ok(if is_idle { Pace::Idle } else { Pace::Busy })
     }
 
     async fn mind_own_standing(&self) -> Result<()> {
@@ -104,19 +111,19 @@ impl Watch {
         Ok(())
     }
 
-    /// The members that should have been heard from by now, and for how long they have not.
-    fn overdue(&mut self, ring: &Ring) -> BTreeMap<NodeId, Duration> {
+    /// The members that have owed an acknowledgement or a sign of life for `at_least`, and for how long.
+    fn unheard(&mut self, ring: &Ring, at_least: Duration) -> BTreeMap<NodeId, Duration> {
         let Node { me, peers, .. } = &*self.node;
-        let mut overdue = peers.unanswered(me.timing.doubt_after());
+        let mut all = peers.unanswered(at_least);
         self.watched.retain(|node, _| ring.watched.contains(node));
         for node in &ring.watched {
             let since = *self.watched.entry(*node).or_insert_with(|| me.clock.now());
             let unheard = me.clock.since(since.max(peers.last_beat(*node)));
-            if unheard >= me.timing.doubt_after() {
-                overdue.entry(*node).and_modify(|it| *it = unheard.max(*it)).or_insert(unheard);
+            if unheard >= at_least {
+                all.entry(*node).and_modify(|it| *it = unheard.max(*it)).or_insert(unheard);
             }
         }
-        overdue
+        all
     }
 
     async fn read_heartbeats(

@@ -4,6 +4,7 @@
 //! tokio runtime ([`block_on`]), and, with the feature `sim`, in a deterministic simulator where one
 //! seed decides everything. Which of the two answers a call depends on the calling thread.
 
+mod alarm;
 mod faults;
 pub mod net;
 #[cfg(feature = "sim")]
@@ -11,9 +12,10 @@ pub mod sim;
 mod task;
 mod time;
 
+pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
-pub use time::{Elapsed, Instant, now, sleep, sleep_until, sleep_until_exactly, timeout, wall_clock};
+pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
 
 /// A random number: unguessable in a real process, drawn from the seed in the simulator.
 pub fn random() -> u64 {
@@ -24,7 +26,7 @@ pub fn random() -> u64 {
     rand::random()
 }
 
-/// Whether this thread runs a simulation. It is for work that serves only to count a [`reached`] path.
+/// Whether this thread runs a simulation. Other crates ask only to skip work that counts a [`reached`] path.
 pub fn is_simulated() -> bool {
     #[cfg(feature = "sim")]
     if sim::is_running() {

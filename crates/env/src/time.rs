@@ -9,9 +9,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
-use rustix::time::{self as os, ClockId, Itimerspec, Timespec, clock_gettime};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A reading of this machine's clock. It means nothing on another machine. Arithmetic saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -118,29 +116,6 @@ pub async fn sleep_until(deadline: Instant) {
         }
         tokio::time::sleep(remaining).await;
     }
-}
-
-/// [`sleep_until`] without the rounding, which would make two milliseconds of one. It costs several
-/// system calls, and is for imitating latency.
-pub async fn sleep_until_exactly(deadline: Instant) {
-    #[cfg(feature = "sim")]
-    if crate::sim::is_running() {
-        return sleep_until(deadline).await;
-    }
-    if now() < deadline && ring_at(deadline).await.is_err() {
-        sleep_until(deadline).await;
-    }
-}
-
-#[allow(unsafe_code, reason = "the timer is the kernel's")]
-async fn ring_at(deadline: Instant) -> std::io::Result<()> {
-    let timer = os::timerfd_create(os::TimerfdClockId::Boottime, os::TimerfdFlags::CLOEXEC)?;
-    let it_value = Timespec::try_from(deadline - Instant::ZERO).map_err(std::io::Error::other)?;
-    let once = Itimerspec { it_value, it_interval: Timespec::default() };
-    os::timerfd_settime(&timer, os::TimerfdTimerFlags::ABSTIME, &once)?;
-    // SAFETY: an `OwnedFd` keeps one and the same descriptor open for as long as it lives.
-    let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-    timer.readable().await.map(drop)
 }
 
 /// The time given to [`timeout`] ran out.

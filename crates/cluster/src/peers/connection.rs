@@ -227,6 +227,9 @@ impl Peers {
         if link.sequence.is_pressing() {
             link.wake_writer();
         }
+        if link.sequence.owes_acknowledgement() {
+            self.asked.notify_one();
+        }
         Ok(())
     }
 }

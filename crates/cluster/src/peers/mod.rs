@@ -2,8 +2,7 @@
 //!
 //! A message costs a share of one write and one read. Sending only queues it; the connection's task
 //! writes all that has gathered once the tasks before it have run. Acknowledgements ride on the
-//! traffic that goes the other way. Only calls and probes get one of their own, at the next tick; a
-//! sender whose other items stay unacknowledged for long follows them with a probe.
+//! traffic that goes the other way. Only calls and probes get one of their own: see `liveness`.
 
 mod connection;
 mod delay;
@@ -11,18 +10,17 @@ mod frame;
 mod fuzz;
 mod handshake;
 mod link;
+mod liveness;
 mod router;
 mod sequence;
 mod visitor;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_env::net::Listener;
-use allmend_env::{now, reached};
+use allmend_env::reached;
 use allmend_format::NodeId;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,22 +29,15 @@ use tokio::sync::{Notify, oneshot};
 
 use self::frame::{Item, PAYLOAD_BYTES_MAX};
 pub use self::fuzz::fuzz_peer_bytes;
-use self::link::{Link, STALL};
+use self::link::Link;
 use self::router::{Arrival, Routed, Router};
 pub use self::visitor::Visit;
 use crate::Gone;
 use crate::registrant::Registrant;
 use crate::ring::Ring;
-use crate::silence::Port;
 use crate::view_store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
-
-/// How long a message may wait for its acknowledgement to find a ride.
-const RIDE_WAIT: Duration = Duration::from_millis(300);
-
-/// Rides are as much rarer as a node has more peers, so the wait is that long for each so many.
-const RIDE_PEERS: usize = 64;
 
 /// In a larger cluster, connecting to everyone with bad news is load enough to cause more of it.
 const EVERYONE_MAX: usize = 128;
@@ -70,9 +61,10 @@ pub(crate) struct Peers {
     /// The peers that have newly refused a connection.
     refusals: RefCell<Vec<NodeId>>,
     pub refusal: Notify,
+    /// A peer has asked for an acknowledgement.
+    asked: Notify,
 }
 
-/// Carrying messages.
 impl Peers {
     pub fn start(me: Rc<Registrant>, id: NodeId, listener: Listener, ip: IpAddr) -> Rc<Self> {
         // What was written before joining is old news, and not worth a connection to everyone.
@@ -89,6 +81,7 @@ impl Peers {
             scratch: RefCell::new(vec![0; READ_BYTES]),
             refusals: RefCell::default(),
             refusal: Notify::new(),
+            asked: Notify::new(),
         });
         me.spawn(peers.clone(), async |peers| peers.accept(listener).await);
         me.spawn(peers.clone(), Self::tick);
@@ -240,102 +233,6 @@ impl Peers {
             if audience == Audience::Everyone && roster.members().count() <= EVERYONE_MAX {
                 roster.members().for_each(|(peer, _)| self.reach(peer, Link::nudge));
             }
-        }
-    }
-
-    /// Sends the acknowledgements that found no ride, tells the watchers that this node lives, and
-    /// replaces connections that have stalled.
-    async fn tick(self: Rc<Self>) {
-        let mut next_beat = now();
-        loop {
-            if now() >= next_beat {
-                next_beat = self.me.next_on_grid(now(), self.me.timing.beat);
-                self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
-            }
-            let ride_wait = RIDE_WAIT * self.links.borrow().len().div_ceil(RIDE_PEERS) as u32;
-            for (peer, link) in self.links.borrow().iter() {
-                if link.borrow().sequence.owes_acknowledgement() {
-                    link.borrow_mut().nudge();
-                }
-                if self.needs_probe(&link.borrow(), ride_wait) {
-                    link.borrow_mut().push(Item::Probe, || self.me.clock.now());
-                }
-                if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
-                    self.dial(*peer, link);
-                }
-            }
-            self.me.next_tick().await;
-        }
-    }
-}
-
-/// What the network says of who is alive. All times are on the watch clock.
-impl Peers {
-    /// This node's place on the ring of the current view.
-    pub fn ring(&self) -> Rc<Ring> {
-        if self.ring.borrow().view != self.me.views.number() {
-            self.ring.replace(Rc::new(Ring::new(&self.me.views.roster(), self.id)));
-        }
-        self.ring.borrow().clone()
-    }
-
-    /// Sees that `peer` has something to acknowledge, and gives a mark for [`Self::has_answered`].
-    pub fn probe(self: &Rc<Self>, peer: NodeId) -> u64 {
-        let Some(link) = self.link(peer) else { return 0 };
-        if !link.borrow().sequence.awaits_acknowledgement() {
-            self.push(peer, Item::Probe, |_| {});
-        }
-        link.borrow().sequence.acknowledged()
-    }
-
-    pub fn has_answered(&self, peer: NodeId, mark: u64) -> bool {
-        self.ask(peer, |link| link.sequence.acknowledged() > mark).unwrap_or(false)
-    }
-
-    /// For how long `peer` has owed an acknowledgement.
-    pub fn unanswered_by(&self, peer: NodeId) -> Duration {
-        self.ask(peer, |link| self.wait_on(link)).unwrap_or_default()
-    }
-
-    /// The peers that have owed one for `at_least`.
-    pub fn unanswered(&self, at_least: Duration) -> BTreeMap<NodeId, Duration> {
-        let links = self.links.borrow();
-        let waits = links.iter().map(|(peer, link)| (*peer, self.wait_on(&link.borrow())));
-        waits.filter(|(_, wait)| *wait >= at_least).collect()
-    }
-
-    /// When `peer` last said that it is beating.
-    pub fn last_beat(&self, peer: NodeId) -> Duration {
-        self.ask(peer, |link| link.last_beat).unwrap_or_default()
-    }
-
-    pub fn port(&self, peer: NodeId) -> Port {
-        let port = |link: &Link| match link.last_heard {
-            _ if link.is_refused && !link.is_connected() => Port::Refuses,
-            Some(heard) if self.me.clock.since(heard) < STALL => Port::Answers,
-            _ => Port::Silent,
-        };
-        self.ask(peer, port).unwrap_or(Port::Silent)
-    }
-
-    pub fn take_refusals(&self) -> Vec<NodeId> {
-        self.refusals.take()
-    }
-
-    fn ask<T>(&self, peer: NodeId, question: impl FnOnce(&Link) -> T) -> Option<T> {
-        self.links.borrow().get(&peer).map(|link| question(&link.borrow()))
-    }
-
-    fn needs_probe(&self, link: &Link, ride_wait: Duration) -> bool {
-        !link.sequence.is_acknowledged()
-            && !link.sequence.awaits_acknowledgement()
-            && self.me.clock.since(link.waiting_since) >= ride_wait
-    }
-
-    fn wait_on(&self, link: &Link) -> Duration {
-        match link.sequence.awaits_acknowledgement() {
-            true => self.me.clock.since(link.waiting_since),
-            false => Duration::ZERO,
         }
     }
 }

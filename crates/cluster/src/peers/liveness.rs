@@ -1,0 +1,134 @@
+//! What the network says of who is alive, and the periodic work that makes it say so.
+//!
+//! A node tells its watchers at every heartbeat that it lives. Of any other peer it learns only by asking
+//! for an acknowledgement, which the peer owes by its next tick. All times are on the watch clock.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Alarm, now};
+use allmend_format::NodeId;
+
+use super::Peers;
+use super::frame::Item;
+use super::link::{Link, STALL};
+use crate::registrant::Pace;
+use crate::ring::Ring;
+use crate::silence::Port;
+
+/// How long a message may wait for its acknowledgement to find a ride.
+const RIDE_WAIT: Duration = Duration::from_millis(300);
+
+/// Rides are as much rarer as a node has more peers, so the wait is that long for each so many.
+const RIDE_PEERS: usize = 64;
+
+impl Peers {
+    pub(super) async fn tick(self: Rc<Self>) {
+        let (mut alarm, mut next_beat) = (Alarm::default(), now());
+        loop {
+            if now() >= next_beat {
+                next_beat = self.me.next_on_grid(now(), self.me.timing.beat);
+                self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
+            }
+            let pace = self.tend_links();
+            tokio::select! {
+                biased;
+                () = alarm.sleep_until(self.me.next_at(pace)) => {}
+                () = self.asked.notified(), if pace == Pace::Idle => {
+                    alarm.sleep_until(self.me.next_at(Pace::Busy)).await;
+                }
+            }
+        }
+    }
+
+    /// Sends the acknowledgements that found no ride, asks for those that are long in coming, and replaces
+    /// connections that have stalled.
+    fn tend_links(self: &Rc<Self>) -> Pace {
+        let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
+        let ride_wait = RIDE_WAIT * self.links.borrow().len().div_ceil(RIDE_PEERS) as u32;
+        for (peer, link) in self.links.borrow().iter() {
+            if link.borrow().sequence.owes_acknowledgement() {
+                link.borrow_mut().nudge();
+            }
+            if self.needs_probe(&link.borrow(), ride_wait) {
+                link.borrow_mut().push(Item::Probe, || time);
+            }
+            if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
+                self.dial(*peer, link);
+            }
+            if !link.borrow().sequence.is_acknowledged() {
+                pace = Pace::Busy;
+            }
+        }
+        pace
+    }
+
+    fn needs_probe(&self, link: &Link, ride_wait: Duration) -> bool {
+        !link.sequence.is_acknowledged()
+            && !link.sequence.awaits_acknowledgement()
+            && self.me.clock.since(link.waiting_since) >= ride_wait
+    }
+
+    /// This node's place on the ring of the current view.
+    pub fn ring(&self) -> Rc<Ring> {
+        if self.ring.borrow().view != self.me.views.number() {
+            self.ring.replace(Rc::new(Ring::new(&self.me.views.roster(), self.id)));
+        }
+        self.ring.borrow().clone()
+    }
+
+    /// Sees that `peer` has something to acknowledge, and gives a mark for [`Self::has_answered`].
+    pub fn probe(self: &Rc<Self>, peer: NodeId) -> u64 {
+        let Some(link) = self.link(peer) else { return 0 };
+        if !link.borrow().sequence.awaits_acknowledgement() {
+            self.push(peer, Item::Probe, |_| {});
+        }
+        link.borrow().sequence.acknowledged()
+    }
+
+    pub fn has_answered(&self, peer: NodeId, mark: u64) -> bool {
+        self.ask(peer, |link| link.sequence.acknowledged() > mark).unwrap_or(false)
+    }
+
+    /// For how long `peer` has owed an acknowledgement.
+    pub fn unanswered_by(&self, peer: NodeId) -> Duration {
+        self.ask(peer, |link| self.wait_on(link)).unwrap_or_default()
+    }
+
+    /// The peers that have owed one for `at_least`.
+    pub fn unanswered(&self, at_least: Duration) -> BTreeMap<NodeId, Duration> {
+        let links = self.links.borrow();
+        let waits = links.iter().map(|(peer, link)| (*peer, self.wait_on(&link.borrow())));
+        waits.filter(|(_, wait)| *wait >= at_least).collect()
+    }
+
+    /// When `peer` last said that it is beating.
+    pub fn last_beat(&self, peer: NodeId) -> Duration {
+        self.ask(peer, |link| link.last_beat).unwrap_or_default()
+    }
+
+    pub fn port(&self, peer: NodeId) -> Port {
+        let port = |link: &Link| match link.last_heard {
+            _ if link.is_refused && !link.is_connected() => Port::Refuses,
+            Some(heard) if self.me.clock.since(heard) < STALL => Port::Answers,
+            _ => Port::Silent,
+        };
+        self.ask(peer, port).unwrap_or(Port::Silent)
+    }
+
+    pub fn take_refusals(&self) -> Vec<NodeId> {
+        self.refusals.take()
+    }
+
+    fn ask<T>(&self, peer: NodeId, question: impl FnOnce(&Link) -> T) -> Option<T> {
+        self.links.borrow().get(&peer).map(|link| question(&link.borrow()))
+    }
+
+    fn wait_on(&self, link: &Link) -> Duration {
+        match link.sequence.awaits_acknowledgement() {
+            true => self.me.clock.since(link.waiting_since),
+            false => Duration::ZERO,
+        }
+    }
+}
