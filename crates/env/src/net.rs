@@ -2,10 +2,12 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nix::libc;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -161,6 +163,25 @@ impl Stream {
     }
 }
 
+impl WriteHalf {
+    /// Whether the peer's *machine* has acknowledged all that was written. Its process may not have read it.
+    pub fn is_delivered(&self) -> bool {
+        match &self.0 {
+            Writer::Real(writer) => unacknowledged_bytes(writer.as_ref()) == Some(0),
+            #[cfg(feature = "sim")]
+            Writer::Simulated(writer) => writer.is_delivered(),
+        }
+    }
+}
+
+#[allow(unsafe_code, reason = "only the kernel knows")]
+fn unacknowledged_bytes(stream: &TcpStream) -> Option<libc::c_int> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `int`.
+    let outcome = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    (outcome == 0).then_some(bytes)
+}
+
 type Polled<T> = Poll<io::Result<T>>;
 
 impl AsyncRead for ReadHalf {
@@ -229,7 +250,32 @@ impl AsyncWrite for Stream {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
+    use crate::{block_on, sleep, timeout};
+
+    #[test]
+    fn bytes_count_as_delivered_only_once_the_other_machine_has_them_all() {
+        block_on(async {
+            let listener = Listener::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+            let (_reader, mut writer) = connect(listener.local_addr(), None).await.unwrap().into_split();
+            let (mut peer, _) = listener.accept().await;
+            let mut written = 0;
+            while let Ok(bytes) = timeout(Duration::from_millis(50), writer.write(&[0; 1 << 16])).await {
+                written += bytes.unwrap();
+            }
+            assert!(!writer.is_delivered(), "the peer has no room for the rest");
+            peer.read_exact(&mut vec![0; written]).await.unwrap();
+            writer.write_all(b"never read").await.unwrap();
+            let delivered = async {
+                while !writer.is_delivered() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            timeout(Duration::from_secs(10), delivered).await.unwrap();
+        });
+    }
 
     #[test]
     fn choosing_a_source_address_uses_up_no_port() {

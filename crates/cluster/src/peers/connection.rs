@@ -11,17 +11,17 @@ use std::rc::Rc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use allmend_env::net::{self, Listener, ReadHalf, Stream, WriteHalf};
+use allmend_env::net::{self, Listener, ReadHalf, Stream};
 use allmend_env::{now, reached, sleep, timeout};
 use allmend_format::NodeId;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
-use super::delay::Outlet;
 use super::frame::{Frame, Malformed};
 use super::handshake::{self, Failure};
 use super::link::{Caller, ConnectionId, Link, STALL};
+use super::outlet::Outlet;
 use super::sequence::Cursor;
 use super::visitor::VISITOR;
 use crate::slots::Reading;
@@ -123,16 +123,18 @@ impl Peers {
         }
         self.me.count(|stats| stats.connections += 1);
         let caller = if caller == peer.min(self.id) { Caller::Lower } else { Caller::Higher };
-        let (connection, unwanted) = link.borrow_mut().adopt(caller);
+        let (reader, writer) = stream.into_split();
+        let outlet = Rc::new(Outlet::new(writer, self.me.timing.added_latency));
+        let (connection, unwanted) = link.borrow_mut().adopt(caller, &outlet);
         let peers = self.clone();
         // Not tied to the registrant, which would cost every message a look: stopping closes the link.
         allmend_env::spawn(async move {
-            let ((reader, writer), made) = (stream.into_split(), now());
+            let made = now();
             let ended = tokio::select! {
                 biased;
                 _ = unwanted => return,
                 ended = peers.read(peer, &link, reader) => ended,
-                ended = peers.write(connection, &link, writer) => ended,
+                ended = peers.write(connection, &link, outlet) => ended,
             };
             tracing::debug!("lost a connection to node {peer}: {ended}");
             link.borrow_mut().lose(connection);
@@ -148,8 +150,7 @@ impl Peers {
     }
 
     /// Writes whatever has gathered by the time that this task gets its turn.
-    async fn write(&self, connection: ConnectionId, link: &RefCell<Link>, socket: WriteHalf) -> io::Error {
-        let mut socket = Outlet::new(socket, self.me.timing.added_latency);
+    async fn write(&self, connection: ConnectionId, link: &RefCell<Link>, outlet: Rc<Outlet>) -> io::Error {
         let mut batch = Vec::new();
         loop {
             poll_fn(|context| match link.borrow_mut().should_write(connection, context.waker()) {
@@ -162,7 +163,7 @@ impl Peers {
                 stats.socket_writes += 1;
                 stats.bytes_sent += batch.len() as u64;
             });
-            if let Err(error) = socket.write_all(&batch).await {
+            if let Err(error) = outlet.write_all(&batch).await {
                 return error;
             }
             batch.clear();

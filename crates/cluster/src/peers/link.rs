@@ -1,4 +1,4 @@
-//! All that this node knows of its conversation with one peer. It does no I/O.
+//! All that this node knows of its conversation with one peer. It reads and writes nothing.
 //!
 //! There is at most one connection that each end made. Both are read, and one is written: the
 //! newest, except that when both ends call at once they settle on the lower node's, so that TCP's
@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -15,12 +16,19 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::frame::Item;
+use super::outlet::Outlet;
 use super::sequence::Sequence;
 use crate::Gone;
 
 /// Two connections made within this time were made at once. One that goes this long without an
 /// answer is taken to be broken.
 pub(super) const STALL: Duration = Duration::from_secs(1);
+
+/// How long a message may wait for its acknowledgement to find a ride, before the kernel is asked about it.
+const RIDE_WAIT: Duration = Duration::from_millis(300);
+
+/// How long it may wait if it has reached the peer's machine. It could still be lost with that connection.
+const RIDE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Which end made a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +42,7 @@ struct Connection {
     serial: u64,
     made: Instant,
     writer: Option<Waker>,
+    outlet: Weak<Outlet>,
     _alive: oneshot::Sender<()>,
 }
 
@@ -59,6 +68,8 @@ pub(super) struct Link {
     pub waiting_since: Duration,
     pub last_heard: Option<Duration>,
     pub last_beat: Duration,
+    /// When the first item was pushed that is not known to have reached the peer's machine.
+    undelivered_since: Option<Duration>,
     connections: [Option<Connection>; 2],
     current: Option<Caller>,
     has_news: bool,
@@ -71,19 +82,24 @@ impl Link {
 
     /// How old the connection is that is written to.
     pub fn connection_age(&self) -> Option<Duration> {
-        self.connections[self.current? as usize].as_ref().map(|connection| connection.made.elapsed())
+        self.current().map(|connection| connection.made.elapsed())
+    }
+
+    fn current(&self) -> Option<&Connection> {
+        self.connections[self.current? as usize].as_ref()
     }
 
     /// Takes on a new connection. The receiver resolves when it is no longer wanted.
-    pub fn adopt(&mut self, caller: Caller) -> (ConnectionId, oneshot::Receiver<()>) {
+    pub fn adopt(&mut self, caller: Caller, outlet: &Rc<Outlet>) -> (ConnectionId, oneshot::Receiver<()>) {
         let (alive, ended) = oneshot::channel();
         let is_simultaneous = caller == Caller::Higher
             && self.current == Some(Caller::Lower)
             && self.connection_age().is_some_and(|age| age < STALL);
         self.serial += 1;
         self.is_refused = false;
+        let outlet = Rc::downgrade(outlet);
         self.connections[caller as usize] =
-            Some(Connection { serial: self.serial, made: now(), writer: None, _alive: alive });
+            Some(Connection { serial: self.serial, made: now(), writer: None, outlet, _alive: alive });
         if !is_simultaneous {
             self.switch_to(Some(caller));
         }
@@ -102,19 +118,49 @@ impl Link {
     fn switch_to(&mut self, caller: Option<Caller>) {
         self.current = caller;
         self.sequence.rewind();
+        self.undelivered_since = Some(self.waiting_since);
         // The last acknowledgement may have been lost with the old connection.
         self.nudge();
     }
 
     /// Has `item` written soon. The wait begins with the first item, and anew with the first that asks.
-    pub fn push(&mut self, item: Item, now: impl FnOnce() -> Duration) {
+    pub fn push(&mut self, item: Item, now: impl Fn() -> Duration) {
         if self.sequence.is_acknowledged()
             || item.asks_for_acknowledgement() && !self.sequence.awaits_acknowledgement()
         {
             self.waiting_since = now();
         }
+        self.undelivered_since.get_or_insert_with(now);
         self.sequence.push(item);
         self.wake_writer();
+    }
+
+    /// Asks for an acknowledgement if messages seem not to be getting through.
+    ///
+    /// In a large cluster a link is idle for seconds, so a probe after every message would wake both ends
+    /// once more. TCP's own acknowledgement shows as well that the wire is whole, and wakes nobody. Whether
+    /// the peer's process lives is for its watchers to say.
+    pub fn probe_if_in_doubt(&mut self, now: Duration) {
+        if self.sequence.is_acknowledged() || self.sequence.awaits_acknowledgement() {
+            return;
+        }
+        let waited = now.saturating_sub(self.waiting_since);
+        let is_due = |since: &mut Duration| waited.min(now.saturating_sub(*since)) >= RIDE_WAIT;
+        let is_held_up = self.undelivered_since.take_if(is_due).is_some() && !self.is_delivered();
+        if is_held_up || waited >= RIDE_WAIT_MAX {
+            self.push(Item::Probe, || now);
+        }
+    }
+
+    fn is_delivered(&self) -> bool {
+        let outlet = self.current().and_then(|connection| connection.outlet.upgrade());
+        !self.sequence.is_pressing() && outlet.is_some_and(|outlet| outlet.is_delivered())
+    }
+
+    /// Whether something that was sent may soon call for a probe or a new connection.
+    pub fn is_unsettled(&self) -> bool {
+        self.sequence.awaits_acknowledgement()
+            || (self.undelivered_since.is_some() && !self.sequence.is_acknowledged())
     }
 
     /// Has this node's progress written soon, even if no item is waiting.

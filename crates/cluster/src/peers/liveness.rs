@@ -17,12 +17,6 @@ use crate::registrant::Pace;
 use crate::ring::Ring;
 use crate::silence::Port;
 
-/// How long a message may wait for its acknowledgement to find a ride.
-const RIDE_WAIT: Duration = Duration::from_millis(300);
-
-/// Rides are as much rarer as a node has more peers, so the wait is that long for each so many.
-const RIDE_PEERS: usize = 64;
-
 impl Peers {
     pub(super) async fn tick(self: Rc<Self>) {
         let (mut alarm, mut next_beat) = (Alarm::default(), now());
@@ -46,28 +40,19 @@ impl Peers {
     /// connections that have stalled.
     fn tend_links(self: &Rc<Self>) -> Pace {
         let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
-        let ride_wait = RIDE_WAIT * self.links.borrow().len().div_ceil(RIDE_PEERS) as u32;
         for (peer, link) in self.links.borrow().iter() {
             if link.borrow().sequence.owes_acknowledgement() {
                 link.borrow_mut().nudge();
             }
-            if self.needs_probe(&link.borrow(), ride_wait) {
-                link.borrow_mut().push(Item::Probe, || time);
-            }
+            link.borrow_mut().probe_if_in_doubt(time);
             if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
                 self.dial(*peer, link);
             }
-            if !link.borrow().sequence.is_acknowledged() {
+            if link.borrow().is_unsettled() {
                 pace = Pace::Busy;
             }
         }
         pace
-    }
-
-    fn needs_probe(&self, link: &Link, ride_wait: Duration) -> bool {
-        !link.sequence.is_acknowledged()
-            && !link.sequence.awaits_acknowledgement()
-            && self.me.clock.since(link.waiting_since) >= ride_wait
     }
 
     /// This node's place on the ring of the current view.

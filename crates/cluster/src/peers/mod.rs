@@ -5,12 +5,12 @@
 //! traffic that goes the other way. Only calls and probes get one of their own: see `liveness`.
 
 mod connection;
-mod delay;
 mod frame;
 mod fuzz;
 mod handshake;
 mod link;
 mod liveness;
+mod outlet;
 mod router;
 mod sequence;
 mod visitor;

@@ -53,6 +53,28 @@ fn a_burst_of_messages_shares_one_write() {
 }
 
 #[test]
+fn a_message_that_has_arrived_is_not_soon_followed_by_a_probe() {
+    simulate(2, async || {
+        let farm = Farm::start(20, 20).await;
+        farm.chatter.set(None);
+        let from = farm.node(0);
+        let tell_all = || (1..20).for_each(|index| from.send(farm.node(index).me(), CHANNEL, Bytes::new()));
+        let writes_in_3_s = async |is_telling: bool| {
+            sleep(ms(8000)).await;
+            let before = from.stats().socket_writes;
+            if is_telling {
+                farm.host(0).enter(tell_all);
+            }
+            sleep(ms(3000)).await;
+            from.stats().socket_writes - before
+        };
+        farm.host(0).enter(tell_all);
+        let (idle, telling) = (writes_in_3_s(false).await, writes_in_3_s(true).await);
+        assert!(telling <= idle + 19 + 4, "{telling} writes, and {idle} when idle");
+    });
+}
+
+#[test]
 fn a_call_to_a_dead_node_fails_only_once_it_has_expired() {
     simulate(4, async || {
         let farm = Farm::start(4, 3).await;

@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
-use allmend_cluster::Standing;
+use allmend_cluster::{Channel, Standing};
 use allmend_env::sim;
-use allmend_env::sleep;
+use allmend_env::{random, sleep};
+use bytes::Bytes;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -82,6 +83,25 @@ fn a_cut_between_two_nodes_costs_one_of_them() {
         farm.chatter.set(Some(ms(20)));
         let left = survivors(&farm, 5).await;
         assert!(left == [0, 1, 2, 3, 5] || left == [0, 2, 3, 4, 5]);
+    });
+}
+
+#[test]
+fn one_message_that_asks_for_no_answer_is_enough_to_find_a_cut_in_either_direction() {
+    simulate(16, async || {
+        let farm = cut(12, |_, _| false).await;
+        farm.chatter.set(None);
+        let (from, to) = (0, 1 + random() as usize % 11);
+        let (sender, receiver) = (farm.node(from), farm.node(to).me());
+        let send = || farm.host(from).enter(|| sender.send(receiver, Channel(40), Bytes::new()));
+        send();
+        sleep(ms(pick(&[1000, 8000]))).await;
+        let (view, (a, b)) = (sender.view().number, pick(&[(from, to), (to, from)]));
+        sim::cut(farm.host(a), farm.host(b));
+        send();
+        let took = until("a survey is open", || sender.view().number > view).await;
+        assert!(took < ms(1200), "the cut was found after {took:?}");
+        assert_eq!(survivors(&farm, 11).await.len(), 11);
     });
 }
 

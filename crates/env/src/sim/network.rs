@@ -209,6 +209,12 @@ impl World {
         }
     }
 
+    /// Whether all that `id` has sent has arrived, and word of that can come back.
+    pub(super) fn is_delivered(&mut self, id: EndId) -> bool {
+        let (from, to) = (self.end(id).host, self.end(id.peer()).host);
+        self.end(id).in_flight.is_empty() && self.reaches(to, from)
+    }
+
     /// Has every stalled connection try again.
     pub(super) fn retransmit(&mut self) {
         for id in std::mem::take(&mut self.wires.stalled) {

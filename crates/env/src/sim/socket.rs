@@ -218,6 +218,10 @@ impl AsyncRead for Reader {
 pub(crate) struct Writer(Rc<Socket>);
 
 impl Writer {
+    pub(crate) fn is_delivered(&self) -> bool {
+        with(|world| world.held_end(self.0.id).is_ok() && world.is_delivered(self.0.id))
+    }
+
     fn finish(&self) {
         self.0.run.with(|world| {
             if world.held_end(self.0.id).is_ok_and(|end| !std::mem::replace(&mut end.finish_sent, true)) {
