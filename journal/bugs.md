@@ -61,3 +61,4 @@ What it was, what found it, and why earlier tests had not.
 - **`mount.allmend`: a node that was mounted by hand was ended at shutdown before the jobs that used it,** since systemd counted it to the login or service that ran `mount`. It now gets a scope, ordered between the mount and the network. Found by the first runs under a live systemd; the earlier test only played its part. Test: `scripts/test-under-systemd`.
 - **`mount.allmend`: `suid` and `dev` in `/etc/fstab` did nothing,** because `mount` drops them before it calls a helper. They are now `allow-suid` and `allow-dev`. Found while adding remounts; no test had given them through `mount`. Test: `a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running`.
 - **A secret in a URL was repeated in the error,** and so in a unit's log. Found by trying a newcomer's mistakes. Test: `a_secret_in_the_url_is_refused_and_not_repeated`.
+- **Cluster: `status` took over four minutes on a wiped table of control sectors,** and `fsck --repair` twice that. Each of 512 damaged sectors was given its half second in turn. Found by reading; the tests of damage use a volume of three slots, in virtual time. Test: `a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one`.

@@ -43,6 +43,7 @@ pub use mend::Mended;
 pub use mkfs::{check_can_fence, format_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
+pub use slots::damaged_slots;
 pub use stats::Stats;
 pub use status::{SlotState, SlotStatus, Status, status};
 pub use view::{Member, Standing, View};

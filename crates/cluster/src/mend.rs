@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use allmend_env::{sleep, wall_clock};
 use allmend_format::slot::{Control, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
-use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{InSector, Slot, Superblock};
 use allmend_iscsi::{Disk, Preempt};
 use bytes::Bytes;
 
@@ -88,9 +88,9 @@ async fn examine(
 async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
     let timing = Timing::default();
     let heartbeats = async || -> Result<_> {
-        let (area, table_bytes) = (superblock.view_area(), usize::from(superblock.slots_max) * SECTOR_BYTES);
+        let area = superblock.view_area();
         let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
-        Ok((lobby, disk.read(superblock.heartbeat_offset(Slot(0)), table_bytes).await?))
+        Ok((lobby, disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await?))
     };
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;

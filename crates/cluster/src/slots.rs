@@ -9,6 +9,7 @@ use allmend_env::{reached, sleep};
 use allmend_format::slot::Control;
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use allmend_iscsi::{Disk, Swap};
+use futures::future::try_join_all;
 
 use crate::registrant::Registrant;
 use crate::{Error, Result};
@@ -57,18 +58,20 @@ pub(crate) async fn read_decoded<T>(
 
 /// Every slot's control sector, as a hint. `None` for one that is damaged.
 pub(crate) async fn read_all(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Option<Control>)>> {
-    let table =
-        disk.read(superblock.control_offset(Slot(0)), usize::from(superblock.slots_max) * SECTOR_BYTES);
-    let table = table.await?;
-    let mut controls = Vec::with_capacity(superblock.slots_max.into());
-    for (slot, sector) in superblock.possible_slots().zip(table.as_chunks().0) {
-        let control = match Control::decode(sector, superblock.volume, slot.0) {
-            None => read_one(disk, superblock, slot, Reading::Hint).await?,
-            control => control,
+    let table = disk.read(superblock.control_offset(Slot(0)), superblock.sector_table_bytes()).await?;
+    // It takes half a second to give up on a sector, and the whole table may be damaged.
+    let decode =
+        async |(slot, sector): (Slot, &Sector)| match Control::decode(sector, superblock.volume, slot.0) {
+            None => Ok((slot, read_one(disk, superblock, slot, Reading::Hint).await?)),
+            control => Ok((slot, control)),
         };
-        controls.push((slot, control));
-    }
-    Ok(controls)
+    try_join_all(superblock.possible_slots().zip(table.as_chunks().0).map(decode)).await
+}
+
+/// The slots whose control sectors are damaged. It only reads, and the volume may be mounted.
+pub async fn damaged_slots(disk: &Disk, superblock: &Superblock) -> Result<Vec<Slot>> {
+    let controls = read_all(disk, superblock).await?;
+    Ok(controls.into_iter().filter(|(_, control)| control.is_none()).map(|(slot, _)| slot).collect())
 }
 
 async fn read_one(disk: &Disk, superblock: &Superblock, slot: Slot, how: Reading) -> Result<Option<Control>> {

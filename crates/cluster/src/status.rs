@@ -77,8 +77,8 @@ pub enum SlotState {
 
 /// Reads the state of the cluster. If any slot is taken this lasts a moment, to see who beats.
 pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
-    let table_bytes = usize::from(superblock.slots_max) * SECTOR_BYTES;
-    let heartbeats = async || disk.read(superblock.heartbeat_offset(Slot(0)), table_bytes).await;
+    let heartbeats =
+        async || disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await;
     let before = heartbeats().await?;
     let mut controls = slots::read_all(disk, superblock).await?;
     let mut is_beating = vec![false; controls.len()];

@@ -290,6 +290,11 @@ impl Superblock {
         (0..self.slots_max).map(Slot)
     }
 
+    /// The length of the table of control sectors, and of that of heartbeats.
+    pub fn sector_table_bytes(&self) -> usize {
+        usize::from(self.slots_max) * SECTOR_BYTES
+    }
+
     /// Where the control sector of `slot` is.
     pub fn control_offset(&self, slot: Slot) -> u64 {
         sector_in(CONTROLS, slot)

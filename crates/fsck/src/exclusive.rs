@@ -1,8 +1,6 @@
 //! Getting the volume to ourselves, even if the sectors that say who has it are damaged.
 
-use allmend_cluster::{Error as ClusterError, Exclusive, Mended};
-use allmend_format::slot::Control;
-use allmend_format::{InSector, SECTOR_BYTES, Slot};
+use allmend_cluster::{Error as ClusterError, Exclusive, Mended, damaged_slots};
 
 use crate::volume::Volume;
 use crate::{Findings, Problem, Result, Subject};
@@ -25,7 +23,7 @@ pub(crate) async fn take(
         }
         return Ok(Some(exclusive));
     }
-    let damaged = damaged_controls(volume).await?;
+    let damaged = damaged_slots(disk, superblock).await?;
     for slot in &damaged {
         findings.note(Problem::Slot, Subject::Slot(*slot), "its control sector is damaged");
     }
@@ -47,22 +45,4 @@ pub(crate) async fn take(
         }
         exclusive => Ok(Some(exclusive?)),
     }
-}
-
-/// The volume may be mounted, and a read that overlaps a write may see a mix. Damage stays.
-async fn damaged_controls(Volume { disk, superblock }: &Volume) -> Result<Vec<Slot>> {
-    let mut suspects: Vec<_> = superblock.possible_slots().collect();
-    for _ in 0..5 {
-        let table = disk
-            .read(superblock.control_offset(Slot(0)), usize::from(superblock.slots_max) * SECTOR_BYTES)
-            .await?;
-        let sectors = table.as_chunks().0;
-        suspects.retain(|slot| {
-            Control::decode(&sectors[usize::from(slot.0)], superblock.volume, slot.0).is_none()
-        });
-        if suspects.is_empty() {
-            break;
-        }
-    }
-    Ok(suspects)
 }

@@ -1,8 +1,10 @@
 //! Trouble with the disk, which must cost time and nothing else.
 
+use allmend_cluster::{SlotState, status};
 use allmend_disk::{BadRange, Faults};
 use allmend_env::sim;
 use allmend_env::{random, sleep};
+use allmend_format::Slot;
 use allmend_iscsi::Preempt;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
@@ -156,6 +158,19 @@ fn after_a_total_crash_all_may_mount_at_once() {
         farm.mount_all(0..40).await;
         assert_eq!(slots(), before);
         farm.check_nothing_leaks().await;
+    });
+}
+
+#[test]
+fn a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one() {
+    simulate(1, async || {
+        let farm = Farm::format(256).await;
+        let slots = usize::from(farm.superblock.slots_max);
+        farm.disk.poke(farm.superblock.control_offset(Slot(0)), &vec![0; slots * 512]);
+        let began = sim::elapsed();
+        let status = status(&farm.connect().await, &farm.superblock).await.unwrap();
+        assert_eq!(status.slots.iter().filter(|slot| slot.state == SlotState::Damaged).count(), slots);
+        assert!(sim::elapsed() - began < ms(2000), "it took {:?}", sim::elapsed() - began);
     });
 }
 
