@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use allmend_env::sleep;
-use allmend_monitor::{Screen, Survey};
+use allmend_monitor::{Observer, Screen};
 use anyhow::{Result, ensure};
 
 use crate::connect::DiskArgs;
@@ -50,10 +50,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 impl Args {
     async fn watch(&self) -> Result<()> {
         let (disk, superblock) = self.disk.open_volume().await?;
-        let mut survey = Survey::start(disk, superblock).await?;
+        let mut observer = Observer::start(disk, superblock).await?;
         let mut next = async || {
             sleep(self.interval).await;
-            survey.look().await
+            observer.look().await
         };
         let mut picture = next().await;
         if self.once || self.json || !stdout().is_terminal() {

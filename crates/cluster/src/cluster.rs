@@ -163,8 +163,7 @@ impl Cluster {
     /// not ended when this call began. The disk is asked only after a pause, or about a suspect.
     pub async fn may_serve(&self, node: NodeId) -> Result<bool> {
         let views = &self.0.me.views;
-        let is_trusted = views.roster().state(node).is_some_and(State::is_trusted);
-        if !is_trusted || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {
+        if !views.roster().trusts(node) || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {
             views.refresh().await?;
         }
         Ok(views.view().standing(node).is_some_and(|standing| standing != Standing::Expired))

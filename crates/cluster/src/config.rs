@@ -63,7 +63,7 @@ impl Timing {
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
 
-    /// How often a node looks around, and acknowledges what it has received.
+    /// How often a busy node looks around, and acknowledges what it has received.
     pub(crate) fn tick(&self) -> Duration {
         self.beat / 2
     }

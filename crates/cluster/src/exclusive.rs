@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use crate::fence::{fence, fence_key};
 use crate::mend::{Mended, mend};
 use crate::recovery::recover;
-use crate::registrant::{Registrant, Running, our_keys, register_key};
+use crate::registrant::{Registrant, Running, our_keys, register_key, withdraw};
 use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, Timing, mkfs, slots};
 
@@ -41,8 +41,8 @@ impl Exclusive {
                 Self::hold(Registrant::start(disk, superblock, NAME, Timing::default(), key).await?, mended)
                     .await
             }
-            // Only then is it sure that the sentinel is still another key.
-            Err(error @ Error::Mounted(_)) => disk.unregister().await.map_err(Error::from).and(Err(error)),
+            // After any other failure this key may have become the sentinel, and must stay.
+            Err(error @ Error::Mounted(_)) => Err(withdraw(disk, error).await),
             Err(error) => Err(error),
         }
     }
@@ -116,7 +116,7 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     // Whoever registers from now on sees the mark before it writes anything that matters.
     let tenants = async || -> Result<Vec<NodeId>> {
         let taken = me.controls().await?.into_iter().filter(|(_, control)| control.tenant.is_some());
-        Ok(taken.map(|(slot, control)| NodeId { slot, generation: control.generation }).collect())
+        Ok(taken.map(|(slot, control)| control.node_in(slot)).collect())
     };
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
     let spared = [me.key, me.views.roster().head.sentinel];
@@ -128,7 +128,7 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
 async fn refuse_if_alive(me: &Registrant, slot: Slot, control: Option<Control>) -> Result<()> {
     let control = control.ok_or(Error::DamagedControl(slot))?;
     let Some(tenant) = &control.tenant else { return Ok(()) };
-    let node = NodeId { slot, generation: control.generation };
+    let node = control.node_in(slot);
     match find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await? {
         Some(_) => Ok(()),
         None => Err(Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))),

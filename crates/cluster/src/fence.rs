@@ -113,9 +113,8 @@ pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) 
     let me = Registrant::register(disk, superblock, "administrator", Timing::default()).await?;
     let order = async {
         fence(&me, node).await?;
-        let wavering = [State::Active, State::Leaving, State::Suspect];
         me.views.refresh().await?;
-        me.views.edit(|roster| roster.shift(node, &wavering, State::Evicted)).await
+        me.views.edit(|roster| roster.shift(node, &State::EVICTABLE, State::Evicted)).await
     };
     let outcome = me.unless_stopped(order).await;
     me.unregister().await?;
@@ -126,7 +125,7 @@ pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) 
 fn find(controls: Vec<(Slot, Option<Control>)>, target: &str) -> Result<(NodeId, String)> {
     let tenants = controls.into_iter().filter_map(|(slot, control)| {
         let control = control.filter(|control| control.tenant.is_some())?;
-        Some((NodeId { slot, generation: control.generation }, control.name))
+        Some((control.node_in(slot), control.name))
     });
     let mut found: Vec<_> = tenants
         .filter(|(node, name)| {

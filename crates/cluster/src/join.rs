@@ -132,7 +132,7 @@ impl Claim<'_> {
         controls: impl Iterator<Item = &(Slot, Control)>,
     ) -> Result<Option<NodeId>> {
         let tenant = |(slot, control): &(Slot, Control)| {
-            let node = NodeId { slot: *slot, generation: control.generation };
+            let node = control.node_in(*slot);
             Some((node, Writer { key: control.tenant.as_ref()?.key, node: Some(node) }))
         };
         let mut tenants = self.without_the_living(controls.filter_map(tenant).collect()).await?;
@@ -178,7 +178,7 @@ impl Claim<'_> {
             }
         };
         let control = me.edit_control(slot, claim).await?;
-        let is_mine = control.tenant.is_some_and(|tenant| tenant.key == me.key);
-        Ok(is_mine.then_some(NodeId { slot, generation: control.generation }))
+        let is_mine = control.tenant.as_ref().is_some_and(|tenant| tenant.key == me.key);
+        Ok(is_mine.then_some(control.node_in(slot)))
     }
 }

@@ -35,7 +35,8 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
     fence_everyone(disk, superblock, key).await?;
 
     let (old, controls) = examine(disk, superblock).await?;
-    // Numbers must go on rising. No slot has had a tenant a second, and no view was written in a microsecond.
+    // Lost numbers must still go on rising, so they are taken from the time of day: no slot can have had
+    // one tenant for each second since 1970, nor the volume one view for each microsecond.
     let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
     let mut mended = Vec::new();
     let mut roster = Roster::empty(superblock, key);

@@ -8,7 +8,7 @@ use allmend_format::view::Roster;
 use allmend_format::{InSector, Slot, Superblock};
 use allmend_iscsi::Disk;
 
-use crate::registrant::{our_keys, register_key};
+use crate::registrant::{our_keys, register_key, withdraw};
 use crate::{Error, Result, view_store};
 
 /// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
@@ -35,7 +35,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
         None => register_key(disk).await?,
     };
     if let Err(error) = reserve(disk).await {
-        return disk.unregister().await.map_err(Error::from).and(Err(error));
+        return Err(withdraw(disk, error).await);
     }
     for key in our_keys(disk).await?.into_iter().filter(|key| *key != sentinel) {
         // A conflict means that the key went by itself, or that our next write will be refused.

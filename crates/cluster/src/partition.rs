@@ -23,7 +23,6 @@ const TIME_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// After this many times a survey's length, the judge goes by the reports that it has.
 const JUDGE_PATIENCE: u32 = 3;
-const WAVERING: [State; 3] = [State::Active, State::Leaving, State::Suspect];
 
 pub(crate) async fn take_part_in_surveys(node: Rc<Node>) {
     let views = &node.me.views;
@@ -58,7 +57,7 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
 }
 
 fn candidates(roster: &Roster) -> Vec<NodeId> {
-    roster.members().filter(|(_, state)| WAVERING.contains(state)).map(|(node, _)| node).collect()
+    roster.members().filter(|(_, state)| State::EVICTABLE.contains(state)).map(|(node, _)| node).collect()
 }
 
 fn survey_time(node: &Node, members: usize) -> Duration {
@@ -86,12 +85,13 @@ async fn report(node: &Node, survey: u64) {
         if answered != reach.answered {
             (reach.answered, last_answer) = (answered, me.clock.now());
         }
-        reach.is_final = me.clock.since(began) >= survey_time(node, heard + unheard);
+        let length = survey_time(node, heard + unheard);
+        reach.is_final = me.clock.since(began) >= length;
         me.reach.replace(Some(reach.clone()));
 
         // One that is plainly on the smaller side stops keeping locks long before the verdict.
         // But a suspect watches nobody, so if the verdict is overdue the larger side may have died.
-        let is_overdue = me.clock.since(began) >= survey_time(node, heard + unheard) * (JUDGE_PATIENCE + 1);
+        let is_overdue = me.clock.since(began) >= length * (JUDGE_PATIENCE + 1);
         let is_outnumbered = heard < unheard && me.clock.since(last_answer) >= me.timing.suspect_after;
         node.is_isolated.set(is_outnumbered && !is_overdue);
         if node.is_isolated.get() && roster.state(*id) == Some(State::Active) {
@@ -112,14 +112,15 @@ struct Judge<'a> {
     survey: u64,
     began: Duration,
     silences: BTreeMap<NodeId, Silence>,
-    /// How many reports and answers there were at the last look, and since when.
-    evidence: ((usize, usize), Duration),
+    /// How many reports there were at the last look, and how many answers in them.
+    evidence: (usize, usize),
+    evidence_since: Duration,
 }
 
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64) -> Self {
         let began = node.me.clock.now();
-        Self { node, survey, began, silences: BTreeMap::new(), evidence: ((0, 0), began) }
+        Self { node, survey, began, silences: BTreeMap::new(), evidence: (0, 0), evidence_since: began }
     }
 
     /// Reads the reports, and gives the verdict if it is time.
@@ -128,8 +129,8 @@ impl<'a> Judge<'a> {
         let candidates = candidates(&me.views.roster());
         let mut reports = self.read_reports(&candidates).await?;
         let evidence = (reports.len(), reports.iter().map(|(_, reach)| reach.answered.count()).sum());
-        if evidence != self.evidence.0 {
-            self.evidence = (evidence, me.clock.now());
+        if evidence != self.evidence {
+            (self.evidence, self.evidence_since) = (evidence, me.clock.now());
         }
 
         let is_whole = reports.len() == candidates.len() && losers(&reports).is_empty();
@@ -137,7 +138,7 @@ impl<'a> Judge<'a> {
             // On a busy farm answers come slowly, and nobody is evicted while they still do. Those
             // who do not report are dead or paused, and `watch` will soon have dealt with them.
             reports.retain(|(_, reach)| reach.is_final);
-            let is_settled = me.clock.since(self.evidence.1) >= me.timing.partition_after / 2;
+            let is_settled = me.clock.since(self.evidence_since) >= me.timing.partition_after / 2;
             let is_late =
                 me.clock.since(self.began) >= survey_time(self.node, candidates.len()) * JUDGE_PATIENCE;
             if !(is_late || (is_settled && reports.len() == candidates.len())) {
@@ -166,7 +167,7 @@ impl<'a> Judge<'a> {
     async fn close(&self, losers: &[NodeId]) -> Result<()> {
         let verdict = |roster: &mut Roster| {
             if roster.head.survey.take_if(|survey| *survey == self.survey).is_some() {
-                losers.iter().for_each(|loser| roster.shift(*loser, &WAVERING, State::Evicted));
+                losers.iter().for_each(|loser| roster.shift(*loser, &State::EVICTABLE, State::Evicted));
             }
         };
         if self.node.me.views.edit(verdict).await? {

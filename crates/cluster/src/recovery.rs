@@ -85,9 +85,8 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()
     let has_written = me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await?;
 
     // The view before counts only if no other came between, in which the node might have cleared itself.
-    let was_suspect = has_written
-        && me.views.number() == before.head.number + 1
-        && !before.state(fenced.node()).is_some_and(State::is_trusted);
+    let was_suspect =
+        has_written && me.views.number() == before.head.number + 1 && !before.trusts(fenced.node());
     sleep_until(if was_suspect { before_since } else { me.views.installed_at() } + Timing::NOTICE).await;
     Ok(())
 }

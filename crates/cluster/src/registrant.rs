@@ -28,6 +28,11 @@ pub(crate) async fn register_key(disk: &Disk) -> Result<ReservationKey> {
     Ok(key)
 }
 
+/// Gives up a key that `error` has made useless. Returns that error, unless the key could not be given up.
+pub(crate) async fn withdraw(disk: &Disk, error: Error) -> Error {
+    disk.unregister().await.map_or_else(Error::from, |()| error)
+}
+
 /// The registered keys that Allmend drew.
 pub(crate) async fn our_keys(disk: &Disk) -> Result<Vec<ReservationKey>> {
     Ok(disk.read_keys().await?.into_iter().filter(|key| key >> 56 == KEY_TAG).map(ReservationKey).collect())
@@ -80,7 +85,7 @@ impl Registrant {
         let disk = disk.urgent();
         let views = match ViewStore::open(disk.clone(), superblock.clone()).await {
             Ok(views) => views,
-            Err(error) => return disk.unregister().await.map_err(Error::from).and(Err(error)),
+            Err(error) => return Err(withdraw(&disk, error).await),
         };
         let me = Rc::new(Self {
             clock: WatchClock::new(&timing, disk.session()),

@@ -26,7 +26,7 @@ pub(crate) struct Ring {
 impl Ring {
     pub fn new(roster: &Roster, me: NodeId) -> Self {
         let view = roster.head.number;
-        if !roster.state(me).is_some_and(|state| state.is_trusted()) {
+        if !roster.trusts(me) {
             return Self { view, ..Self::default() };
         }
         let mut others: Vec<_> = roster.members().filter(|(node, _)| *node != me).collect();

@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, planted, reached, sleep};
-use allmend_format::NodeId;
 use allmend_format::slot::{ReservationKey, Writer};
 use allmend_format::view::State;
 use futures::future::join_all;
@@ -44,7 +43,7 @@ async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
         return Ok(());
     }
     for (slot, control) in me.controls().await? {
-        let tenant = NodeId { slot, generation: control.generation };
+        let tenant = control.node_in(slot);
         if let Some(key) = control.tenant.map(|tenant| tenant.key)
             && me.views.roster().state(tenant) == Some(State::Absent)
             && let Some(duty) = Duty::take(node, tenant)

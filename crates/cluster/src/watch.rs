@@ -74,8 +74,7 @@ impl Watch {
 
         let (roster, ring) = (self.node.me.views.roster(), self.node.peers.ring());
         let mut overdue = self.unheard(&ring, timing.doubt_after() - timing.tick());
-        let is_trusted = roster.state(self.node.id).is_some_and(State::is_trusted);
-        let is_idle = is_trusted && overdue.is_empty() && ring.wards.is_empty();
+        let is_idle = roster.trusts(self.node.id) && overdue.is_empty() && ring.wards.is_empty();
         overdue.retain(|_, unheard| *unheard >= timing.doubt_after());
         self.read_heartbeats(&roster, &ring, &overdue).await?;
 
@@ -173,14 +172,13 @@ impl Watch {
 
     async fn accuse(&self, accused: &[NodeId], why: &str) -> Result<()> {
         let Node { me, id, .. } = &*self.node;
-        let is_trusted = |roster: &Roster, node| roster.state(node).is_some_and(State::is_trusted);
-        let accused: Vec<_> = accused.iter().filter(|node| is_trusted(&me.views.roster(), **node)).collect();
+        let accused: Vec<_> = accused.iter().filter(|node| me.views.roster().trusts(**node)).collect();
         if accused.is_empty() {
             return Ok(());
         }
         let accuse = |roster: &mut Roster| {
             // A suspect's word counts for nothing, so someone is always left who is trusted.
-            if is_trusted(roster, *id) {
+            if roster.trusts(*id) {
                 for node in &accused {
                     roster.shift(**node, &[State::Active, State::Leaving], State::Suspect);
                 }

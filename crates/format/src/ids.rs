@@ -166,7 +166,8 @@ impl FileId {
         (slot < crate::SLOTS_MAX).then(|| NodeId { slot: Slot(slot), generation: self.generation.get() })
     }
 
-    /// Tells apart the files of one creator. Even for a directory, which only the lock order uses.
+    /// Tells apart the files of one creator. It is an even number just for a directory, so that the
+    /// order of locks can go by the id alone.
     pub fn serial(self) -> u32 {
         self.serial.get()
     }

@@ -1,8 +1,8 @@
 //! Who last kept a partition of the lock table. The table itself lives only in the nodes' memory.
 //!
 //! The sector changes only by compare-and-write. One that is blank or damaged names nobody, and the
-//! table is then rebuilt from what the members hold. Whoever starts the view's numbers afresh must
-//! blank these sectors too.
+//! table is then rebuilt from what the members hold. Epochs are numbers of views, which is why even a
+//! view that `fsck` rebuilds goes on from a higher number.
 
 use serde::{Deserialize, Serialize};
 

@@ -6,6 +6,7 @@
 
 mod block;
 mod delta;
+mod geometry;
 pub mod group;
 mod growth;
 mod ids;
@@ -14,6 +15,7 @@ pub mod item;
 pub mod keepers;
 pub mod ledger;
 pub mod node;
+mod plan;
 pub mod record;
 mod sector;
 pub mod slot;
@@ -23,8 +25,9 @@ pub mod view;
 pub use block::{Block, BlockKind, Damage};
 pub use growth::GrowthError;
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
+pub use plan::{Plan, PlanError};
 pub use sector::{InSector, Sector};
-pub use superblock::{Plan, PlanError, Superblock, SuperblockError};
+pub use superblock::{Superblock, SuperblockError};
 
 /// The unit of allocation, and the size of every metadata block.
 pub const BLOCK_BYTES: usize = 4096;

@@ -84,6 +84,11 @@ pub struct Recovery {
 }
 
 impl Control {
+    /// The incarnation that has `slot`, whose sector this is, or that will have it next.
+    pub fn node_in(&self, slot: Slot) -> NodeId {
+        NodeId { slot, generation: self.generation }
+    }
+
     /// The slot's tenant, if that is still the incarnation `node`.
     pub fn tenant_if(&self, node: NodeId) -> Option<&Tenant> {
         self.tenant.as_ref().filter(|_| self.generation == node.generation)

@@ -58,6 +58,9 @@ pub enum State {
 }
 
 impl State {
+    /// The states of a member whose fate is still open.
+    pub const EVICTABLE: [Self; 3] = [Self::Active, Self::Leaving, Self::Suspect];
+
     /// Whether the member is taken to be alive.
     pub fn is_trusted(self) -> bool {
         matches!(self, Self::Active | Self::Leaving)
@@ -165,6 +168,11 @@ impl Roster {
             std::cmp::Ordering::Equal => Some(entry.state),
             std::cmp::Ordering::Greater => None,
         }
+    }
+
+    /// Whether `node` is a member that is taken to be alive.
+    pub fn trusts(&self, node: NodeId) -> bool {
+        self.state(node).is_some_and(State::is_trusted)
     }
 
     /// Whether `node` is expired or gone. That never changes back.

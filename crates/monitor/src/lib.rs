@@ -1,17 +1,17 @@
 //! What an administrator sees of running nodes.
 //!
-//! On a node, a [`Reporter`] answers Prometheus and `allmend top`. Anywhere else, a [`Survey`] finds the
+//! On a node, a [`Reporter`] answers Prometheus and `allmend top`. Anywhere else, an [`Observer`] finds the
 //! nodes from the disk and puts their reports together as a [`Picture`]. A node does nothing for any of
 //! this until it is asked, and answers without a lock or the disk, so it can be watched while it is stuck.
 
 mod http;
 mod metrics;
+mod observer;
 mod picture;
 mod report;
 mod screen;
-mod survey;
 
+pub use observer::Observer;
 pub use picture::Picture;
 pub use report::Reporter;
 pub use screen::{Screen, as_text};
-pub use survey::Survey;

@@ -18,7 +18,6 @@ const ANSWERS_MAX: usize = 48;
 pub enum RestsOn {
     Attributes(FileId),
     Entries(FileId),
-
     /// Pages have no time of their own, and are served while the attributes are valid.
     Pages(FileId),
 }

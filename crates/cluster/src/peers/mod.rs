@@ -136,9 +136,9 @@ impl Peers {
     }
 
     /// Gives the link to `peer` something to write, and sees that it has a connection to write to.
-    fn reach(self: &Rc<Self>, peer: NodeId, say: impl FnOnce(&mut Link)) {
+    fn reach(self: &Rc<Self>, peer: NodeId, give: impl FnOnce(&mut Link)) {
         if let Some(link) = self.link(peer) {
-            say(&mut link.borrow_mut());
+            give(&mut link.borrow_mut());
             if !link.borrow().is_connected() {
                 self.dial(peer, &link);
             }

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use crate::dice;
 
-pub const NOISE_BYTES: usize = 3 << 20;
+const NOISE_BYTES: usize = 3 << 20;
 
 /// It has no zeros, so a hole is never mistaken for data.
 static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {

@@ -21,7 +21,7 @@ const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Watches one volume. It only reads the disk, and is no member of the cluster.
-pub struct Survey {
+pub struct Observer {
     disk: Disk,
     superblock: Superblock,
     status: Status,
@@ -29,13 +29,13 @@ pub struct Survey {
     answered: BTreeMap<NodeId, (Visit, Report)>,
 }
 
-impl Survey {
+impl Observer {
     /// Takes a first look, against which the next one's rates are measured.
     pub async fn start(disk: Disk, superblock: Superblock) -> Result<Self, allmend_cluster::Error> {
         let status = allmend_cluster::status(&disk, &superblock).await?;
-        let mut survey = Self { disk, superblock, status, answered: BTreeMap::new() };
-        survey.ask_all().await;
-        Ok(survey)
+        let mut observer = Self { disk, superblock, status, answered: BTreeMap::new() };
+        observer.ask_all().await;
+        Ok(observer)
     }
 
     /// What is happening now, with rates since the last look.

@@ -1,0 +1,171 @@
+//! Where everything lies on a volume. It all follows from the superblock.
+//!
+//! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
+//! sectors of all slots; the keepers of each lock partition; the first page of each ledger; the group
+//! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
+//! of the superblock. What is scanned together lies together, so that one read covers it. The tables of
+//! ledger pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
+
+use std::ops::Range;
+
+use crate::group::BITMAP_BLOCKS;
+use crate::growth::Annex;
+use crate::{BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
+
+const VIEW: Extent = Extent { start: BlockAddr(1), blocks: 32 };
+const SECTOR_TABLE_BLOCKS: u64 = (SLOTS_MAX as usize * SECTOR_BYTES / BLOCK_BYTES) as u64;
+const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
+const HEARTBEATS: u64 = CONTROLS + SECTOR_TABLE_BLOCKS;
+const JOURNAL_HEADS: u64 = HEARTBEATS + SECTOR_TABLE_BLOCKS;
+const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
+const LEDGER_HEADS: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
+
+impl Superblock {
+    /// Where the copy of the superblock is.
+    pub fn copy_addr(&self) -> BlockAddr {
+        BlockAddr(self.blocks - 1)
+    }
+
+    /// The bytes that hold the cluster's view.
+    pub fn view_area(&self) -> Range<u64> {
+        VIEW.start.offset()..VIEW.end().offset()
+    }
+
+    /// Every slot, in order.
+    pub fn all_slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.slots).map(Slot)
+    }
+
+    /// Every slot that has a control sector and a place in the view, those yet to be added included.
+    pub fn possible_slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.slots_max).map(Slot)
+    }
+
+    /// The length of the table of control sectors, and of that of heartbeats.
+    pub fn sector_table_bytes(&self) -> usize {
+        usize::from(self.slots_max) * SECTOR_BYTES
+    }
+
+    /// Where the control sector of `slot` is.
+    pub fn control_offset(&self, slot: Slot) -> u64 {
+        sector_in(CONTROLS, slot)
+    }
+
+    /// Where the heartbeat sector of `slot` is.
+    pub fn heartbeat_offset(&self, slot: Slot) -> u64 {
+        sector_in(HEARTBEATS, slot)
+    }
+
+    /// Where the sector is that says where the journal of `slot` begins.
+    pub fn journal_head_offset(&self, slot: Slot) -> u64 {
+        sector_in(JOURNAL_HEADS, slot)
+    }
+
+    /// Into how many partitions the lock table is cut. It never changes.
+    pub fn partitions(&self) -> u16 {
+        self.partitions
+    }
+
+    /// Where the sector is that says who last kept `partition` of the lock table.
+    pub fn keepers_offset(&self, partition: u16) -> u64 {
+        BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64
+    }
+
+    /// The bytes that hold the journal of `slot`.
+    pub fn journal_area(&self, slot: Slot) -> Range<u64> {
+        let start = self.slot_start(slot);
+        start.offset()..(start + self.journal_blocks.into()).offset()
+    }
+
+    /// Where the ledger of `slot` has its page number `page`.
+    pub fn ledger_page(&self, slot: Slot, page: u32) -> BlockAddr {
+        match page {
+            0 => BlockAddr(LEDGER_HEADS + u64::from(slot.0)),
+            _ => self.slot_start(slot) + u64::from(self.journal_blocks + page - 1),
+        }
+    }
+
+    /// Every group, in order.
+    pub fn all_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.groups).map(GroupId)
+    }
+
+    /// Where the header of `group` is.
+    pub fn group_header(&self, group: GroupId) -> BlockAddr {
+        BlockAddr(LEDGER_HEADS + u64::from(self.slots_max) + u64::from(group.0))
+    }
+
+    /// How many bitmaps each group has.
+    pub fn bitmaps_per_group(&self) -> usize {
+        u64::from(self.group_blocks).div_ceil(BITMAP_BLOCKS + 1) as usize
+    }
+
+    /// Where bitmap number `index` of `group` is.
+    pub fn bitmap(&self, group: GroupId, index: usize) -> BlockAddr {
+        self.group_start(group) + index as u64
+    }
+
+    /// The blocks of `group` that files can have.
+    pub fn group_space(&self, group: GroupId) -> Extent {
+        let start = self.group_start(group);
+        Extent::between(start + self.bitmaps_per_group() as u64, start + self.group_blocks.into())
+    }
+
+    /// The blocks that bitmap number `index` of `group` stands for.
+    pub fn bitmap_space(&self, group: GroupId, index: usize) -> Extent {
+        let space = self.group_space(group);
+        space.intersect(Extent { start: space.start + index as u64 * BITMAP_BLOCKS, blocks: BITMAP_BLOCKS })
+    }
+
+    /// The group whose space holds all of `extent`. No extent spans two.
+    pub fn group_of(&self, extent: Extent) -> Option<GroupId> {
+        let slots_before =
+            self.slots_before(|annex| extent.start < self.after(annex.first_slot, annex.groups_before));
+        let number =
+            extent.start.0.checked_sub(self.after(slots_before, 0).0)? / u64::from(self.group_blocks);
+        let group = GroupId(number.try_into().ok().filter(|number| *number < self.groups)?);
+        (extent.blocks > 0 && self.group_space(group).contains(extent)).then_some(group)
+    }
+
+    /// How many blocks files can have in all.
+    pub fn space_blocks(&self) -> u64 {
+        u64::from(self.open_groups) * self.group_space(GroupId(0)).blocks
+    }
+
+    /// The root directory. Its inode lies in no group.
+    pub fn root(&self) -> FileId {
+        FileId::offline(self.group_header(GroupId(self.groups_max)))
+    }
+
+    /// The first block past every slot and group.
+    pub(crate) fn end(&self) -> BlockAddr {
+        self.after(self.slots, self.groups)
+    }
+
+    /// Slots and groups follow the root inode, each kind in its order. This is the block after so many of each.
+    fn after(&self, slots: u16, groups: u32) -> BlockAddr {
+        let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.ledger_pages) - 1;
+        self.root().block()
+            + 1
+            + u64::from(slots) * slot_blocks
+            + u64::from(groups) * u64::from(self.group_blocks)
+    }
+
+    fn slot_start(&self, slot: Slot) -> BlockAddr {
+        let annex = self.annexes.iter().rfind(|annex| annex.first_slot <= slot.0);
+        self.after(slot.0, annex.map_or(0, |annex| annex.groups_before))
+    }
+
+    fn group_start(&self, group: GroupId) -> BlockAddr {
+        self.after(self.slots_before(|annex| group.0 < annex.groups_before), group.0)
+    }
+
+    /// How many slots lie before the first annex that `is_later`.
+    fn slots_before(&self, is_later: impl Fn(&Annex) -> bool) -> u16 {
+        self.annexes.iter().find(|annex| is_later(annex)).map_or(self.slots, |annex| annex.first_slot)
+    }
+}
+
+fn sector_in(table: u64, slot: Slot) -> u64 {
+    BlockAddr(table).offset() + u64::from(slot.0) * SECTOR_BYTES as u64
+}
