@@ -62,3 +62,5 @@ What it was, what found it, and why earlier tests had not.
 - **`mount.allmend`: `suid` and `dev` in `/etc/fstab` did nothing,** because `mount` drops them before it calls a helper. They are now `allow-suid` and `allow-dev`. Found while adding remounts; no test had given them through `mount`. Test: `a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running`.
 - **A secret in a URL was repeated in the error,** and so in a unit's log. Found by trying a newcomer's mistakes. Test: `a_secret_in_the_url_is_refused_and_not_repeated`.
 - **Cluster: `status` took over four minutes on a wiped table of control sectors,** and `fsck --repair` twice that. Each of 512 damaged sectors was given its half second in turn. Found by reading; the tests of damage use a volume of three slots, in virtual time. Test: `a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one`.
+- **`allmend up` waited for ever under `ALLMEND_LOG=warn`,** for a line that its nodes then did not log. Found by reading; the tests left the filter alone. Test: `up_starts_even_if_only_warnings_are_logged`.
+- **`allmend fsck | head` could abort,** so that its exit code was none of fsck(8)'s. Found by reading; the tests read all of the report. Test: `the_exit_code_is_the_verdict_even_if_nobody_reads_the_report`.

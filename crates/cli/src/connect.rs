@@ -1,6 +1,6 @@
 //! The arguments that say which disk to use and how to log in to it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use allmend_format::{SECTOR_BYTES, Superblock};
 use allmend_iscsi::{Chap, Disk, Options, Url};
@@ -23,9 +23,7 @@ pub struct DiskArgs {
 impl DiskArgs {
     /// How to log in.
     pub fn options(&self) -> anyhow::Result<Options> {
-        let advice = |file: &PathBuf| format!("cannot use {}; check --chap-file", file.display());
-        let read = |file| Chap::from_file(PathBuf::as_path(file)).with_context(|| advice(file));
-        let chap = self.chap_file.as_ref().map(read).transpose()?;
+        let chap = read_chap(self.chap_file.as_deref())?;
         let initiator_name = self.initiator_name.clone().unwrap_or(Options::default().initiator_name);
         Ok(Options { initiator_name, chap, source: None })
     }
@@ -41,6 +39,12 @@ impl DiskArgs {
         let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await?)?;
         Ok((disk, superblock))
     }
+}
+
+/// The secret in the file that `--chap-file` names, if it names one.
+pub fn read_chap(file: Option<&Path>) -> anyhow::Result<Option<Chap>> {
+    let advice = |file: &Path| format!("cannot use {}; check --chap-file", file.display());
+    file.map(|file| Chap::from_file(file).with_context(|| advice(file))).transpose()
 }
 
 /// Whether `argument` is a URL with a login in it, as other initiators take.

@@ -2,18 +2,20 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use allmend_disk::bench::{self, Load};
 use allmend_disk::control::Control;
 use allmend_disk::{Faults, Report, Server, Settings};
-use allmend_iscsi::{Chap, Options, Url};
+use allmend_iscsi::{Options, Url};
 use anyhow::{Context, ensure};
 use clap::{Subcommand, ValueEnum};
 use serde_json::{Map, Value};
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connect::read_chap;
+use crate::process::quit_signal;
 
 /// Serve a shared disk over iSCSI, inject faults into it, and measure it.
 #[derive(clap::Args)]
@@ -171,11 +173,6 @@ fn fault(text: &str) -> Result<(String, Value), &'static str> {
     Ok((name.replace('-', "_"), value))
 }
 
-fn chap(file: Option<&Path>) -> anyhow::Result<Option<Chap>> {
-    file.map(|file| Chap::from_file(file).with_context(|| format!("cannot use {}", file.display())))
-        .transpose()
-}
-
 pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     match action {
         Action::Serve(args) => allmend_env::block_on(serve(args))?,
@@ -197,20 +194,17 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn serve(args: Serve) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let quit = quit_signal()?;
     let server = Server::start(Settings {
         dir: args.dir,
         size_bytes: args.size,
         listen: args.listen,
-        chap: chap(args.chap_file.as_deref())?,
+        chap: read_chap(args.chap_file.as_deref())?,
         faults: args.preset.with(args.fault)?,
         seed: args.seed,
     })?;
     writeln!(std::io::stdout(), "{}", server.url())?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    quit.await;
     server.flush().await.context("cannot flush the disk; see to the host's storage")
 }
 
@@ -247,7 +241,7 @@ fn print_stats(report: &Report, json: bool) -> anyhow::Result<()> {
 
 fn measure(args: Bench) -> anyhow::Result<()> {
     ensure!(args.block_size > 0 && args.block_size <= args.span, "give a --block-size within the --span");
-    let options = Options { chap: chap(args.chap_file.as_deref())?, ..Options::default() };
+    let options = Options { chap: read_chap(args.chap_file.as_deref())?, ..Options::default() };
     let load = Load {
         writes: args.overwrite,
         initiators: args.initiators.into(),

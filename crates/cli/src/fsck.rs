@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use allmend_fsck::{Options, Progress, Report, Stage};
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
+use crate::process::{print, quit_signal};
 
 /// The exit codes of fsck(8).
 const CLEAN: u8 = 0;
@@ -47,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn check(args: &Args) -> anyhow::Result<u8> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let quit = quit_signal()?;
     let bar = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{msg:24} {wide_bar} {human_pos}/{human_len} {elapsed}")?);
     let checking = async {
@@ -56,8 +56,7 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
     };
     let report = tokio::select! {
         report = checking => Some(report),
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
+        () = quit => None,
     };
     bar.finish_and_clear();
     let Some(report) = report.transpose()? else {
@@ -67,9 +66,9 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
     if args.json {
         let mut json = serde_json::to_value(&report)?;
         json["clean"] = report.is_clean().into();
-        println!("{json:#}");
+        print(format_args!("{json:#}"))?;
     } else {
-        println!("{report}");
+        print(&report)?;
     }
     Ok(exit_code(&report))
 }

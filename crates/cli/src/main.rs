@@ -11,6 +11,7 @@ mod manual;
 mod mkfs;
 mod mount;
 mod mount_helper;
+mod process;
 mod remount;
 mod size;
 mod status;
@@ -76,7 +77,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let filter = EnvFilter::try_from_env("ALLMEND_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let filter = EnvFilter::try_from_env(process::LOG_FILTER).unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)

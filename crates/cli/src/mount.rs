@@ -13,10 +13,10 @@ use allmend_monitor::Reporter;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
+use crate::process::{quit_signal, raise_file_limit};
 use crate::size;
 
 const EXAMPLES: &str = "\
@@ -187,22 +187,4 @@ impl Args {
         }
         config
     }
-}
-
-/// A large cluster takes more sockets than the usual 1,024 files.
-pub fn raise_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-}
-
-/// Ready at the first SIGTERM or SIGINT from now on.
-pub fn quit_signal() -> Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
 }

@@ -1,12 +1,12 @@
 //! `allmend status`: who has the volume mounted, and how the last recoveries went.
 
-use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use allmend_cluster::{SlotState, SlotStatus, Status};
 
 use crate::connect::DiskArgs;
+use crate::process::print;
 
 const RECOVERIES_SHOWN: usize = 10;
 
@@ -37,11 +37,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (disk, superblock) = args.disk.open_volume().await?;
         anyhow::Ok(allmend_cluster::status(&disk, &superblock).await?)
     })?;
-    let text = if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status).join("\n") };
-    match writeln!(stdout(), "{text}") {
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
-    }
+    print(if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status).join("\n") })?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn describe(status: &Status) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! `allmend top`: a live view of every node.
 
-use std::io::{ErrorKind, IsTerminal, Write, stdout};
+use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use allmend_monitor::{Observer, Screen};
 use anyhow::{Result, ensure};
 
 use crate::connect::DiskArgs;
-use crate::mount::quit_signal;
+use crate::process::{print, quit_signal, raise_file_limit};
 
 const INTERVAL_MIN: Duration = Duration::from_millis(500);
 
@@ -42,7 +42,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(args.interval >= INTERVAL_MIN, "give an --interval of at least {INTERVAL_MIN:?}");
     // It keeps a connection to every node.
-    crate::mount::raise_file_limit();
+    raise_file_limit();
     allmend_env::block_on(args.watch())?;
     Ok(ExitCode::SUCCESS)
 }
@@ -61,10 +61,7 @@ impl Args {
                 true => serde_json::to_string_pretty(&picture)?,
                 false => allmend_monitor::as_text(&picture),
             };
-            return match writeln!(stdout(), "{text}") {
-                Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-                _ => Ok(()),
-            };
+            return Ok(print(text)?);
         }
         let mut quit = std::pin::pin!(quit_signal()?);
         let mut screen = Screen::open()?;

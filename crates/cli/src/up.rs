@@ -16,7 +16,7 @@ use allmend_iscsi::{Disk, Url};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::mount::quit_signal;
+use crate::process::{LOG_FILTER, quit_signal};
 use crate::{mkfs, size};
 
 const EXAMPLES: &str = "\
@@ -189,6 +189,10 @@ impl Farm {
 fn allmend<const N: usize>(arguments: [&str; N]) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(arguments);
+    // A node is known to be up by its log, however little else is wanted there.
+    if let Ok(filter) = std::env::var(LOG_FILTER) {
+        command.env(LOG_FILTER, format!("{filter},allmend::mount=info"));
+    }
     Ok(command)
 }
 

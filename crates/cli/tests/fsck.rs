@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 
 use allmend_format::{BLOCK_BYTES, BlockAddr};
 use allmend_iscsi::Disk;
-use common::Farm;
+use common::{Farm, allmend};
 
 fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
     farm.run(["fsck", &farm.url()].iter().chain(flags)).status.code()
@@ -46,6 +46,14 @@ fn a_lost_directory_is_reported_and_its_files_come_back_in_lost_found() {
     farm.mount(0);
     assert_eq!(fs::read(farm.path(0, format!("lost+found/#{frame}"))).unwrap(), b"pixels");
     farm.finish();
+}
+
+#[test]
+fn the_exit_code_is_the_verdict_even_if_nobody_reads_the_report() {
+    let farm = Farm::new(1);
+    farm.unmount_all();
+    let (_, unread) = std::io::pipe().unwrap();
+    assert_eq!(allmend(["fsck", &farm.url()]).stdout(unread).status().unwrap().code(), Some(0));
 }
 
 #[test]

@@ -225,6 +225,16 @@ fn up_cleans_up_after_itself_and_finds_the_same_data_again() {
 }
 
 #[test]
+fn up_starts_even_if_only_warnings_are_logged() {
+    let farm = Farm::empty(Setup::default());
+    let mut command = allmend(["up", "--nodes", "1", "--dir", farm.dir().to_str().unwrap()]);
+    command.env("ALLMEND_LOG", "warn");
+    let up = farm.start(command);
+    up.wait_for_log("Ctrl-C");
+    assert!(up.terminate().success());
+}
+
+#[test]
 fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let version: Vec<u32> = release.split(['.', '-']).take(2).filter_map(|part| part.parse().ok()).collect();
