@@ -51,5 +51,6 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
 - [bench-driver](bench-driver.md): a load that charges a stall fully, and does not spread it.
 - [scale](scale.md): what grew with machines, nodes, files and age.
+- [idle-cost](idle-cost.md): what an idle node wakes for, and why its disk commands stay.
 - [baseline](baseline.md): the commit that gains are measured against, and why it is not untuned.
 - [bugs](bugs.md): every bug that a test found, and why earlier tests had not.

@@ -24,8 +24,8 @@ that the tests of a stalled and a restarted disk proved this clock. With the ord
 seeds of 120, because everyone reconnects within 100 ms and nobody was under suspicion beforehand. Two tests were added for
 just those cases, and each fails 40 seeds of 40 without it.
 
-**Real processes** (`examples/members.rs`; no file system, so nothing to replay; one run each on a shared machine under others'
-load):
+**Real processes** (`examples/members.rs`; no file system, so nothing to replay; one run each on a machine that was busy with
+other work):
 
 | nodes | idle, of a core | victims | killed: suspected by all, gone | stopped: suspected by all, gone |
 |---|---|---|---|---|

@@ -15,4 +15,5 @@ Random peers leave almost nothing to batch, so that is close to two writes, two 
 would be simpler, but a node that had lost the disk would then stop acknowledging, and look dead rather than in trouble.
 
 Acknowledging everything at the next tick later proved to be a fifth of all writes. Now only calls and probes are, and a
-sender follows any other item with a probe after 300 ms. See [wake-ups](wake-ups.md).
+sender follows any other item with a probe after 300 ms. See [wake-ups](wake-ups.md). Later still the kernel came to be asked
+first whether the item had arrived: see [idle-cost](idle-cost.md).
