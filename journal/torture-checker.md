@@ -47,3 +47,18 @@ its node is struck the others must be consistent both with the shadow and withou
 crash and unmount finds some of each age. A *duet* is one file that two nodes change in turn, whose bytes are therefore always known;
 its first minute found a stale `lseek`, which no `stat` or `read` had shown. Its mappings are held by child processes, because a page
 fault on a stopped node can hold the address space of the very process that must resume it.
+
+**Reaching 40,000 calls a second.** On 64 nodes the first clients made 11,500. They are a closed loop of 256 threads on a few hot
+objects: each needs a call in 6.4 ms, all soon queue behind whatever a dead node held, and they make up only one second of a stall,
+while one fault follows another. More of them would only lengthen those queues, and thinning the faults would be a weaker test. So `--top-up` adds
+readers of a large, quiet tree, on a schedule that never slips. A first run reached 34,800, with the checker's own process on 7 to 10 cores. Of its
+time 38% went on copying pages after each `fork` for a mapping, nearly all in flushing other cores' TLBs. With those forks moved to
+a small process of their own it takes 3 to 6 cores, and the next run reached 40,006. Both shared the machine with builds.
+
+**A third reader** added *trails* (`--deep-paths`). Their first two minutes found a permission check that used an old mode, which
+`stat` of the same directory never showed: the kernel hands `stat` the node's answer, but checks permissions against its own copy.
+Link counts are read without looking up the names that they count, since even tmpfs raises the count before the name appears.
+
+*The excuse for a short read was both too wide and too narrow.* It took any error from the next read, at any length, and left the returned
+part unjudged; and it did not apply when the cut fell in a hole, which failed two runs. Now the length must be whole pages, the
+error that of a dead mount, and the part is judged for order like any other read.

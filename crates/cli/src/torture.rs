@@ -14,7 +14,7 @@ use allmend_torture::Options;
 #[command(after_help = "Examples:
   allmend torture
   allmend torture --faults kill,pause --duration 30s --seed 7
-  allmend torture --nodes 64 --rate 40000 --duration 1h")]
+  allmend torture --nodes 64 --rate 40000 --duration 1h --top-up --deep-paths")]
 pub struct Args {
     #[command(flatten)]
     options: Options,
