@@ -8,7 +8,7 @@ use allmend_env::{self as env, Task, failpoint};
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
 use allmend_iscsi::Disk;
-use allmend_journal::Journal;
+use allmend_journal::{Journal, Replayed};
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 use hashlink::LruCache;
@@ -191,10 +191,14 @@ fn replayer(disk: Disk) -> Replay {
         async move {
             // A node that is still joining has not been told of the growth that the dead one knew of.
             let superblock = read_superblock(&disk).await.map_err(|error| error.to_string())?;
-            allmend_journal::replay(&disk, &superblock, &fenced)
+            let Replayed { journal_bytes, blocks } = allmend_journal::replay(&disk, &superblock, &fenced)
                 .await
-                .map(drop)
-                .map_err(|error| error.to_string())
+                .map_err(|error| error.to_string())?;
+            tracing::info!(
+                "node {}: replayed {journal_bytes} bytes of journal into {blocks} blocks",
+                fenced.node()
+            );
+            Ok(())
         }
         .boxed_local()
     })
