@@ -30,6 +30,9 @@ pub struct Options {
     /// Add clients that check permissions, moved directories and link counts through deep cached paths
     #[arg(long)]
     pub deep_paths: bool,
+    /// Add clients that make the directories of those paths hot, one after another
+    #[arg(long, requires = "deep_paths")]
+    pub crowd: bool,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
@@ -88,7 +91,14 @@ impl Options {
             |promise: &&Promise| tested_by(Fault::value_variants(), promise) && !tested_by(&faults, promise);
         let of_trails = [Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount];
         let without_trails = of_trails.into_iter().filter(|_| !self.deep_paths);
-        Promise::ALL.iter().filter(needs_another).copied().chain(without_trails).collect()
+        let without_crowd = (!self.crowd).then_some(Promise::FreshWhenHot);
+        Promise::ALL
+            .iter()
+            .filter(needs_another)
+            .copied()
+            .chain(without_trails)
+            .chain(without_crowd)
+            .collect()
     }
 }
 

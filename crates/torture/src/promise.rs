@@ -61,4 +61,5 @@ promises! {
     FreshPermission: "a new mode, owner or ACL decides the next walk of a deep path",
     FreshPath: "a moved or removed directory is gone from every deep path",
     FreshLinkCount: "a link count agrees with the names that were made and removed",
+    FreshWhenHot: "a hot directory's mtime, and names made in it, are fresh too",
 }

@@ -6,6 +6,7 @@
 mod ambush;
 mod attribute;
 mod client;
+mod crowd;
 mod duet;
 mod frames;
 mod gate;
@@ -71,6 +72,8 @@ impl Mount {
 pub struct Extras {
     pub library: bool,
     pub trails: bool,
+    /// It needs the trails.
+    pub crowd: bool,
 }
 
 /// One client's part of a job that several do.
@@ -94,6 +97,7 @@ pub struct Load {
     turns: Vec<Turns>,
     trail_turns: Vec<Turns>,
     asset_turns: Vec<Turns>,
+    has_crowd: bool,
     /// When the steady load began, and its rate.
     schedule: OnceLock<(Micros, u32)>,
     /// How many calls have been answered since then, and how many of those were on assets.
@@ -144,6 +148,7 @@ impl Load {
             turns: turns(Target::count(nodes)),
             trail_turns: turns(if extras.trails { Trail::count(nodes) } else { 0 }),
             asset_turns: turns(if extras.library { library::count(nodes) } else { 0 }),
+            has_crowd: extras.crowd,
             schedule: OnceLock::new(),
             answered: Default::default(),
             frames: Mutex::default(),
@@ -206,6 +211,9 @@ impl Load {
             }
             if self.trails() > 0 {
                 self.spawn(move |load| roles::walker(load, node));
+            }
+            if self.has_crowd {
+                self.spawn(move |load| roles::jostler(load, node));
             }
             if self.assets() > 0 {
                 (0..READERS_PER_NODE)
@@ -395,7 +403,9 @@ mod tests {
     /// Runs the load on one local directory that poses as every mount, with `meddle` just before the audit.
     fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
-        let (load, batches) = Load::new(NODES, 1, Clock::start(), Extras { library: true, trails: true });
+        // Before Linux 6.13, two changes of a local directory may leave it the same mtime.
+        let extras = Extras { library: true, trails: true, crowd: false };
+        let (load, batches) = Load::new(NODES, 1, Clock::start(), extras);
         let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
         fs::create_dir(mount(0).root()).unwrap();
         (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));

@@ -25,6 +25,8 @@ const BETWEEN_NOTES: Duration = Duration::from_millis(200);
 /// A change that fails may or may not have happened, and many of those at once are costly to check.
 const AFTER_FAILURE: Duration = Duration::from_millis(200);
 const BETWEEN_DIVERSIONS: Duration = Duration::from_millis(100);
+/// On all nodes together.
+const BETWEEN_JOSTLES: Duration = Duration::from_millis(4);
 const BETWEEN_REVISIONS: Duration = Duration::from_secs(4);
 /// How many calls a reader of the library makes between two rests.
 const READER_BURST: usize = 8;
@@ -37,6 +39,23 @@ fn on_each_life(load: &Arc<Load>, node: usize, mut session: impl FnMut(Client)) 
         }
         sleep(IDLE);
     }
+}
+
+/// Runs `round` again and again on a client of `node` and one of another node, which changes now and then.
+fn in_pairs(load: &Arc<Load>, node: usize, rest: Duration, round: impl Fn(&mut Client, &mut Client)) {
+    on_each_life(load, node, |mut client| {
+        let Some(mut other) = client.other_mount().and_then(|mount| Client::attach(load, &mount).ok()) else {
+            return;
+        };
+        for _ in 0..50 {
+            if !client.is_current() || !other.is_current() || client.saw_failure || other.saw_failure {
+                break;
+            }
+            round(&mut client, &mut other);
+            sleep(rest);
+        }
+        sleep(AFTER_FAILURE);
+    });
 }
 
 /// Spreads calls over time. It makes up for at most a second of a stall.
@@ -111,24 +130,27 @@ pub fn relay(load: &Arc<Load>, node: usize) {
 
 /// Does for trails what a relay does for the shared objects, and now and then walks one that it saw long ago.
 pub fn walker(load: &Arc<Load>, node: usize) {
-    on_each_life(load, node, |mut walker| {
-        let Some(mut other) = walker.other_mount().and_then(|mount| Client::attach(load, &mount).ok()) else {
-            return;
-        };
-        for _ in 0..50 {
-            if !walker.is_current() || !other.is_current() || walker.saw_failure || other.saw_failure {
-                break;
-            }
-            let mut draw = || Trail((walker.rng.random::<f64>().powi(3) * f64::from(load.trails())) as u32);
-            let (trail, earlier, way) = (draw(), draw(), walker.rng.random());
-            walker.visit(|walker| {
-                [earlier, trail, trail].into_iter().try_for_each(|trail| walker.walk(trail, way))
-            });
+    in_pairs(load, node, BETWEEN_DIVERSIONS, |walker, other| {
+        let mut draw = || Trail((walker.rng.random::<f64>().powi(3) * f64::from(load.trails())) as u32);
+        let (trail, earlier, way) = (draw(), draw(), walker.rng.random());
+        walker.visit(|walker| {
+            [earlier, trail, trail].into_iter().try_for_each(|trail| walker.walk(trail, way))
+        });
+        other.visit(|other| other.divert(trail));
+        walker.visit(|walker| walker.walk(trail, way));
+    });
+}
+
+/// Joins the crowd, from this node and another.
+pub fn jostler(load: &Arc<Load>, node: usize) {
+    let rest = BETWEEN_JOSTLES * load.nodes() as u32;
+    in_pairs(load, node, rest, |client, other| {
+        let (trail, way) = (client.crowded_trail(), client.rng.random());
+        client.visit(|client| client.jostle(other, trail));
+        if client.rng.random_ratio(1, 4) {
             other.visit(|other| other.divert(trail));
-            walker.visit(|walker| walker.walk(trail, way));
-            sleep(BETWEEN_DIVERSIONS);
+            client.visit(|client| client.walk(trail, way));
         }
-        sleep(AFTER_FAILURE);
     });
 }
 

@@ -50,6 +50,11 @@ impl Trail {
         KINDS.len() as u32 * (8 + 2 * nodes as u32)
     }
 
+    /// One of the last of `count` trails, of each kind in turn.
+    pub fn among_last(count: u32, turn: u32) -> Self {
+        Self(count - 1 - turn % KINDS.len() as u32)
+    }
+
     /// The directory that holds this trail and nothing else.
     pub fn base(self) -> String {
         format!("trails/{}/{}", self.0 % 16, self.0)
@@ -68,7 +73,7 @@ impl Trail {
     }
 
     /// The directory of `name`. The first is also the gate.
-    fn dir(self, name: u8) -> String {
+    pub fn dir(self, name: u8) -> String {
         let is_apart = name >= NAMES / 2 && matches!(self.kind(), Kind::Trees | Kind::Links);
         format!("{}/a/{}", self.base(), if is_apart { "c" } else { "b" })
     }

@@ -1,0 +1,65 @@
+//! Makes one trail's directory hot after another, since a hot directory is served in a way of its own.
+//!
+//! All nodes make and remove files in it at once, while it is walked and changed as any trail is. Each file is
+//! also a check: nobody else knows its name, so its two nodes know what they should see of it.
+
+use std::fs::File;
+use std::io;
+
+use rand::Rng;
+use rustix::fs::{AtFlags, OFlags};
+
+use super::client::{Client, Step, absent_as_none, stat_at};
+use super::trail::Trail;
+use crate::history::{Answer, Call, Chore};
+use crate::promise::Promise;
+use crate::timeline::{Micros, SECOND};
+
+/// How long the crowd stays in one directory.
+const STAY: Micros = 2 * SECOND;
+
+fn mtime(root: &File, path: &str) -> io::Result<impl PartialEq + use<>> {
+    stat_at(root, path).map(|stat| (stat.st_mtime, stat.st_mtime_nsec))
+}
+
+impl Client {
+    /// The trail where the crowd is now.
+    pub fn crowded_trail(&self) -> Trail {
+        Trail::among_last(self.load.trails(), (self.load.clock.now() / STAY) as u32)
+    }
+
+    /// Has `maker` make a file beside the names of `trail`, and removes it.
+    pub fn jostle(&mut self, maker: &mut Client, trail: Trail) -> Step {
+        let (dir, root, makers_root) = (trail.dir(0), self.root.clone(), maker.root.clone());
+        let (path, way) = (format!("{dir}/crowd.{}", self.load.stamp()), self.rng.random());
+        let find = || absent_as_none(stat_at(&makers_root, &path)).map(|found| found.is_some());
+
+        let start = self.load.clock.now();
+        let before = self.chore(Chore::Stat, || mtime(&root, &dir))?;
+        let file = maker.open(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        maker.close(file)?;
+        let moved = self.chore(Chore::Stat, || mtime(&root, &dir))? != before;
+        let found = maker.chore(Chore::Stat, find)?;
+        let remove = || rustix::fs::unlinkat(&root, &path, AtFlags::empty()).map_err(Into::into);
+        let removed = self.chore(Chore::Remove, || absent_as_none(remove()))?.is_some();
+        let gone = !maker.chore(Chore::Stat, find)?;
+
+        let wrong = [
+            (moved, "its directory's mtime stood still when it was made"),
+            (found, "its maker did not find it"),
+            (removed, "another node did not find it"),
+            (gone, "its maker found it after another node had removed it"),
+        ];
+        let answer = match wrong.iter().find(|(is_right, _)| !is_right) {
+            None => Answer::Done,
+            Some((_, what)) => {
+                // A crash would excuse it, so both nodes must prove that they outlived it.
+                maker.sync_dir(&dir)?;
+                self.sync_dir(&dir)?;
+                Answer::Wrong(format!("{path}, made on node{}: {what}", maker.node))
+            }
+        };
+        self.note(self.chores, Call::Verify(Promise::FreshWhenHot), (start, start), answer)?;
+        self.walk(trail, way)
+    }
+}
