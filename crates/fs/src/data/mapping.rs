@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::{CONTENT, Mapping, XATTR_PLACE_KEYS, XATTRS};
-use allmend_format::{Damage, Extent};
+use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
 use crate::Result;
@@ -41,6 +41,12 @@ impl Tree<'_> {
         };
         self.scan_mappings(blocks.start, collect).await?;
         Ok(found)
+    }
+
+    /// Where block `index` would have to lie to follow the one before it.
+    pub async fn goal_for(&self, index: u64) -> Result<Option<BlockAddr>> {
+        let Some(before) = index.checked_sub(1) else { return Ok(None) };
+        Ok(self.mappings(before..index).await?.pop().map(|before| before.extent.end()))
     }
 
     /// The whole of the first mapping that ends past block `from`.

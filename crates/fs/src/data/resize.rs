@@ -42,6 +42,9 @@ impl Fs {
                     Allocate::Punch => self.punch_step(&locked, start..end, space).await,
                 }
             };
+            if allocate != Allocate::Punch {
+                self.stock_runs_for(end).await?;
+            }
             from = self.with_space(step).await?;
         }
         Ok(())
@@ -106,7 +109,7 @@ impl Fs {
         let hole_end = next.map_or(end, |next| next.index.min(end));
         // Each block that is gathered may take a cell of the ledger, and cannot be given back while it is reserved.
         let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
-        let claim = space.claim_run(blocks, None)?;
+        let claim = space.claim_run(blocks, edit.tree.goal_for(index).await?)?;
         let mapping = Mapping { index, extent: claim.extent(), written: false };
         edit.take(claim);
         edit.map(mapping).await?;

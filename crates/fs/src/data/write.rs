@@ -31,6 +31,8 @@ impl Fs {
         data: &[u8],
         drop_privileges: bool,
     ) -> Result<u64> {
+        let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
+        self.stock_runs_for(size + data.len() as u64).await?;
         self.with_space(async |space| {
             let locked = self.growable(handle.file()).await?;
             let offset = match at {

@@ -192,10 +192,7 @@ async fn place(
     pieces: &mut Vec<Piece>,
 ) -> Result<()> {
     let end = index + data.len() as u64 / BLOCK;
-    let mut goal = match index {
-        0 => None,
-        _ => tree.mappings(index - 1..index).await?.pop().map(|before| before.extent.end()),
-    };
+    let mut goal = tree.goal_for(index).await?;
     let mut mapped = tree.mappings(index..end).await?.into_iter().peekable();
     while index < end {
         let (mapping, claim) = match mapped.next_if(|mapping| mapping.index == index) {

@@ -16,9 +16,20 @@ pub struct ExtentSet {
     by_start: BTreeMap<BlockAddr, u64>,
     by_length: BTreeSet<(u64, BlockAddr)>,
     blocks: u64,
+    /// An extent of at least this length is a run.
+    run_blocks_min: u64,
+    blocks_in_runs: u64,
 }
 
 impl ExtentSet {
+    pub fn with_runs_from(run_blocks_min: u64) -> Self {
+        Self { run_blocks_min, ..Self::default() }
+    }
+
+    pub fn blocks_in_runs(&self) -> u64 {
+        self.blocks_in_runs
+    }
+
     pub fn blocks(&self) -> u64 {
         self.blocks
     }
@@ -76,12 +87,14 @@ impl ExtentSet {
         self.by_start.insert(extent.start, extent.blocks);
         self.by_length.insert((extent.blocks, extent.start));
         self.blocks += extent.blocks;
+        self.blocks_in_runs += if extent.blocks >= self.run_blocks_min { extent.blocks } else { 0 };
     }
 
     fn unlink(&mut self, extent: Extent) {
         self.by_start.remove(&extent.start);
         self.by_length.remove(&(extent.blocks, extent.start));
         self.blocks -= extent.blocks;
+        self.blocks_in_runs -= if extent.blocks >= self.run_blocks_min { extent.blocks } else { 0 };
     }
 
     /// The last extent that starts below `addr`.

@@ -28,6 +28,9 @@ const TRADE_EXTENTS: usize = 20;
 /// With how many groups a node trades side by side.
 const TRADES_AT_ONCE: usize = 16;
 
+/// How many of a group's bitmaps may turn out to have no piece that is long enough.
+const BITMAP_TRIES_MAX: usize = 4;
+
 const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a pool");
 
 /// What to do about a lock that is in use, or held by a node that may be dead.
@@ -63,11 +66,27 @@ impl Fs {
 
     /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
     /// group that is to be had at once has been tried.
-    pub(super) async fn borrow(&self, wanted: impl Fn() -> u64) -> Result<()> {
+    pub(super) async fn borrow_any(&self, wanted: impl Fn() -> u64) -> Result<()> {
+        self.borrow(1, usize::MAX, wanted).await
+    }
+
+    /// [`Fs::borrow_any`], but in no piece under `piece_blocks`, and from no more than `tries` groups.
+    pub(super) async fn borrow(
+        &self,
+        piece_blocks: u64,
+        mut tries: usize,
+        wanted: impl Fn() -> u64,
+    ) -> Result<()> {
         let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
-        for batch in batches(first..groups).chain(batches(0..first)).take_while(|_| wanted() > 0) {
-            for id in self.groups_with_room(batch).await?.into_iter().take_while(|_| wanted() > 0) {
-                self.borrow_from(id, Busy::Skip, |_| wanted()).await?;
+        for batch in batches(first..groups).chain(batches(0..first)) {
+            if wanted() == 0 || tries == 0 {
+                break;
+            }
+            let found = self.groups_with_room(batch, piece_blocks).await?;
+            for id in found.into_iter().take(tries).take_while(|_| wanted() > 0) {
+                tries -= 1;
+                self.pool.home_group.set(id);
+                self.borrow_from(id, Busy::Skip, piece_blocks, |_| wanted()).await?;
             }
         }
         Ok(())
@@ -78,7 +97,7 @@ impl Fs {
         let lots = lots.iter().filter(|(id, _)| id.0 < self.superblock.open_groups);
         let arrived = &arrived;
         let trades = lots.map(|&(id, blocks)| {
-            self.borrow_from(id, Busy::WaitForLiving, move |taken| {
+            self.borrow_from(id, Busy::WaitForLiving, 1, move |taken| {
                 arrived();
                 blocks.saturating_sub(taken)
             })
@@ -87,15 +106,24 @@ impl Fs {
     }
 
     /// `wanted` is told how many blocks have come so far, which is also the result.
-    async fn borrow_from(&self, id: GroupId, busy: Busy, wanted: impl Fn(u64) -> u64) -> Result<u64> {
+    async fn borrow_from(
+        &self,
+        id: GroupId,
+        busy: Busy,
+        piece_blocks: u64,
+        wanted: impl Fn(u64) -> u64,
+    ) -> Result<u64> {
         let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
-        let mut taken = 0;
-        while let blocks @ 1.. = wanted(taken) {
-            let Some(blocks @ 1..) = self.or_skip(id, self.borrow_once(&mut group, blocks).await)? else {
-                break;
-            };
-            taken += blocks;
-            self.pool.home_group.set(id);
+        let (mut taken, mut barren) = (0, Vec::new());
+        while let blocks @ 1.. = wanted(taken)
+            && barren.len() < BITMAP_TRIES_MAX
+            && let Some(index) = self.emptiest_bitmap(&group, piece_blocks, &barren)
+        {
+            match self.or_skip(id, self.borrow_once(&mut group, index, piece_blocks, blocks).await)? {
+                None => break,
+                Some(0) => barren.push(index),
+                Some(blocks) => taken += blocks,
+            }
         }
         self.close_group(group).await?;
         Ok(taken)
@@ -140,12 +168,12 @@ impl Fs {
         Ok(found)
     }
 
-    /// Those of `groups` whose headers show room. The emptiest come first.
-    async fn groups_with_room(&self, groups: Range<u32>) -> Result<Vec<GroupId>> {
+    /// Those of `groups` whose headers show room for `blocks`. The emptiest come first.
+    async fn groups_with_room(&self, groups: Range<u32>, blocks: u64) -> Result<Vec<GroupId>> {
         let mut found = Vec::new();
         for (id, free) in self.read_headers(groups).await? {
-            let (free, space) = (free.unwrap_or(1), self.superblock.group_space(id).blocks);
-            found.extend((free > 0).then_some((Reverse(eighths(free, space)), id)));
+            let (free, space) = (free.unwrap_or(blocks), self.superblock.group_space(id).blocks);
+            found.extend((free >= blocks).then_some((Reverse(eighths(free, space)), id)));
         }
         found.sort_unstable();
         Ok(found.into_iter().map(|(_, id)| id).collect())
@@ -187,28 +215,34 @@ impl Fs {
         Ok(self.journal.release(group.id.into()).await?)
     }
 
-    /// Takes up to `blocks` from the group's emptiest bitmap, in its longest runs, and says how many.
-    async fn borrow_once(&self, group: &mut Group, blocks: u64) -> Result<u64> {
+    /// Of those that have `blocks` free, and are not known to be `barren`.
+    fn emptiest_bitmap(&self, group: &Group, blocks: u64, barren: &[usize]) -> Option<usize> {
         let free_in = |index: &usize| {
             let space = self.superblock.bitmap_space(group.id, *index).blocks;
             space.saturating_sub(group.header.group().taken[*index].get().into())
         };
-        let with_room = (0..self.superblock.bitmaps_per_group()).filter(|index| free_in(index) > 0);
-        let Some(index) = with_room.min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
-        else {
-            return Ok(0);
-        };
+        (0..self.superblock.bitmaps_per_group())
+            .filter(|index| free_in(index) >= blocks && !barren.contains(index))
+            .min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
+    }
+
+    /// Takes about `blocks` from bitmap number `index`, and says how many.
+    async fn borrow_once(
+        &self,
+        group: &mut Group,
+        index: usize,
+        piece_blocks: u64,
+        blocks: u64,
+    ) -> Result<u64> {
         let space = self.superblock.bitmap_space(group.id, index);
         let mut bitmap = self.read_bitmap(group, index).await?;
-        let mut runs: Vec<_> = bitmap.bit_runs(0..space.blocks, false).collect();
-        runs.sort_by_key(|run| Reverse(run.end - run.start));
-        let mut left = blocks;
-        let extents = runs.into_iter().take(TRADE_EXTENTS).map_while(|run| {
-            let blocks = left.min(run.end - run.start);
-            left -= blocks;
-            (blocks > 0).then_some(Extent { start: space.start + run.start, blocks })
-        });
-        let extents: Vec<_> = extents.collect();
+        let free = bitmap.bit_runs(0..space.blocks, false);
+        let free = free.map(|bits| Extent::between(space.start + bits.start, space.start + bits.end));
+        let extents = pick(free, piece_blocks, blocks);
+        let blocks = extents.iter().map(|extent| extent.blocks).sum();
+        if blocks == 0 {
+            return Ok(0);
+        }
 
         failpoint("fs.borrow.before_commit").await;
         let room = self.journal.room().await?;
@@ -226,12 +260,12 @@ impl Fs {
             ledger.add(extent);
             self.pool.add(extent);
         }
-        tracing::trace!("borrowed {} blocks from group {}", blocks - left, group.id.0);
+        tracing::trace!("borrowed {blocks} blocks from group {}", group.id.0);
         let mut changes = vec![rewritten(&mut group.header), rewritten(&mut bitmap)];
         ledger.drain_changes(&mut changes);
         self.journal.append(room, changes);
         self.counters.trades.update(|count| count + 1);
-        Ok(blocks - left)
+        Ok(blocks)
     }
 
     async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {
@@ -302,6 +336,20 @@ fn batches(groups: Range<u32>) -> impl Iterator<Item = Range<u32>> {
 /// Adds up the blocks of `trades`. A failure cuts none of the others short.
 async fn side_by_side(trades: impl Iterator<Item = impl Future<Output = Result<u64>>>) -> Result<u64> {
     stream::iter(trades).buffer_unordered(TRADES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
+}
+
+/// The longest of `free`, up to about `blocks`. No piece under `piece_blocks` is taken, or left by a cut.
+fn pick(free: impl Iterator<Item = Extent>, piece_blocks: u64, mut blocks: u64) -> Vec<Extent> {
+    let mut free: Vec<_> = free.filter(|piece| piece.blocks >= piece_blocks).collect();
+    free.sort_by_key(|piece| Reverse(piece.blocks));
+    let picked = free.into_iter().take(TRADE_EXTENTS).map_while(|piece| {
+        let part = (blocks > 0).then(|| blocks.max(piece_blocks))?;
+        let taken =
+            if part <= piece.blocks - piece_blocks { Extent { blocks: part, ..piece } } else { piece };
+        blocks = blocks.saturating_sub(taken.blocks);
+        Some(taken)
+    });
+    picked.collect()
 }
 
 /// Rounds how empty something is, so that a node stays where it is until elsewhere is much better.

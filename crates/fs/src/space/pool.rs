@@ -9,16 +9,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use allmend_env::Instant;
+use allmend_env::{self as env, Instant};
 use allmend_format::{BlockAddr, Extent, GroupId, Owner};
 use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
+use super::runs::Runs;
 use super::waiters::Waiters;
 use crate::{Error, Result};
-
-/// A request of at least this many blocks should not have to be met in pieces.
-const RUN_BLOCKS: u64 = 16;
 
 pub(crate) struct Pool {
     available: RefCell<ExtentSet>,
@@ -30,20 +28,19 @@ pub(crate) struct Pool {
     pub(super) quarantine_turn: Mutex<()>,
     /// Held while the pool is tended. Blocks may then be on their way to or from a group.
     pub(super) tending: Mutex<()>,
-    /// The size to keep the pool near.
+    /// How much to keep in runs, and the most to keep in crumbs. It may have twice as much for a while.
     pub(super) target_blocks: u64,
     /// Until when it is not refilled ahead of need, because space is short.
     pub(super) frugal_until: Cell<Instant>,
     /// Until when the groups are not searched at all, because what they have is being rationed.
     pub(super) scarce_until: Cell<Instant>,
-    /// Held while blocks are gathered for the waiters. Those that have come so far are reserved meanwhile.
+    /// Held while runs, or blocks for the waiters, are on their way from the groups.
     pub(super) gathering: Mutex<()>,
     /// Groups that were found corrupt. What their headers offer may not be there to be had.
     pub(super) damaged_groups: RefCell<BTreeSet<GroupId>>,
     /// Where the search for a group with room starts.
     pub(super) home_group: Cell<GroupId>,
-    /// Set when a long request had to be split.
-    pub(super) lacks_runs: Cell<bool>,
+    pub(super) runs: Runs,
     /// Signalled when the pool may want tending.
     pub(super) stirred: Notify,
     pub(super) waiters: Waiters,
@@ -58,8 +55,9 @@ pub(super) struct Freed {
 
 impl Pool {
     pub fn new(target_blocks: u64, home_group: GroupId) -> Rc<Self> {
+        let runs = Runs::new(target_blocks);
         Rc::new(Self {
-            available: RefCell::default(),
+            available: ExtentSet::with_runs_from(runs.short_blocks).into(),
             reserved_blocks: Cell::new(0),
             quarantine: RefCell::default(),
             quarantined: Cell::new(0),
@@ -71,7 +69,7 @@ impl Pool {
             gathering: Mutex::new(()),
             damaged_groups: RefCell::default(),
             home_group: Cell::new(home_group),
-            lacks_runs: Cell::new(false),
+            runs,
             stirred: Notify::new(),
             waiters: Waiters::default(),
         })
@@ -80,6 +78,20 @@ impl Pool {
     /// The blocks that are available and promised to nobody.
     pub fn spare_blocks(&self) -> u64 {
         self.available.borrow().blocks().saturating_sub(self.reserved_blocks.get())
+    }
+
+    pub(super) fn is_frugal(&self) -> bool {
+        env::now() < self.frugal_until.get()
+    }
+
+    /// The blocks in runs that are left even if every promise is kept from them.
+    pub(super) fn spare_in_runs(&self) -> u64 {
+        self.available.borrow().blocks_in_runs().saturating_sub(self.reserved_blocks.get())
+    }
+
+    pub(super) fn blocks_in_crumbs(&self) -> u64 {
+        let available = self.available.borrow();
+        available.blocks() - available.blocks_in_runs()
     }
 
     /// The most cells that the pool could come to need in the ledger without gaining a block.
@@ -120,6 +132,35 @@ impl Pool {
         surplus.collect()
     }
 
+    /// The runs to give away, shortest first, so as to keep about `keep_blocks` in runs. It makes no crumb.
+    pub(super) fn surplus_runs(&self, keep_blocks: u64) -> Vec<Extent> {
+        let mut excess_blocks = self.spare_in_runs().saturating_sub(keep_blocks);
+        let available = self.available.borrow();
+        let runs = available.by_length().skip_while(|extent| extent.blocks < self.runs.short_blocks);
+        let surplus = runs.map_while(|run| {
+            let blocks = if run.blocks <= excess_blocks {
+                run.blocks
+            } else {
+                excess_blocks.min(run.blocks - self.runs.short_blocks)
+            };
+            excess_blocks -= blocks;
+            (blocks >= self.runs.short_blocks)
+                .then(|| Extent::between(run.start + (run.blocks - blocks), run.end()))
+        });
+        surplus.collect()
+    }
+
+    /// The crumbs to give away, the longest, so as to keep at most `keep_blocks` in crumbs.
+    pub(super) fn surplus_crumbs(&self, keep_blocks: u64) -> Vec<Extent> {
+        let (available, mut kept_blocks) = (self.available.borrow(), 0);
+        let crumbs = available.by_length().take_while(|extent| extent.blocks < self.runs.short_blocks);
+        let is_kept = |crumb: &Extent| {
+            kept_blocks += crumb.blocks;
+            kept_blocks <= keep_blocks
+        };
+        crumbs.skip_while(is_kept).collect()
+    }
+
     /// Claims as much of `extent` as is still available and spare.
     pub(super) fn claim_spare(self: &Rc<Self>, extent: Extent) -> Option<Claim> {
         let found = self.available.borrow().overlap(extent)?.intersect(extent);
@@ -158,7 +199,7 @@ impl Reservation {
     pub fn ensure(&self, blocks: u64) -> Result<()> {
         let more = blocks.saturating_sub(self.blocks.get());
         let spare = self.pool.spare_blocks();
-        if more > 0 && spare.saturating_sub(more) < self.pool.target_blocks / 2 {
+        if more > 0 && self.pool.spare_in_runs().saturating_sub(more) < self.pool.target_blocks / 2 {
             self.pool.stirred.notify_one();
         }
         if more > spare {
@@ -195,19 +236,15 @@ impl Reservation {
         Ok(self.spend((fit.start + (fit.blocks - 1)).into()))
     }
 
-    /// Claims between one and `blocks` consecutive blocks for data, from `goal` on if it can.
+    /// Claims between one and `blocks` consecutive blocks for data, from `goal` on if any are there. A file
+    /// that uses up its run to the end leaves no crumb of it.
     pub fn claim_run(&self, blocks: u64, goal: Option<BlockAddr>) -> Result<Claim> {
         self.ensure(blocks)?;
         let available = self.pool.available.borrow();
         let at_goal =
             goal.and_then(|goal| Some(Extent::between(goal, available.overlap(goal.into())?.end())));
-        let fit = at_goal.filter(|fit| fit.blocks >= blocks).or_else(|| available.best_fit(blocks));
-        let fit = fit.ok_or(Error::NoSpace)?;
+        let fit = at_goal.or_else(|| available.best_fit(blocks)).ok_or(Error::NoSpace)?;
         drop(available);
-        if fit.blocks < blocks && blocks >= RUN_BLOCKS {
-            self.pool.lacks_runs.set(true);
-            self.pool.stirred.notify_one();
-        }
         Ok(self.spend(Extent { start: fit.start, blocks: fit.blocks.min(blocks) }))
     }
 

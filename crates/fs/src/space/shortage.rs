@@ -93,7 +93,7 @@ impl Fs {
             self.end_quarantine().await?;
         }
         if wanted() > 0 && searches {
-            self.borrow(wanted).await?;
+            self.borrow_any(wanted).await?;
         }
         Ok(())
     }

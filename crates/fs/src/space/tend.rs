@@ -35,22 +35,40 @@ impl Fs {
     async fn tend_once(&self) -> Result<()> {
         let _tending = self.pool.tending.lock().await;
         self.end_quarantine().await?;
+        self.shed_surplus().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
-        let is_bloated = || pool.spare_blocks() > 2 * target || pool.fragments() > FRAGMENTS_MAX;
-        if is_bloated() {
-            self.give_back(Busy::Skip, pool.surplus(target, FRAGMENTS_MAX / 2)).await?;
-            if is_bloated() {
-                pool.stirred.notify_one();
-            }
+        if self.lacks_runs(target / 2) {
+            self.fetch_runs().await?;
         }
-        if pool.lacks_runs.take() || pool.spare_blocks() < target / 2 {
+        if pool.spare_blocks() < target / 2 {
             let goal = pool.spare_blocks() + target;
-            let is_content = || env::now() < pool.frugal_until.get() || pool.fragments() > FRAGMENTS_MAX;
+            let is_content = || pool.is_frugal() || pool.fragments() > FRAGMENTS_MAX;
             let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
-            self.borrow(wanted).await?;
+            self.borrow_any(wanted).await?;
             if wanted() > 0 {
                 pool.frugal_until.set(env::now() + BARREN);
             }
+        }
+        Ok(())
+    }
+
+    /// Neither stock is given away because the other has grown.
+    async fn shed_surplus(&self) -> Result<()> {
+        let (pool, target) = (&self.pool, self.pool.target_blocks);
+        let surplus = || {
+            if pool.fragments() > FRAGMENTS_MAX {
+                pool.surplus(u64::MAX, FRAGMENTS_MAX / 2)
+            } else if pool.spare_in_runs() > 2 * target {
+                pool.surplus_runs(target)
+            } else if pool.blocks_in_crumbs().min(pool.spare_blocks()) > 2 * target {
+                pool.surplus_crumbs(target)
+            } else {
+                Vec::new()
+            }
+        };
+        self.give_back(Busy::Skip, surplus()).await?;
+        if !surplus().is_empty() {
+            pool.stirred.notify_one();
         }
         Ok(())
     }

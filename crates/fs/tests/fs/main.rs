@@ -1,6 +1,7 @@
 //! What the file system does, shown on small simulated clusters. Every test ends with a clean fsck.
 
 mod advisory;
+mod age;
 mod contents;
 mod famine;
 mod growth;

@@ -55,7 +55,7 @@ pub fn on_volume_with_slots(
     })
 }
 
-async fn connect(disk: &SimDisk) -> Disk {
+pub async fn connect(disk: &SimDisk) -> Disk {
     Disk::connect(&disk.url(), Options::default()).await.unwrap()
 }
 
