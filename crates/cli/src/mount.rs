@@ -107,7 +107,7 @@ fn prepare(dir: &Path) -> Result<()> {
     }
     // Found now, these spare the cluster a node that joins only to leave.
     ensure!(
-        rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
+        geteuid().is_root() || rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
         "you may not write to it; choose a directory of your own, or use sudo"
     );
     match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
