@@ -64,3 +64,4 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: `status` took over four minutes on a wiped table of control sectors,** and `fsck --repair` twice that. Each of 512 damaged sectors was given its half second in turn. Found by reading; the tests of damage use a volume of three slots, in virtual time. Test: `a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one`.
 - **`allmend up` waited for ever under `ALLMEND_LOG=warn`,** for a line that its nodes then did not log. Found by reading; the tests left the filter alone. Test: `up_starts_even_if_only_warnings_are_logged`.
 - **`allmend fsck | head` could abort,** so that its exit code was none of fsck(8)'s. Found by reading; the tests read all of the report. Test: `the_exit_code_is_the_verdict_even_if_nobody_reads_the_report`.
+- **fsck's report did not say that it had taken the reservation again,** so a volume that no node would mount was simply "clean". Found by holding a mount's refusals against fsck, with one bit flipped at a time in the coordinating sectors; the fuzzer had accepted any refusal. Input: `fuzz/regressions/mount/the-view-names-another-sentinel`.

@@ -29,9 +29,18 @@ On `162a921`, one core a target. Nothing was found.
 
 The last two run a whole volume for each input, and were still finding new paths when the hour ended.
 
-## Two targets that are weaker than they should be
+## Two targets that had been weakened
 
-Both once reported hangs that were not bugs, and what replaced them lets real ones through.
+Both once reported hangs, and what replaced them let real ones through. They are now stricter than they first were.
 
-- `mount` ends when a recovery keeps failing. It should also require that fsck finds that slot damaged.
-- `locks` gives up on a takeover after two tries. It should go on after a newer view, and require that the takeover ends.
+- `mount` ended quietly when a recovery kept failing, and accepted any refusal. Now a mount that has started may not hang at all. One that
+  refuses or stops is held against `fsck`, on a new copy of the same damage, and if it blames a slot, `fsck` must find that slot damaged.
+- `locks` gave up on a takeover after two tries. Now an attempt that nothing disturbs must be the last. Parcels and newer views also arrive
+  in the middle of takeovers, which must end afterwards.
+
+Each fails on a planted bug: a replay that refuses a sound journal, and a keeper that believes any claim that its epoch is outdated.
+One edit in 16 now goes to the control sector of a spare slot, which none reached before.
+
+Twelve minutes of `locks` (4.6 million inputs), nineteen of `mount` (83,000) and seven of `fsck` (20,000) found nothing. Then 5,720 inputs that
+each flip one bit in a coordinating sector found, in 24 s, a gap in `fsck`'s report that the fuzzer had walked past: its inputs carry
+many edits, and any other damage confirms a refusal.

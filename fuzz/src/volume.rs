@@ -8,7 +8,7 @@ use allmend_cluster::Error as ClusterError;
 use allmend_env::sim::set_time_limit;
 use allmend_format::Slot;
 use allmend_fs::{Error, VolumeError};
-use allmend_fsck::{Error as FsckError, Subject, Target, inspect};
+use allmend_fsck::{Error as FsckError, Problem, Subject, Target, inspect};
 use allmend_specimen::{Image, Specimen, exercise};
 
 use crate::damage;
@@ -54,6 +54,10 @@ async fn confirm(specimen: &Specimen, excuse: &VolumeError) {
     let is_confirmed = match excuse {
         VolumeError::Cluster(error) if let Some(slot) = blamed_slot(error) => {
             report.found.described.iter().any(|finding| finding.subject == Subject::Slot(slot))
+        }
+        // A repair that rebuilds a slot or the view takes the reservation on the way.
+        VolumeError::Cluster(ClusterError::NoReservation) => {
+            report.reserved_again || report.found.has(Problem::Slot)
         }
         _ => !report.is_clean(),
     };

@@ -24,6 +24,7 @@ pub struct Exclusive {
     me: Running,
     dead: Vec<(NodeId, Silence)>,
     mended: Vec<Mended>,
+    reserved_again: bool,
 }
 
 impl Exclusive {
@@ -48,9 +49,9 @@ impl Exclusive {
     }
 
     async fn hold(me: Running, mended: Vec<Mended>) -> Result<Self> {
-        let mut exclusive = Self { me, dead: Vec::new(), mended };
+        let mut exclusive = Self { me, dead: Vec::new(), mended, reserved_again: false };
         match exclusive.me.unless_stopped(take(&exclusive.me)).await? {
-            Ok(dead) => exclusive.dead = dead,
+            Ok(taken) => (exclusive.dead, exclusive.reserved_again) = taken,
             Err(error) => {
                 let _ = exclusive.release().await;
                 return Err(error);
@@ -62,6 +63,11 @@ impl Exclusive {
     /// What [`Self::take_and_mend`] rebuilt.
     pub fn mended(&self) -> &[Mended] {
         &self.mended
+    }
+
+    /// Whether the disk had lost its reservation, and has been given a new one.
+    pub fn reserved_again(&self) -> bool {
+        self.reserved_again
     }
 
     /// The nodes that died with the volume mounted, and whose journals have yet to be replayed.
@@ -90,7 +96,8 @@ impl Exclusive {
     }
 }
 
-async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
+/// Returns the dead, and whether the reservation had to be taken again.
+async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
     me.agreed_controls().await?;
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;
@@ -107,7 +114,8 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     }
     failpoint("cluster.exclusive.after_mark").await;
 
-    if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
+    let was_lost = !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await?;
+    if was_lost {
         tracing::warn!("the disk had lost its reservation; taking it again");
         mkfs::reserve(&me.disk).await?;
         me.views.edit(|roster| roster.head.sentinel = me.key).await?;
@@ -122,7 +130,7 @@ async fn take(me: &Registrant) -> Result<Vec<(NodeId, Silence)>> {
     let spared = [me.key, me.views.roster().head.sentinel];
     let others = our_keys(&me.disk).await?.into_iter().filter(|key| !spared.contains(key));
     try_join_all(others.map(|key| fence_key(me, key, async || Ok(false)))).await?;
-    Ok(tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect())
+    Ok((tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect(), was_lost))
 }
 
 async fn refuse_if_alive(me: &Registrant, slot: Slot, control: Option<Control>) -> Result<()> {

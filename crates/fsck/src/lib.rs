@@ -121,6 +121,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let Some(mut exclusive) = exclusive::take(&volume, options.repair, &mut report.found).await? else {
         return Ok(report);
     };
+    report.reserved_again = exclusive.reserved_again();
     let outcome = async {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;

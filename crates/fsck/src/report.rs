@@ -12,6 +12,8 @@ use crate::Findings;
 pub struct Report {
     /// The dead nodes whose journals had to be replayed first. That is recovery, not damage.
     pub replayed: Vec<NodeId>,
+    /// Whether the disk's reservation had to be taken again, without which no node mounts. That is no damage either.
+    pub reserved_again: bool,
     /// The damage that the volume had.
     pub found: Findings,
     /// The damage that it has now, if a repair was tried.
@@ -53,6 +55,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.reserved_again {
+            writeln!(f, "the disk had lost its reservation: took it again")?;
+        }
         for node in &self.replayed {
             writeln!(f, "node {node} had died: fenced it and replayed its journal")?;
         }
