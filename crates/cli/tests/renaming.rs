@@ -4,6 +4,7 @@ mod common;
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
 use std::thread;
@@ -196,6 +197,57 @@ fn a_directory_that_another_node_moved_can_be_moved_on() {
     let exists = |name| rustix::fs::statat(&open, name, rustix::fs::AtFlags::empty()).is_ok();
     assert!(exists("renamed") && !exists("inner"));
     drop(open);
+    farm.finish();
+}
+
+#[test]
+fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file");
+    // This keeps the kernel's entry from being dropped, and the `mkdir` keeps it from being moved.
+    let open = File::open(farm.path(1, "old/dir")).unwrap();
+    fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
+    farm.node(1).set_failpoints("fuse.make.begin hold");
+    let found = thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.make.begin");
+        let found = fs::metadata(farm.path(1, "new/dir/file")).map(drop).map_err(|error| error.kind());
+        farm.node(1).set_failpoints("");
+        found
+    });
+    assert_eq!(found, Ok(()));
+
+    // Once it can be moved, it is, and what is open follows.
+    farm.shell("stat 1/new/dir");
+    let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
+    assert!(path.ends_with("new/dir"), "{path:?}");
+    drop(open);
+    farm.finish();
+}
+
+#[test]
+fn a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_been_first() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    for dir in ["a", "b", "c"] {
+        farm.shell(&format!("mkdir 1/{dir}; echo new > 1/{dir}/other; echo old > 1/{dir}/from"));
+        let path = |node, name| farm.path(node, format!("{dir}/{name}"));
+        let renames = node.counter("/fuse/calls/rename");
+        node.set_failpoints("fuse.rename.begin hold");
+        let (seen, old) = thread::scope(|scope| {
+            scope.spawn(|| fs::rename(path(1, "from"), path(1, "to")).unwrap());
+            wait_until("the rename to arrive", || node.counter("/fuse/calls/rename") > renames);
+            let old = fs::metadata(path(0, "from")).unwrap().ino();
+            fs::hard_link(path(0, "from"), path(0, "kept")).unwrap();
+            fs::rename(path(0, "other"), path(0, "from")).unwrap();
+            let checks = node.counter("/fuse/calls/getattr");
+            let look = scope.spawn(|| fs::metadata(path(1, "to")).map(|found| found.ino()).ok());
+            wait_until("the lookup to reach the gate", || node.counter("/fuse/calls/getattr") > checks);
+            node.set_failpoints("");
+            (look.join().unwrap(), old)
+        });
+        assert_ne!(seen, Some(old));
+    }
     farm.finish();
 }
 

@@ -126,8 +126,10 @@ impl Cache {
         // A reply without validity can still be acted on late, and put an old mode over a new one.
         node.attributes_live.update(|is_live| is_live || node.directory().is_some());
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
+        // Only the `GETATTR` that then follows shows that the kernel has moved its entry.
+        let is_moving = node.directory().is_some() && node.has_other_names();
         let unguarded = node.is_stand_in || node.acl_unguarded.get();
-        if gate_closed || unguarded || node.size.is_changing() || attr.valid_until <= now() {
+        if gate_closed || is_moving || unguarded || node.size.is_changing() || attr.valid_until <= now() {
             return Instant::ZERO;
         }
         node.attributes_live.set(true);
@@ -183,7 +185,8 @@ impl Cache {
             ino: found.file.block().0,
             size: node.size.last_told(),
             mode: found.kind.mode_bits() | access.permissions,
-            nlink: 1,
+            // The kernel counts down from this, and refuses to link to a file that has reached zero.
+            nlink: u16::MAX.into(),
             uid: access.uid,
             gid: access.gid,
             blksize: PREFERRED_TRANSFER_BYTES,

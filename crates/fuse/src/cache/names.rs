@@ -79,6 +79,10 @@ impl Names {
         }
     }
 
+    pub fn get(&self, name: &[u8]) -> Option<Told> {
+        self.trusted.get(name).or_else(|| self.suspect.get(name).map(|suspect| &suspect.told)).copied()
+    }
+
     pub fn take(&mut self, name: &[u8]) -> Option<Told> {
         self.trusted.remove(name).or_else(|| self.suspect.remove(name).map(|suspect| suspect.told))
     }

@@ -26,8 +26,8 @@ pub struct Node {
     pub is_stand_in: bool,
     /// The name that it was last told under.
     pub named: RefCell<Option<Named>>,
-    /// Whether it has been told under another as well. Nothing says when the kernel is done with that.
-    has_had_other_names: Cell<bool>,
+    /// Whether the kernel may have it under another as well. Of a file's, nothing says when they have gone.
+    has_other_names: Cell<bool>,
     pub size: Size,
     /// As last told, or `None` while the kernel has only seen made-up attributes.
     pub access: Cell<Option<Access>>,
@@ -99,14 +99,22 @@ impl Node {
 
     /// Whether the kernel may have an entry for it, cached or in use, other than `name` in `parent`.
     pub fn may_have_other_name(&self, parent: &Node, name: &[u8]) -> bool {
-        self.has_had_other_names.get()
-            || self.named.borrow().as_ref().is_some_and(|named| !named.is(parent, name))
+        self.has_other_names() || self.named.borrow().as_ref().is_some_and(|named| !named.is(parent, name))
     }
 
-    /// The kernel is being told that this is `name` in `parent`. A directory has only one entry, which moves.
+    pub fn has_other_names(&self) -> bool {
+        self.has_other_names.get()
+    }
+
+    /// The kernel is being told that this is `name` in `parent`.
     pub fn note_name(&self, parent: &Node, name: &Bytes) {
-        self.has_had_other_names.set(self.directory.is_none() && self.may_have_other_name(parent, name));
+        self.has_other_names.set(self.may_have_other_name(parent, name));
         self.named.replace(Some(Named { parent: parent.inode, name: name.clone() }));
+    }
+
+    /// A directory has only one entry, and the kernel has been seen to move it to the name last told.
+    pub fn note_moved(&self) {
+        self.has_other_names.set(false);
     }
 
     pub fn is_forgotten(&self) -> bool {
@@ -188,7 +196,7 @@ impl Nodes {
             file,
             is_stand_in,
             named: RefCell::default(),
-            has_had_other_names: Cell::default(),
+            has_other_names: Cell::default(),
             size: Size::new(size),
             access: Cell::default(),
             guesses: Cell::default(),

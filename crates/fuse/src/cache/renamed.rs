@@ -5,18 +5,24 @@
 
 use std::rc::Rc;
 
-use allmend_fs::Renamed;
+use allmend_env::sleep_until;
+use allmend_fs::{FileId, Renamed};
 use bytes::Bytes;
 
-use super::Cache;
 use super::names::{Belief, Told};
+use super::news::WAKING_MAX;
 use super::nodes::{Named, Node};
+use super::{Cache, count};
 
 /// A name, and its directory.
 pub type Place<'a> = (&'a Rc<Node>, Bytes);
 
 impl Cache {
     pub async fn renamed(&self, from: Place<'_>, to: Place<'_>, files: Renamed, exchanged: bool) {
+        self.wait_out_unless(&from, Some(files.moved)).await;
+        if exchanged {
+            self.wait_out_unless(&to, files.other).await;
+        }
         let find = |file| self.nodes.borrow().find(file);
         let (moved, other) = (find(files.moved), files.other.and_then(find));
         moved.iter().for_each(|node| follow(node, &from, &to));
@@ -26,6 +32,18 @@ impl Cache {
         self.move_entries(from, to, exchanged);
         for node in [moved, other].into_iter().chain(parents).flatten() {
             self.expire_attributes(&node).await;
+        }
+    }
+
+    /// An entry for another than `file` would be moved to where its file never was, and a lookup that is
+    /// waiting for the directory, and so is past the gate, would take it from there.
+    async fn wait_out_unless(&self, (parent, name): &Place<'_>, file: Option<FileId>) {
+        let told = parent.directory().and_then(|directory| directory.names().get(name));
+        if let Some(told) =
+            told.filter(|told| Some(told.belief) != file.map(Belief::File) && told.belief != Belief::Absent)
+        {
+            count(&self.counters.names_waited_out);
+            sleep_until(told.until + WAKING_MAX).await;
         }
     }
 

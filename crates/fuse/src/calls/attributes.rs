@@ -22,6 +22,7 @@ const RESIZE_POLL: Duration = Duration::from_millis(1);
 impl Calls {
     pub(super) async fn getattr(&self, node: &Node, request: &mut Request) -> Answer {
         let GetattrIn { flags, .. } = request.take()?;
+        self.note_arrival(node, request);
         let (guesses, access) = (node.guesses.get(), node.access.get());
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
             Box::pin(self.pass_gate(node, directory, request)).await?;

@@ -39,7 +39,7 @@ impl Calls {
             let timed_out = until + LATE_START_MAX;
             if call.is_none() && now() < timed_out && timeout(BLOCKED_AFTER, dropping.clone()).await.is_err()
             {
-                match *call.insert(self.callers.call_of(request.header.thread).await) {
+                match *call.insert(Call::of(self.callers.invocation(request.header.thread).await)) {
                     Call::UseDescriptor => return Ok(()),
                     call if call.may_lock_a_directory() && !self.retries.is_retrying(request) => {
                         count(&counters.callers_sent_back);

@@ -1,17 +1,13 @@
 //! Lookups that find a file which the kernel may have under another name.
 //!
-//! The kernel looks up both names of a rename before it sends it, and settles two cases by itself.
-//! If both names have one inode it reports success and sends nothing: so of two nodes that claim a
-//! frame by the same rename, both could win. And it cannot move a directory's entry to where the
-//! directory now is while any rename is under way, which gives `ESTALE`.
+//! The kernel looks up both names of a rename before it sends it, and if both have one inode it reports
+//! success and sends nothing: so of two nodes that claim a frame by the same rename, both could win.
+//! And to learn a directory's new name it must move its one entry, which it cannot while a rename is under
+//! way or the old parent is locked. It then starts the system call again, but only once.
 //!
-//! So a renaming thread is never told of one inode under a second name. It gets a *stand-in*: another
-//! inode for the same file, with no validity. The rename then always reaches the file system, which
-//! judges it under the locks.
+//! So a thread that is renaming, or has started again, is never told of one inode under a second name. It
+//! gets a *stand-in*: another inode for the same file, with no validity.
 
-use std::time::Duration;
-
-use allmend_env::timeout;
 use allmend_fs::{Entry, FileKind};
 use rustix::io::Errno;
 
@@ -19,9 +15,6 @@ use super::Calls;
 use crate::cache::nodes::{Directory, Node};
 use crate::kernel::caller::Call;
 use crate::kernel::request::Request;
-
-/// How long to wait for a directory's old entry to go. Somebody may hold its parent's lock.
-const DROP_WAIT_MAX: Duration = Duration::from_millis(50);
 
 /// How to answer a lookup that has found such a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,46 +33,48 @@ impl Calls {
 
     /// Whether what was `found` may be in the way of a `RENAME_NOREPLACE` whose source went before it came.
     pub(super) fn seems_late(&self, found: &Entry, parent: &Node, request: &Request) -> bool {
-        let is_fresh = found.attr.is_none_or(|attr| attr.contended)
-            && !parent.directory().is_some_and(Directory::is_quiet);
-        is_fresh
-            && found.kind == FileKind::Regular
+        found.kind == FileKind::Regular
+            && found.attr.is_none_or(|attr| attr.contended)
+            && !parent.directory().is_some_and(Directory::is_quiet)
             && self.callers.glance(request.header.thread) == Call::RenameToVacant
     }
 
-    /// Gets ready to tell the caller of `found`, which seems to have moved to `name` or come late, and says how.
-    pub(super) async fn prepare_for_moved(
+    /// How to tell the caller of `found`, which seems to have moved to `name` or to have come late.
+    pub(super) async fn judge_moved(
         &self,
         found: &Entry,
         parent: &Node,
         name: &[u8],
         request: &Request,
     ) -> Result<Tell, Errno> {
-        let other = if self.seems_moved(found, parent, name) { Tell::StandIn } else { Tell::Truth };
-        match self.callers.call_of(request.header.thread).await {
-            Call::Rename => Ok(other),
+        let invocation = self.callers.invocation(request.header.thread).await;
+        let apart = if self.seems_moved(found, parent, name) { Tell::StandIn } else { Tell::Truth };
+        match Call::of(invocation) {
+            Call::Rename => Ok(apart),
             // The kernel would say by itself that the new name exists, though the old one is gone.
             Call::RenameToVacant => match self.callers.renamed_names(request.header.thread).await {
                 // Only a regular file is sure to be the end of a path.
                 Some([old, new]) if old != new && found.kind == FileKind::Regular => {
-                    Ok(if new == name { Tell::Absent } else { other })
+                    Ok(if new == name { Tell::Absent } else { apart })
                 }
-                _ if other == Tell::StandIn && self.retries.can_start_again(request) => {
+                _ if apart == Tell::StandIn && self.retries.can_start_again(request) => {
                     Err(self.retries.ask_again(request))
                 }
-                _ => Ok(other),
+                _ => Ok(apart),
             },
-            _ => {
-                // Another thread may be renaming. An entry that is gone need not be moved.
-                let directory =
-                    self.cache.nodes.borrow().find(found.file).filter(|node| node.directory().is_some());
-                let old = directory.and_then(|node| node.named.borrow().clone());
-                if let Some(old) = old.filter(|old| old.parent != parent.inode) {
-                    let _ =
-                        timeout(DROP_WAIT_MAX, self.cache.notifier.drop_name(old.parent, &old.name)).await;
-                }
-                Ok(Tell::Truth)
-            }
+            _ if found.kind != FileKind::Directory => Ok(Tell::Truth),
+            _ if self.retries.may_risk_move(request, invocation, found.file) => Ok(Tell::Truth),
+            _ => Ok(apart),
+        }
+    }
+
+    /// A thread that asks about a directory straight after being told its new name has got the entry moved.
+    pub(super) fn note_arrival(&self, node: &Node, request: &Request) {
+        if node.directory().is_some()
+            && node.has_other_names()
+            && self.retries.survived_move(request, node.file)
+        {
+            node.note_moved();
         }
     }
 }

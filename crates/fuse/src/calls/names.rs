@@ -54,6 +54,7 @@ impl Calls {
                 }
                 found = held.ok_or(Errno::NOENT)?;
             }
+            self.retries.found(request, found.file);
             if judged.replace(found.file) == Some(found.file) {
                 break found;
             }
@@ -61,7 +62,7 @@ impl Calls {
             if !self.seems_moved(&found, parent, &name) && !self.seems_late(&found, parent, request) {
                 break found;
             }
-            tell = Box::pin(self.prepare_for_moved(&found, parent, &name, request)).await?;
+            tell = Box::pin(self.judge_moved(&found, parent, &name, request)).await?;
         };
         Ok(Reply::Entry(match (tell, found.attr) {
             (Tell::Absent, _) => return Err(Errno::NOENT),
@@ -150,6 +151,7 @@ impl Calls {
             libc::RENAME_EXCHANGE => Rename::Exchange,
             _ => return Err(Errno::INVAL),
         };
+        failpoint("fuse.rename.begin").await;
         let new_parent = self.node(Inode(new_directory))?;
         let (name, new_name) = (request.take_name()?, request.take_name()?);
         let files =

@@ -11,11 +11,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep_until, spawn};
-use allmend_fs::Handle;
+use allmend_fs::{FileId, Handle};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use crate::kernel::abi::{Inode, Opcode};
+use crate::kernel::caller::Invocation;
 use crate::kernel::request::Request;
 
 /// How long after `ESTALE` a thread counts as retrying.
@@ -33,6 +34,16 @@ pub struct Retry {
     is_walking: bool,
     until: Instant,
     held: VecDeque<Handle>,
+    /// Set if it is not known to be retrying, but may be because of this.
+    risk: Option<Risk>,
+}
+
+/// A directory was told under a new name. If the kernel could not move its entry, it started again unasked.
+struct Risk {
+    invocation: Option<Invocation>,
+    directory: FileId,
+    /// Whether it may be told once more. It is asked for twice in a row if the name had an entry already.
+    may_repeat: bool,
 }
 
 impl Retries {
@@ -40,7 +51,7 @@ impl Retries {
     /// one again, then it began there: in a working directory that has been removed.
     pub fn report_stale(&self, request: &Request) -> Errno {
         let mut retry = self.prolong(request);
-        retry.is_walking = true;
+        (retry.is_walking, retry.risk) = (true, None);
         let again = retry.stale.replace(request.inode()) == Some(request.inode());
         if again { Errno::NOENT } else { Errno::STALE }
     }
@@ -51,7 +62,13 @@ impl Retries {
         RefMut::map(self.0.borrow_mut(), |retries| {
             let retry = retries.entry(thread).or_insert_with(|| {
                 spawn(expire(self.0.clone(), thread));
-                Retry { stale: None, is_walking: false, until: Instant::ZERO, held: VecDeque::new() }
+                Retry {
+                    stale: None,
+                    is_walking: false,
+                    until: Instant::ZERO,
+                    held: VecDeque::new(),
+                    risk: None,
+                }
             });
             retry.until = now() + RETRY_MAX;
             retry
@@ -76,6 +93,37 @@ impl Retries {
         if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
             retry.is_walking = false;
         }
+    }
+
+    /// Whether the request's system call, made as `invocation`, has a retry to spend on moving `directory`.
+    pub fn may_risk_move(
+        &self,
+        request: &Request,
+        invocation: Option<Invocation>,
+        directory: FileId,
+    ) -> bool {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            let Some(risk) = &mut retry.risk else { return false };
+            if risk.invocation == invocation {
+                return std::mem::take(&mut risk.may_repeat);
+            }
+        }
+        self.prolong(request).risk = Some(Risk { invocation, directory, may_repeat: true });
+        true
+    }
+
+    /// The request has found `file`. After any other than the one at risk, the walk has started again.
+    pub fn found(&self, request: &Request, file: FileId) {
+        if let Some(Retry { risk: Some(risk), .. }) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            risk.may_repeat &= risk.directory == file;
+        }
+    }
+
+    /// Whether the request's thread was at risk of starting again because of `directory`, which it has now reached.
+    pub fn survived_move(&self, request: &Request, directory: FileId) -> bool {
+        let (mut retries, thread) = (self.0.borrow_mut(), request.header.thread);
+        let risk = retries.get(&thread).and_then(|retry| retry.risk.as_ref());
+        risk.is_some_and(|risk| risk.directory == directory) && retries.remove(&thread).is_some()
     }
 
     pub fn is_retrying(&self, request: &Request) -> bool {

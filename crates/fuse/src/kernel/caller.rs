@@ -43,7 +43,8 @@ impl Call {
         self.takes_a_name_away() || self == Self::OpenOrMake
     }
 
-    fn of(number: libc::c_long, [.., flags]: Arguments) -> Self {
+    pub fn of(invocation: Option<Invocation>) -> Self {
+        let Some(Invocation { number, arguments: [.., flags] }) = invocation else { return Self::Unknown };
         match number {
             libc::SYS_renameat2 if flags & u64::from(libc::RENAME_NOREPLACE) != 0 => Self::RenameToVacant,
             libc::SYS_renameat2 => Self::Rename,
@@ -88,10 +89,15 @@ impl Call {
     }
 }
 
-type Arguments = [u64; 5];
+/// A system call. It stays the same while the kernel starts it again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Invocation {
+    number: libc::c_long,
+    arguments: [u64; 5],
+}
 
 enum Sight {
-    Asleep(libc::c_long, Arguments),
+    Asleep(Invocation),
     /// It has sent its request, and not got as far as sleeping.
     Running,
     Hidden,
@@ -126,19 +132,15 @@ impl Callers {
             self.next_glance.set(began + began.elapsed() * GLANCE_SHARE);
         }
         match sight {
-            Sight::Asleep(number, arguments) => Call::of(number, arguments),
+            Sight::Asleep(invocation) => Call::of(Some(invocation)),
             Sight::Running | Sight::Hidden => Call::Unknown,
         }
     }
 
-    /// What `thread` is doing.
-    pub async fn call_of(&self, thread: u32) -> Call {
-        self.watch(thread).await.map_or(Call::Unknown, |(number, arguments)| Call::of(number, arguments))
-    }
-
     /// The last components of the old and the new path, for a `thread` that is in `renameat2`.
     pub async fn renamed_names(&self, thread: u32) -> Option<[Vec<u8>; 2]> {
-        let (libc::SYS_renameat2, [_, old, _, new, _]) = self.watch(thread).await? else { return None };
+        let invocation = self.invocation(thread).await.filter(|it| it.number == libc::SYS_renameat2)?;
+        let [_, old, _, new, _] = invocation.arguments;
         let read = move || {
             let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
             let last_component = |address| {
@@ -153,11 +155,11 @@ impl Callers {
         tokio::task::spawn_blocking(read).await.ok().flatten()
     }
 
-    /// Waits for `thread` to sleep, which it does as soon as it is given a processor.
-    async fn watch(&self, thread: u32) -> Option<(libc::c_long, Arguments)> {
+    /// What `thread` is doing. Waits for it to sleep, which it does as soon as it is given a processor.
+    pub async fn invocation(&self, thread: u32) -> Option<Invocation> {
         loop {
             match self.look(thread) {
-                Sight::Asleep(number, arguments) => return Some((number, arguments)),
+                Sight::Asleep(invocation) => return Some(invocation),
                 Sight::Running => sleep(POLL).await,
                 Sight::Hidden => return None,
             }
@@ -173,11 +175,11 @@ impl Callers {
                 "running" => return Some(Sight::Running),
                 number => number.parse().ok()?,
             };
-            let mut arguments = Arguments::default();
+            let mut arguments = [0; 5];
             for argument in &mut arguments {
                 *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
             }
-            Some(Sight::Asleep(number, arguments))
+            Some(Sight::Asleep(Invocation { number, arguments }))
         };
         self.are_visible.then(read).flatten().unwrap_or(Sight::Hidden)
     }
