@@ -65,3 +65,7 @@ What it was, what found it, and why earlier tests had not.
 - **`allmend up` waited for ever under `ALLMEND_LOG=warn`,** for a line that its nodes then did not log. Found by reading; the tests left the filter alone. Test: `up_starts_even_if_only_warnings_are_logged`.
 - **`allmend fsck | head` could abort,** so that its exit code was none of fsck(8)'s. Found by reading; the tests read all of the report. Test: `the_exit_code_is_the_verdict_even_if_nobody_reads_the_report`.
 - **fsck's report did not say that it had taken the reservation again,** so a volume that no node would mount was simply "clean". Found by holding a mount's refusals against fsck, with one bit flipped at a time in the coordinating sectors; the fuzzer had accepted any refusal. Input: `fuzz/regressions/mount/the-view-names-another-sentinel`.
+- **FUSE: `stat` missed another node's growth while a `truncate` or `fallocate` on its own node was growing the file.** The kernel then shows no more than its own size. Found by the fault test, once in 47 million calls; the test of a waiting truncate only shrank the file. Test: `stat_shows_growth_elsewhere_while_a_call_on_the_same_node_is_growing_the_file`.
+- **FUSE: a node that kept writing a file never obeyed a `chmod` made elsewhere.** Found by reading the kernel's source; the tests changed the modes of directories and of idle files. Test: `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
+- **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. No test.
+- **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. No test.

@@ -47,6 +47,26 @@ The first would break the promise that a read sees completed writes, and is clos
 *overlaps* a truncate; nothing can force a size down, so it is narrowed and documented. Direct I/O for all reads would close it, and would
 lose the page cache that asset reads live on. Writers, and readers of files that are being changed, do use direct I/O.
 
+### A stale `stat`, and two explanations
+
+The fault test once saw `stat` miss a completed append while a `ftruncate` on its own node was ending. The first explanation came from the
+kernel's source: since 6.13 it clears an inode's "invalid" mask before it stores the new timeout, and `stat` reads both without a lock. That is
+real. Six threads that `fstat` a file just after another node has changed it were wrong 7 times in 50,400, and no reply can prevent it. But it
+needs the old timeout to be still running, and in the fault test that had ended. Copying the failure's own shape gave 93,721 wrong of 195,000:
+
+| Held in the node, with 100 bytes in the kernel and 200 in truth | `stat` on Linux 7.3 |
+|---|---|
+| truncate to 1 or to 100; any write | 200 |
+| truncate to 150 or to 300; `fallocate` | 100 |
+
+So the size is now raised for `stat` as it is for `read`, if the file is open for writing here or is being resized: 0 wrong of 175,000.
+
+## Permissions of a file that is being written
+
+Every write that ends makes the kernel discard the replies on their way. With one busy writer, the kernel therefore never learned of a `chmod` on
+another node: half of 100 opens were misjudged, 30 ms after it. Checking permissions in the node would need each caller's groups and
+capabilities, and could not undo a wrong refusal. Instead the writes wait for 10 ms and the check is sent back with `ESTALE`: 0 of 300.
+
 ## Pages
 
 They are dropped on other threads, around the ranges of unanswered requests. A page dirtied through a mapping makes the kernel send a write from

@@ -138,6 +138,29 @@ fn sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting() {
 }
 
 #[test]
+fn stat_shows_growth_elsewhere_while_a_call_on_the_same_node_is_growing_the_file() {
+    let farm = Farm::new(2);
+    for failpoint in ["fuse.setattr.begin", "fuse.allocate.begin"] {
+        fs::write(farm.path(0, failpoint), contents(0, 100)).unwrap();
+        let grower = read_write(&farm.path(1, failpoint));
+        read_write(&farm.path(0, failpoint)).set_len(200).unwrap();
+        farm.node(1).set_failpoints(&format!("{failpoint} hold"));
+        let seen = std::thread::scope(|scope| {
+            scope.spawn(|| match failpoint {
+                "fuse.setattr.begin" => grower.set_len(300).unwrap(),
+                _ => rustix::fs::fallocate(&grower, rustix::fs::FallocateFlags::empty(), 0, 300).unwrap(),
+            });
+            farm.node(1).wait_for_failpoint(failpoint);
+            let seen = [fs::metadata(farm.path(1, failpoint)), grower.metadata()];
+            farm.node(1).set_failpoints("");
+            seen.map(|metadata| metadata.unwrap().len())
+        });
+        assert_eq!((seen, grower.metadata().unwrap().len()), ([200; 2], 300), "at {failpoint}");
+    }
+    farm.finish();
+}
+
+#[test]
 fn new_contents_show_even_with_the_same_size_and_times() {
     on_every_kernel(2, |farm| {
         fs::write(farm.path(0, "file"), contents(0, 20_000)).unwrap();

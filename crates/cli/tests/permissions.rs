@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use common::{Farm, in_parallel, wait_until};
@@ -90,5 +90,47 @@ fn a_hot_directory_is_checked_without_its_holder_and_yet_shows_every_change() {
         ));
         counter("/fuse/checked_by_outline") >= 100
     });
+    farm.finish();
+}
+
+#[test]
+fn a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another() {
+    const ROUNDS: u32 = 60;
+    let farm = Farm::new(2);
+    farm.shell("touch 0/log");
+    let root = File::open(farm.path(1, "")).unwrap();
+    let log = File::options().append(true).open(farm.path(1, "log")).unwrap();
+    let [changed, checked] = [0; 2].map(AtomicU32::new);
+    let is_readable = |round: u32| round.is_multiple_of(2);
+    let wait = |turn: &AtomicU32, round| wait_until("the other's turn", || turn.load(SeqCst) == round);
+    let change = |round| {
+        wait(&checked, round - 1);
+        let mode = if is_readable(round) { 0o644 } else { 0o600 };
+        fs::set_permissions(farm.path(0, "log"), Permissions::from_mode(mode)).unwrap();
+        changed.store(round, SeqCst);
+    };
+    let is_misjudged = |round: &u32| {
+        wait(&changed, *round);
+        let error = rustix::fs::openat(&root, "log", rustix::fs::OFlags::RDONLY, 0.into()).err();
+        checked.store(*round, SeqCst);
+        error != (!is_readable(*round)).then_some(rustix::io::Errno::ACCESS)
+    };
+    let misjudged = in_parallel(4, |role| {
+        match role {
+            0 => {
+                rustix::thread::set_thread_uid(Uid::from_raw(7000)).unwrap();
+                return (1..=ROUNDS).filter(is_misjudged).count();
+            }
+            1 => (1..=ROUNDS).for_each(change),
+            _ => {
+                while checked.load(SeqCst) < ROUNDS {
+                    log.write_all_at(b"line\n", 0).unwrap();
+                }
+            }
+        }
+        0
+    });
+    assert_eq!(misjudged[0], 0, "of {ROUNDS}");
+    drop((root, log));
     farm.finish();
 }

@@ -124,7 +124,7 @@ impl Cache {
             return Instant::ZERO;
         }
         // A reply without validity can still be acted on late, and put an old mode over a new one.
-        node.attributes_live.update(|is_live| is_live || node.directory().is_some());
+        node.attributes_told.set(node.directory().is_some());
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
         // Only the `GETATTR` that then follows shows that the kernel has moved its entry.
         let is_moving = node.directory().is_some() && node.has_other_names();

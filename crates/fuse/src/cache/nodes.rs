@@ -34,8 +34,13 @@ pub struct Node {
     /// How many replies have made attributes up, or repeated old ones.
     pub guesses: Cell<u32>,
     pub open_count: Cell<u32>,
+    pub writer_count: Cell<u32>,
     /// Whether attributes have been given any validity since they were last expired.
     pub attributes_live: Cell<bool>,
+    /// Whether a directory's have been told since then, with or without validity.
+    pub attributes_told: Cell<bool>,
+    /// When a write to it last ended, or its size was raised.
+    pub crossed: Cell<Option<Instant>>,
     /// Whether the kernel may have ACLs that no recall would expire. Only `GETATTR` clears them.
     pub acl_unguarded: Cell<bool>,
     /// Whether any page may have been filled since they were last dropped.
@@ -115,6 +120,11 @@ impl Node {
     /// A directory has only one entry, and the kernel has been seen to move it to the name last told.
     pub fn note_moved(&self) {
         self.has_other_names.set(false);
+    }
+
+    /// Whether that may have happened after a request was sent that `arrived` then.
+    pub fn was_crossed(&self, arrived: Instant) -> bool {
+        self.crossed.get().is_some_and(|crossed| arrived < crossed + super::IN_TRANSIT_MAX)
     }
 
     pub fn is_forgotten(&self) -> bool {
@@ -201,7 +211,10 @@ impl Nodes {
             access: Cell::default(),
             guesses: Cell::default(),
             open_count: Cell::default(),
+            writer_count: Cell::default(),
             attributes_live: Cell::default(),
+            attributes_told: Cell::default(),
+            crossed: Cell::default(),
             acl_unguarded: Cell::default(),
             pages_live: Cell::default(),
             lookups: Cell::new(1),

@@ -88,11 +88,16 @@ impl Cache {
 
     /// Cannot fail for a file that the request being answered holds on to.
     pub fn try_expire_attributes(&self, node: &Node) -> bool {
-        if node.attributes_live.get() {
+        if node.attributes_live.get() || node.attributes_told.get() {
             count(&self.counters.attributes_expired);
-            node.attributes_live.set(!self.device.expire_attributes(node.inode));
+            let is_expired = self.device.expire_attributes(node.inode);
             node.size.invalidated();
+            if !is_expired {
+                return false;
+            }
         }
-        !node.attributes_live.get()
+        node.attributes_live.set(false);
+        node.attributes_told.set(false);
+        true
     }
 }

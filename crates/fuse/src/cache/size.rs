@@ -114,6 +114,11 @@ impl Size {
         self.resizers.get() > 0
     }
 
+    /// Whether a call here that changes the size may not have ended in the kernel.
+    pub fn is_unsettled(&self) -> bool {
+        self.is_changing() || self.rising.get().is_some_and(|(.., replied)| replied.elapsed() <= WAKING_MAX)
+    }
+
     /// Whether a read would go on past `bytes`, with no way of stopping it for now.
     pub fn is_stuck_above(&self, bytes: u64) -> bool {
         self.is_changing() && self.ceiling.get() > bytes

@@ -46,13 +46,44 @@ impl Calls {
             // and check permissions against the guess.
             return Err(self.retries.ask_again(request));
         }
-        if flags & GETATTR_HANDLE != 0 && !node.size.is_surely(attr.size, request.header.thread) {
+        let (is_for_read, is_untold) = (flags & GETATTR_HANDLE != 0, self.cache.news.is_untold(node.inode));
+        // While `truncate` or `fallocate` grows a file, newer kernels let `stat` show no more than their own
+        // size. One may begin at any moment, but raising the size would cost the kernel any news in this reply.
+        let may_be_capped = node.size.is_unsettled() || node.writer_count.get() > 0;
+        let needs_size = is_for_read || may_be_capped && !is_untold || node.size.is_changing();
+        let is_raised = needs_size && !node.size.is_surely(attr.size, request.header.thread);
+        if is_raised {
             self.cache.notifier.raise_size(node.inode, attr.size).await;
             node.size.raised_to(attr.size);
+            self.cache.news.crossed(node);
+        }
+        let is_lost = !is_for_read && is_untold && node.was_crossed(request.arrived);
+        if is_lost {
+            Box::pin(self.get_past_writers(node, request)).await?;
+        }
+        if node.crossed.get().is_some() {
+            // Nothing else shows that a call is over if it was sent back and is then refused.
+            self.retries.ended_walks(request);
+        }
+        if is_raised || is_lost {
             return Ok(Reply::Attributes(told, Instant::ZERO));
         }
         node.acl_unguarded.set(false);
         Ok(Reply::Attributes(told, self.cache.grant_attributes(node, &attr)))
+    }
+
+    /// The kernel is likely to discard this reply, which has new permissions. If it is checking them, this
+    /// has the call start again while the file's writers pause.
+    async fn get_past_writers(&self, node: &Node, request: &Request) -> Result<(), Errno> {
+        let is_check = matches!(
+            Call::of(self.callers.invocation(request.header.thread).await),
+            Call::OpenOrMake | Call::Walk
+        );
+        if !is_check || !self.retries.can_start_again(request) {
+            return Ok(());
+        }
+        self.cache.news.hush(node.inode).await;
+        Err(self.retries.ask_again(request))
     }
 
     /// The kernel lets an owner change attributes without asking who the owner is. If all that it

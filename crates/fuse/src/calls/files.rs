@@ -91,6 +91,7 @@ impl Calls {
         let changes = writable || has(open_flags, libc::O_TRUNC);
         // Kernels before 5.16 report every close, whatever they are told.
         flags |= if changes || self.fs.has_locks(node.file) { 0 } else { opened::NOFLUSH };
+        node.writer_count.update(|count| count + u32::from(writable));
         let executed = open_flags & abi::OPEN_FOR_EXEC != 0;
         self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable, changes, executed })))
     }
@@ -155,6 +156,7 @@ impl Calls {
         if has(file_flags, libc::O_DSYNC) {
             self.fs.flush(&open.handle).await.map_err(errno)?;
         }
+        self.cache.news.let_write_end(node, request.header.thread).await;
         node.size.written_up_to(end, request.header.thread);
         Ok(written)
     }
@@ -215,6 +217,7 @@ impl Calls {
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, _resizing) = (self.handle(handle)?, node.size.resizing());
+        failpoint("fuse.allocate.begin").await;
         self.settle(node).await;
         // Unlike a write, this request does not say whether its caller may keep the set-ID bits.
         if request.header.uid != 0

@@ -232,6 +232,9 @@ impl Calls {
         let release: ReleaseIn = request.take()?;
         let open = self.open.borrow_mut().remove(&release.handle).ok_or(Errno::BADF)?;
         node.open_count.update(|count| count - 1);
+        if let Open::File(file) = &open {
+            node.writer_count.update(|count| count - u32::from(file.writable));
+        }
         if let (Some(directory), Open::Directory { flags, .. }) = (node.directory(), open) {
             directory.listing.close(flags);
         }

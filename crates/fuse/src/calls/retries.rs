@@ -30,7 +30,7 @@ pub struct Retries(Rc<RefCell<FxHashMap<u32, Retry>>>);
 
 pub struct Retry {
     stale: Option<Inode>,
-    /// Whether the system call that got `ESTALE` may still be looking up the names of a rename.
+    /// Whether the system call that got `ESTALE` may still be looking up names.
     is_walking: bool,
     until: Instant,
     held: VecDeque<Handle>,
@@ -83,12 +83,15 @@ impl Retries {
         Errno::STALE
     }
 
-    /// Whether the kernel would start the request's rename again on `ESTALE`, and not give up.
+    /// Whether the kernel would start the request's call again on `ESTALE`, and not give up.
     pub fn can_start_again(&self, request: &Request) -> bool {
-        self.0.borrow().get(&request.header.thread).is_none_or(|retry| !retry.is_walking)
+        self.0
+            .borrow()
+            .get(&request.header.thread)
+            .is_none_or(|retry| !retry.is_walking && retry.risk.is_none())
     }
 
-    /// The request has found a name absent, after which a rename looks nothing up.
+    /// The request has found a name absent, or is for the file at the end of its path. Its call looks up no more.
     pub fn ended_walks(&self, request: &Request) {
         if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
             retry.is_walking = false;

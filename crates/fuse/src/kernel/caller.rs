@@ -62,6 +62,7 @@ impl Call {
             | libc::SYS_faccessat
             | libc::SYS_faccessat2
             | libc::SYS_readlinkat
+            | libc::SYS_truncate
             | libc::SYS_chdir => Self::Walk,
             libc::SYS_getdents64 | libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr => {
                 Self::UseDescriptor
@@ -179,7 +180,11 @@ impl Callers {
             for argument in &mut arguments {
                 *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
             }
-            Some(Sight::Asleep(Invocation { number, arguments }))
+            // A worker of `io_uring` has no program counter, and shows the call during which it was started.
+            words
+                .next_back()
+                .filter(|counter| *counter != "0x0")
+                .map(|_| Sight::Asleep(Invocation { number, arguments }))
         };
         self.are_visible.then(read).flatten().unwrap_or(Sight::Hidden)
     }
