@@ -69,3 +69,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a node that kept writing a file never obeyed a `chmod` made elsewhere.** Found by reading the kernel's source; the tests changed the modes of directories and of idle files. Test: `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
 - **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. No test.
 - **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. No test.
+- **A hot directory was judged by its old mode.** A holder's answer reached the kernel while this node lacked the lock on the permissions, so no recall came before the next change. Found by the fault test and, on a busy machine, in 11 of 24 runs of `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`; the simulator's kernel never discards a reply for another.

@@ -32,17 +32,22 @@ impl Fs {
 
     /// The attributes of `file`, and its lock unless they came from a directory's holder.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
-        let access = self.accesses.get(file);
-        let locked = match self.consult(file, &Stat).await? {
-            Consulted::Here(locked) => locked,
-            Consulted::There(bytes) => match Inode::ref_from_bytes(&bytes) {
-                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => {
-                    let attr = fleeting_attr(file, fields);
-                    self.heard_from_holder(access, attr);
-                    return Ok((attr, None));
-                }
-                _ => Box::pin(self.shared(file)).await?,
-            },
+        let mut access_guard = None;
+        let locked = loop {
+            let access = self.accesses.get(file);
+            let bytes = match self.consult(file, &Stat).await? {
+                Consulted::Here(locked) => break locked,
+                Consulted::There(bytes) => bytes,
+            };
+            let attr = match Inode::ref_from_bytes(&bytes) {
+                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => fleeting_attr(file, fields),
+                _ => break Box::pin(self.shared(file)).await?,
+            };
+            if self.accesses.heard(access, attr) {
+                return Ok((attr, None));
+            }
+            drop(access_guard);
+            access_guard = Some(Box::pin(self.shared_access(file)).await?);
         };
         if !self.journal.is_durable(locked.tenure.last_swap.get()) {
             let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());

@@ -2,13 +2,13 @@
 //!
 //! The kernel checks a directory's permissions some nine times for each file published in it. They
 //! hardly ever change, so they have a lock of their own, [`Lock::Access`], which the askers keep while
-//! the directory's own lock is elsewhere. What a holder said of them is remembered only if that lock
-//! was here from before the question, and whoever changes them takes it first.
+//! the directory's own lock is elsewhere. Whoever changes them takes it first. What a holder says of them
+//! is used only if that lock has been here since before the question, even for a single answer: the kernel
+//! can act on an old one late, or miss the one that follows, unless a recall comes between the two.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
-use allmend_env as env;
 use allmend_format::{BlockAddr, FileId};
 use allmend_locks::{Guard, Mode};
 use rustc_hash::FxHashMap;
@@ -16,9 +16,9 @@ use rustc_hash::FxHashMap;
 use crate::inode::Exclusive;
 use crate::{Attr, Fs, Lock, Result};
 
-/// The access locks that are here, or on their way.
+/// The access locks that are here.
 #[derive(Default)]
-pub(crate) struct Accesses(RefCell<FxHashMap<BlockAddr, Option<Rc<Access>>>>);
+pub(crate) struct Accesses(RefCell<FxHashMap<BlockAddr, Rc<Access>>>);
 
 /// What a directory's holders have said since its access lock came.
 #[derive(Default)]
@@ -30,13 +30,19 @@ pub(crate) struct Access {
 impl Accesses {
     /// Where to note what a holder is about to be asked. Once the lock has gone, nobody looks there again.
     pub fn get(&self, dir: FileId) -> Option<Rc<Access>> {
-        let access = self.0.borrow().get(&dir.block())?.clone()?;
+        let access = self.0.borrow().get(&dir.block())?.clone();
         access.attr.get().is_none_or(|attr| attr.file == dir).then_some(access)
+    }
+
+    /// Notes what a holder has said, given the `access` from before it was asked. False if that has gone.
+    pub fn heard(&self, access: Option<Rc<Access>>, attr: Attr) -> bool {
+        let kept = access.zip(self.get(attr.file)).filter(|(before, now)| Rc::ptr_eq(before, now));
+        kept.map(|(access, _)| access.attr.set(Some(Attr { is_outline: true, ..attr }))).is_some()
     }
 
     /// Returns the directory, if anything was known of it.
     pub fn forget(&self, inode: BlockAddr) -> Option<FileId> {
-        Some(self.0.borrow_mut().remove(&inode)??.attr.get()?.file)
+        Some(self.0.borrow_mut().remove(&inode)?.attr.get()?.file)
     }
 }
 
@@ -54,24 +60,13 @@ impl Fs {
         is_held.then_some(access)
     }
 
-    /// Notes what a holder has said, given the `access` that there was before it was asked.
-    pub(crate) fn heard_from_holder(&self, access: Option<Rc<Access>>, attr: Attr) {
-        match access {
-            Some(access) => access.attr.set(Some(Attr { is_outline: true, ..attr })),
-            None => {
-                if !matches!(self.accesses.0.borrow_mut().insert(attr.file.block(), None), Some(None)) {
-                    env::spawn(self.strong().fetch_access_lock(attr.file.block()));
-                }
-            }
+    /// Keeps the permissions of `dir` from changing, and makes room for what its holder says of them.
+    pub(crate) async fn shared_access(&self, dir: FileId) -> Result<Guard> {
+        let guard = self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?;
+        if self.accesses.get(dir).is_none() {
+            self.accesses.0.borrow_mut().insert(dir.block(), Rc::default());
         }
-    }
-
-    async fn fetch_access_lock(self: Rc<Self>, inode: BlockAddr) {
-        let Some(_turn) = self.background_turn() else { return };
-        match self.locks.try_lock(Lock::Access(inode).key(), Mode::Shared).await {
-            Ok(Some(_guard)) => _ = self.accesses.0.borrow_mut().insert(inode, Some(Rc::default())),
-            _ => _ = self.accesses.forget(inode),
-        }
+        Ok(guard)
     }
 
     /// Locks `file` for a change of its owner, group, mode or access ACL.
