@@ -70,3 +70,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. No test.
 - **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. No test.
 - **A hot directory was judged by its old mode.** A holder's answer reached the kernel while this node lacked the lock on the permissions, so no recall came before the next change. Found by the fault test and, on a busy machine, in 11 of 24 runs of `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`; the simulator's kernel never discards a reply for another.
+- **FUSE: a directory that was entered through a stand-in went out of step with its own inode.** Only a rename told that one of a change, and the stand-in's listing was cached with no recall to end it. Found by reading; stand-ins had been made for one rename. Test: `a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_coherent`.

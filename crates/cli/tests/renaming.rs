@@ -226,6 +226,49 @@ fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
 }
 
 #[test]
+fn a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_coherent() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/gone");
+    let enter = |path| rustix::fs::open(farm.path(1, path), rustix::fs::OFlags::PATH, 0.into());
+    let pin = enter("old/dir").unwrap();
+    fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
+    farm.node(1).set_failpoints("fuse.make.begin hold");
+    let entered = thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.make.begin");
+        let entered = enter("new/dir");
+        farm.node(1).set_failpoints("");
+        entered.unwrap()
+    });
+    let ways = [format!("/proc/self/fd/{}", entered.as_raw_fd()).into(), farm.path(1, "new/dir")];
+    let look = |dir: &std::path::PathBuf| {
+        let names: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        let metadata = fs::metadata(dir).unwrap();
+        (names, dir.join("made").exists(), metadata.mode(), metadata.modified().unwrap())
+    };
+    let changes: [&dyn Fn(); 4] = [
+        &|| fs::write(ways[0].join("made"), "").unwrap(),
+        &|| fs::remove_file(ways[0].join("made")).unwrap(),
+        &|| fs::set_permissions(&ways[0], std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap(),
+        &|| fs::remove_file(farm.path(0, "new/dir/gone")).unwrap(),
+    ];
+    for (step, change) in changes.iter().enumerate() {
+        wait_until("the directory to be cached", || {
+            ways.iter().for_each(|way| _ = look(way));
+            let listings = farm.node(1).counter("/fuse/calls/readdir");
+            look(&ways[1]);
+            farm.node(1).counter("/fuse/calls/readdir") == listings
+        });
+        change();
+        let seen = ways.each_ref().map(look);
+        let due = look(&farm.path(0, "new/dir"));
+        assert!(seen.iter().all(|seen| *seen == due), "step {step}: {seen:?}, and not {due:?}");
+    }
+    drop((pin, entered));
+    farm.finish();
+}
+
+#[test]
 fn a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_been_first() {
     let farm = Farm::new(2);
     let node = farm.node(1);

@@ -22,7 +22,7 @@ use crate::kernel::abi::Inode;
 pub struct Node {
     pub inode: Inode,
     pub file: FileId,
-    /// A second inode for a file, good for one rename. No recall reaches it, so it is granted nothing.
+    /// A second inode for a file. No recall reaches it, so it is granted nothing.
     pub is_stand_in: bool,
     /// The name that it was last told under.
     pub named: RefCell<Option<Named>>,

@@ -86,6 +86,14 @@ impl Cache {
         self.try_expire_attributes(node);
     }
 
+    /// To a file's own inode, a change that was made through a stand-in is like another node's.
+    pub async fn changed_by_stand_in(&self, stand_in: &Node) {
+        let node = self.nodes.borrow().find(stand_in.file);
+        if let Some(node) = node {
+            self.take_back(&node).await;
+        }
+    }
+
     /// Cannot fail for a file that the request being answered holds on to.
     pub fn try_expire_attributes(&self, node: &Node) -> bool {
         if node.attributes_live.get() || node.attributes_told.get() {

@@ -22,8 +22,9 @@ impl Calls {
             Some(outline) => outline,
             None => self.fs.getattr(node.file).await.map_err(errno)?,
         };
-        let flags =
-            directory.listing.open(directory.is_quiet() && !attr.contended && attr.valid_until > now());
+        let flags = directory
+            .listing
+            .open(!node.is_stand_in && directory.is_quiet() && !attr.contended && attr.valid_until > now());
         Ok(Reply::small(self.opened(node, Open::Directory { flags, end: None })))
     }
 

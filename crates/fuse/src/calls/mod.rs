@@ -74,6 +74,15 @@ fn errno(error: allmend_fs::Error) -> Errno {
     Errno::from_raw_os_error(error.errno())
 }
 
+/// Other than by a rename, which has two and sees to them itself.
+fn changes_a_directory(opcode: Opcode) -> bool {
+    use Opcode::*;
+    matches!(
+        opcode,
+        Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Setattr | Setxattr | Removexattr
+    )
+}
+
 impl Calls {
     pub fn new(fs: Rc<Fs>, cache: Rc<Cache>, features: u64) -> Self {
         Self {
@@ -158,7 +167,13 @@ impl Calls {
             Opcode::Open => self.open(node, request).await,
             Opcode::Release | Opcode::Releasedir => self.release(node, request),
             // Boxed apart, so that the common calls above do not pay for the size of these.
-            _ => Box::pin(self.dispatch_others(opcode, node, request)).await,
+            _ => {
+                let answer = Box::pin(self.dispatch_others(opcode, node, request)).await;
+                if node.is_stand_in && changes_a_directory(opcode) {
+                    Box::pin(self.cache.changed_by_stand_in(node)).await;
+                }
+                answer
+            }
         }
     }
 
