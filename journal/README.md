@@ -29,6 +29,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
+- [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
+- [age](age.md): long runs are kept for large files.
 - [growing](growing.md): room is kept for the tables, and the rest is appended.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.

@@ -28,7 +28,7 @@ That loop is damped, not shown to be gone. The real cure is for one node to writ
 
 **Extents on an old volume.** Taking only a group's longest runs, and giving a pool's short ones back to join their neighbours, gave a mean of 172 extents a frame against
 175, so it was taken out again. Churning more than twice as fast doubles the count, probably because deleted files keep their blocks for a second and the volume is fuller than it seems.
-Not tried: keeping small and large files in separate groups, or choosing a frame's blocks all at once.
+What did help is in [age](age.md).
 
 **One slow machine sets the p99.** Eight nodes at 8,000 a second had 94 ms when one of their two machines lost 40% of its time to its host, and 14 ms on two sound ones.
 Holders and keepers are not chosen by speed.

@@ -32,10 +32,8 @@ needs the space does not wait for it.
 ## Wrong guesses
 
 - *One call-in at a time is enough.* Each starving call queued for its own round. On 16 nodes writes waited up to 44 s, which
-  torture reported as a hang. Now one verdict answers all who were waiting when its round began (`space/verdict.rs`).
+  torture reported as a hang. Sharing each verdict brought that to 9 s, and sharing the rounds to [one or two](full-volume.md).
 - *What a round turns up can lie in the pool until there is enough.* The next node's round called it in again, and the
   simulator saw `ENOSPC` with space to be had.
 - *Hints could live in a shared summary block.* That block would need a lock, and a dead holder would stop all allocation.
   Group headers lie side by side instead, and are read without a lock.
-
-A full volume is still slow: a round costs about half a second with 16 starving nodes, since all give back through few groups.

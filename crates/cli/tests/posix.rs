@@ -165,6 +165,19 @@ fn space_is_set_aside_and_punched_and_seeks_find_the_holes() {
 }
 
 #[test]
+fn what_a_refused_preallocation_has_set_aside_shows_at_once() {
+    let farm = Farm::with(1, Setup { size: "512M", ..Setup::default() });
+    let [file, ballast] = ["file", "ballast"].map(|name| File::create(farm.path(0, name)).unwrap());
+    let usage = rustix::fs::fstatvfs(&file).unwrap();
+    fallocate(&ballast, FallocateFlags::empty(), 0, usage.f_bfree * usage.f_frsize - 32 * MIB).unwrap();
+    assert_eq!(file.metadata().unwrap().blocks(), 0);
+    assert_eq!(fallocate(&file, FallocateFlags::empty(), 0, 64 * MIB), Err(Errno::NOSPC));
+    assert!(file.metadata().unwrap().blocks() > 0);
+    drop((file, ballast));
+    farm.finish();
+}
+
+#[test]
 fn direct_cached_and_mapped_access_agree_on_one_node_and_across_two() {
     let farm = Farm::new(2);
     fs::write(farm.path(0, "file"), [0; 8192]).unwrap();

@@ -151,16 +151,17 @@ impl Fs {
         let mappings = tree.mappings(blocks.clone()).await?;
         let buffer = locked.buffer.borrow();
         let (mut new_blocks, mut splits) = (0, 0);
-        // Whether the block before this one is being given a new mapping too.
-        let mut continues =
+        // How the block before this one is mapped, if it is being written too. A stretch that crosses from a hole
+        // into preallocated space, or back, may cross into another leaf.
+        let adjoins =
             buffer.as_ref().is_some_and(|buffer| buffer.is_all_new() && buffer.adjoins(blocks.start));
+        let mut before = adjoins.then_some(None);
         for block in blocks.filter(|block| buffer.as_ref().is_none_or(|buffer| !buffer.has(*block))) {
             let mapping = mappings.get(mappings.partition_point(|mapping| mapping.end() <= block));
             let written = mapping.filter(|mapping| mapping.index <= block).map(|mapping| mapping.written);
             new_blocks += u64::from(written.is_none());
-            let remaps = written != Some(true);
-            splits += u64::from(remaps && (!continues || block % MAPPINGS_PER_SPLIT == 0));
-            continues = remaps;
+            let continues = before.replace(written) == Some(written);
+            splits += u64::from(written != Some(true) && (!continues || block % MAPPINGS_PER_SPLIT == 0));
         }
         Ok((new_blocks, splits * split_blocks(tree)))
     }

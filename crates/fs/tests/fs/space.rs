@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allmend_env as env;
+use allmend_format::GroupId;
 use allmend_fs::{Error, Fs, WriteAt};
 use futures::future::join_all;
 
@@ -86,5 +87,23 @@ fn space_that_only_the_dead_could_free_is_waited_for() {
         }
         nodes[1..].iter().for_each(|node| rig.kill(node));
         nodes[0].run(async |fs| put(fs, fs.root(), "big", &noise(0, 220 * MIB)).await.unwrap()).await;
+    });
+}
+
+#[test]
+fn space_that_a_corrupt_group_offers_is_not_waited_for() {
+    on_volume(256 * MIB, async |rig| {
+        let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
+        let first = rig.mount().await;
+        first.run(async |fs| put(fs, fs.root(), "f", &noise(0, MIB)).await.unwrap()).await;
+        env::sleep(Duration::from_secs(2)).await;
+        let bitmap = superblock.bitmap(GroupId(0), 0).offset();
+        let sound = rig.disk.peek(bitmap, 512);
+        rig.disk.poke(bitmap, &noise(1, 512));
+
+        let second = rig.mount().await;
+        assert!(second.run(async |fs| fill(fs, "more".into(), MIB).await).await > 150);
+        assert!(free_blocks(&first).await > superblock.group_space(GroupId(0)).blocks / 2);
+        rig.disk.poke(bitmap, &sound);
     });
 }

@@ -140,8 +140,10 @@ impl Calls {
         let at = if has(file_flags, libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
         self.settle(node).await;
-        let start = self.fs.write(&open.handle, at, &data, drop_privileges).await.map_err(errno)?;
+        let start = self.fs.write(&open.handle, at, &data, drop_privileges).await;
+        // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.changed_here(node);
+        let start = start.map_err(errno)?;
 
         if through_pages {
             node.pages_live.set(true);
@@ -226,7 +228,9 @@ impl Calls {
             let change = SetAttr { drop_privileges: true, ..Default::default() };
             self.fs.setattr(node.file, change).await.map_err(errno)?;
         }
-        self.fs.allocate(&open.handle, how, offset, length).await.map_err(errno)?;
+        let allocated = self.fs.allocate(&open.handle, how, offset, length).await;
+        // A full volume leaves a part done.
+        allocated.inspect_err(|_| self.cache.changed_here(node)).map_err(errno)?;
         if mode == 0 {
             node.size.written_up_to(offset + length, request.header.thread);
         }
