@@ -21,6 +21,7 @@ One task a node searches for all its calls, and not at all while it is told that
 | Simulated: 64 nodes, 244 writers, 1 ms a disk command, a trickle of frees, two nodes killed (`tests/fs/famine.rs`) | 7.4 s | 1.4 s |
 | ... 16 nodes | over 2 s | 1.2 s |
 | 256 writers on 32 real nodes, all refused (`a_whole_farm_that_starves_is_refused_in_good_time`) | | 0.3 s, in 13 rounds |
+| `allmend torture --nodes 16 --rate 8000 --faults full --duration 30s --seed 5` | 4.6 s | 1.7 s |
 | `allmend torture --nodes 64 --rate 8000 --faults full --duration 1s --seed 5 --size 1200M` | | 1.9 s, with a recovery of 1.6 s |
 
 Most of what is left is the wait for the dead, whose space counts.

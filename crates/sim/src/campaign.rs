@@ -21,6 +21,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a writer backed off for space"),
     (200, "space was called in"),
     (200, "space was rationed"),
+    (200, "the groups had no runs"),
     (200, "a call was told that the volume is full"),
     (200, "a name in doubt was settled"),
     (200, "a ledger was adopted"),

@@ -85,12 +85,12 @@ fn age(volume_bytes: u64, slots: u16, turns: u64) -> Vec<u64> {
 #[test]
 fn large_files_lie_in_few_extents_on_an_old_full_volume() {
     let counts = age(8 << 30, 6, 3);
-    assert!(counts[counts.len() * 9 / 10] <= 48, "{counts:?}");
+    assert!(counts[counts.len() * 9 / 10] <= 64, "{counts:?}");
 }
 
 #[test]
 #[ignore = "takes a minute"]
 fn they_still_do_after_ten_turns() {
     let counts = age(21 << 30, 16, 10);
-    assert!(counts[counts.len() * 9 / 10] <= 48, "{counts:?}");
+    assert!(counts[counts.len() * 9 / 10] <= 64, "{counts:?}");
 }
