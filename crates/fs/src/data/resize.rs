@@ -109,13 +109,21 @@ impl Fs {
         let hole_end = next.map_or(end, |next| next.index.min(end));
         // Each block that is gathered may take a cell of the ledger, and cannot be given back while it is reserved.
         let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
-        let claim = space.claim_run(blocks, edit.tree.goal_for(index).await?)?;
-        let mapping = Mapping { index, extent: claim.extent(), written: false };
-        edit.take(claim);
-        edit.map(mapping).await?;
+        space.ensure(blocks)?;
+        // All that was gathered is used. If only its first piece were, each step would gather just that much again.
+        let (step_end, mut goal) = (index + blocks, edit.tree.goal_for(index).await?);
+        while let blocks @ 1.. = space.blocks().min(step_end - index)
+            && !edit.is_full()
+        {
+            let claim = space.claim_run(blocks, goal)?;
+            let mapping = Mapping { index, extent: claim.extent(), written: false };
+            edit.take(claim);
+            edit.map(mapping).await?;
+            (index, goal) = (mapping.end(), Some(mapping.extent.end()));
+        }
         edit.fields().changed = now();
         self.commit([edit]).await?;
-        Ok(Some(bytes.end.min(mapping.end() * BLOCK)))
+        Ok(Some(bytes.end.min(index * BLOCK)))
     }
 
     /// Gives an inline file's bytes a block, so that it can have mappings.
