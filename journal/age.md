@@ -34,6 +34,7 @@ at the end; one seed each, and the maxima are mostly luck.
 | ... without growing requests | 27 | 37 | 46 |
 | ... without fetching crumbs | 28 | 37 | 851 |
 | **Kept:** with neither (`space/runs.rs`) | 27 | 41 | 780 |
+| ... and the fix to preallocation below | 29 | 45 | 688 |
 | ... trying 64 groups for short runs, not 16 | 30 | 49 | 559 |
 
 Trades fell as well, from 490,000 to about 130,000 where writers delete their own, since crumbs no longer go back and forth.
@@ -42,6 +43,8 @@ Trades fell as well, from 490,000 to about 130,000 where writers delete their ow
 
 - *Small files need crumbs fetched for them, and a growing file should ask for more.* Both were built, changed nothing that could be told from noise, and were taken out.
 - *The longer a run must be, the better.* At 5% free there are few of 4 MiB. When the search for them failed, a file got the smallest crumbs of all.
+- *Going on where the file ends can only help.* A step of a preallocation took just that piece, then gathered just that much again, next to it: filling 2 TB took 12 s and not 2.
+  A step now uses all that it has gathered, and the fill takes 1.4 s.
 
 ## What is left
 

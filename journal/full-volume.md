@@ -18,7 +18,7 @@ One task a node searches for all its calls, and not at all while it is told that
 
 | Longest wait | before | after |
 |---|--:|--:|
-| Simulated: 64 nodes, 244 writers, 1 ms a disk command, a trickle of frees, two nodes killed (`tests/fs/famine.rs`) | 7.4 s | 1.4 s |
+| Simulated: 64 nodes, 244 writers, 1 ms a disk command, a trickle of frees, two nodes killed (`tests/fs/famine.rs`) | 7.4 s | 1.3 to 1.5 s |
 | ... 16 nodes | over 2 s | 1.2 s |
 | 256 writers on 32 real nodes, all refused (`a_whole_farm_that_starves_is_refused_in_good_time`) | | 0.3 s, in 13 rounds |
 | `allmend torture --nodes 16 --rate 8000 --faults full --duration 30s --seed 5` | 4.6 s | 1.7 s |
