@@ -12,6 +12,7 @@ use allmend_locks::{Holder, Key, Mode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::inode::{Exclusive, Inode};
 use crate::{Fs, KernelCache, Lock};
@@ -39,7 +40,7 @@ impl Holder for Fs {
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;
-                value = inode.as_deref().map(pack);
+                value = inode.as_deref().map(|inode| self.pack(inode));
             }
             if let (None, Some(inode)) = (keep, inode) {
                 self.evict(&inode).await;
@@ -103,8 +104,20 @@ impl Fs {
         }
     }
 
-    /// Caches the tree nodes that came with the lock of `file`, and returns its inode.
-    pub(crate) fn unpack(&self, file: FileId, mut value: &[u8]) -> Option<Block> {
+    /// What goes along with a file's lock, to spare the next holder its reads.
+    fn pack(&self, inode: &Inode) -> Bytes {
+        let trail = self.trail(inode.block());
+        let mut value = [&[trail.len() as u8], trail.as_bytes()].concat();
+        narrow(&inode.block(), &mut value);
+        inode.recent_nodes.borrow().iter().for_each(|node| narrow(node, &mut value));
+        value.shrink_to_fit();
+        value.into()
+    }
+
+    /// Caches the tree nodes that came with the lock of `file`, and returns its inode and its trail.
+    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<(Block, Vec<FileId>)> {
+        let (steps, value) = value.split_first()?;
+        let (trail, mut value) = <[FileId]>::ref_from_prefix_with_elems(value, usize::from(*steps)).ok()?;
         let mut image = [0; BLOCK_BYTES];
         let mut blocks = std::iter::from_fn(|| {
             value = widen(value, &mut image)?;
@@ -115,21 +128,12 @@ impl Fs {
         {
             self.cache_node(node);
         }
-        Some(inode)
+        Some((inode, trail.to_vec()))
     }
 
     pub(crate) fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {
         self.kernel.borrow().clone().filter(|_| !planted(Bug::NoInvalidation))
     }
-}
-
-/// What goes along with a file's lock, to spare the next holder its reads.
-fn pack(inode: &Inode) -> Bytes {
-    let mut value = Vec::new();
-    narrow(&inode.block(), &mut value);
-    inode.recent_nodes.borrow().iter().for_each(|node| narrow(node, &mut value));
-    value.shrink_to_fit();
-    value.into()
 }
 
 /// Appends `block` without the gap in the middle of its node, which is most of most inodes.

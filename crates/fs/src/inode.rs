@@ -274,10 +274,14 @@ impl Fs {
         if let Some(inode) = self.inodes.borrow().get(&file) {
             return Ok(Shared::new(inode.clone(), guard));
         }
-        let block = match value.and_then(|value| self.unpack(file, &value)) {
-            Some(block) => block,
-            None => Box::pin(self.read_inode(file)).await?,
+        let (block, trail) = match value.and_then(|value| self.unpack(file, &value)) {
+            Some(unpacked) => unpacked,
+            None => {
+                let block = Box::pin(self.read_inode(file)).await?;
+                (block.clone(), self.trail(block))
+            }
         };
+        self.follow(trail);
         let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
             Some(left) => env::now() + left,
             None => Instant::ZERO,

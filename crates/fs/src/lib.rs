@@ -75,8 +75,8 @@ pub struct Fs {
     accesses: names::Accesses,
     walks: names::Walks,
     advisory: advisory::Advisory,
-    /// For the next file's id.
-    serial: Cell<u32>,
+    /// For the ids of the next directory and of the next other file.
+    serials: [Cell<u32>; 2],
 
     ledger: RefCell<space::Ledger>,
     pool: Rc<space::Pool>,

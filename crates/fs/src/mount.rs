@@ -111,7 +111,7 @@ impl Fs {
             holders: Default::default(),
             walks: Default::default(),
             advisory: Default::default(),
-            serial: Cell::new(0),
+            serials: [0, 1].map(Cell::new),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),
             pool: Pool::new(pool_blocks, home_group),
             orphans: Default::default(),

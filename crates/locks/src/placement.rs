@@ -21,7 +21,15 @@ pub(crate) struct Partition(pub u16);
 
 impl Partition {
     pub(crate) fn of(key: Key, partitions: usize) -> Self {
-        let hash = mix(key.id ^ u64::from(key.space) << 56 ^ u64::from(key.serial) << 24);
+        let shift = allmend_env::x("SHIFT", 7);
+        let which = match key.born.filter(|_| shift > 0) {
+            Some(born) => {
+                mix(u64::from(born.slot.0) << 32 | u64::from(born.generation))
+                    ^ u64::from(key.serial >> shift)
+            }
+            None => key.id ^ u64::from(key.serial) << 24,
+        };
+        let hash = mix(which ^ u64::from(key.space) << 56);
         Self((((hash >> 32) * partitions as u64) >> 32) as u16)
     }
 

@@ -11,7 +11,7 @@ use allmend_env as env;
 use allmend_format::FileId;
 use allmend_format::item::{CONTENT, DirEntry};
 use allmend_locks::Mode;
-use futures::future::join_all;
+
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 
@@ -82,15 +82,11 @@ impl Fs {
         };
         let key_of = |index: usize| batch.get(index).map_or(u64::MAX, |(key, _)| *key);
         self.walks.change(dir, |walk| (walk.due_at, walk.fetched_to) = (key_of(0), key_of(BATCH_FILES - 1)));
-        let fetch = async |Target { file, .. }: Target| {
+        for (_, Target { file, .. }) in batch {
             let mode =
                 if before.removes && !Lock::is_directory(file) { Mode::Exclusive } else { Mode::Shared };
-            if let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await {
-                env::reached("a file was fetched ahead of a walk");
-                _ = self.load_shared(file, guard).await;
-            }
-        };
-        join_all(batch.iter().map(|(_, target)| fetch(*target))).await;
+            env::spawn(self.clone().warm(file, mode));
+        }
     }
 
     /// The entries to fetch next. `None` if the last step skipped a name, and so was in order by chance.

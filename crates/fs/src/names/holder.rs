@@ -234,7 +234,8 @@ impl Fs {
 
     /// For a directory whose lock has just been fetched in order to change it.
     pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
-        let is_in_demand = dir.guard().is_wanted() || dir.unchanged_for() < DEMAND;
+        let is_in_demand =
+            dir.guard().is_wanted() || dir.unchanged_for() < Duration::from_millis(env::x("DEMAND", 20));
         if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
             env::reached("a directory got a holder");
             self.counters.holderships.update(|count| count + 1);
@@ -263,7 +264,7 @@ impl Fs {
             let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
             locked.tenure.questions.update(|questions| questions + 1);
             if answer.is_none()
-                || locked.unchanged_for() > LULL
+                || locked.unchanged_for() > Duration::from_millis(env::x("LULL", 250))
                 || locked.tenure.questions.get() > QUESTIONS_MAX
             {
                 locked.guard().set_sticky(false);

@@ -177,7 +177,8 @@ impl Fs {
             (new.permissions & PERMISSION_BITS & !umask | set_gid, heritage.gid.unwrap_or(new.gid));
 
         let claim = space.claim_block()?;
-        let serial = self.serial.replace(self.serial.get().wrapping_add(2)) | u32::from(!is_directory);
+        let next = &self.serials[usize::from(!is_directory)];
+        let serial = next.replace(next.get().wrapping_add(2));
         let file = FileId::new(claim.extent().start, self.cluster.me(), serial);
         let mut edit = Edit::create(self, file, new.kind.mode_bits() | permissions, claim, space);
         let (time, fields) = (now(), edit.fields());

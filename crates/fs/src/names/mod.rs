@@ -16,6 +16,7 @@ mod remove;
 mod rename;
 mod scope;
 mod swap;
+mod trail;
 
 pub(crate) use access::Accesses;
 pub(crate) use ahead::Walks;

@@ -199,7 +199,9 @@ impl Fs {
     }
 
     async fn stop_caching(&self, dir: &Exclusive) {
-        dir.tenure.swapped_until.set(Some(env::now() + LULL));
+        dir.tenure
+            .swapped_until
+            .set(Some(env::now() + std::time::Duration::from_millis(env::x("LULL", 250))));
         self.recall_directory(dir).await;
     }
 

@@ -1,0 +1,62 @@
+//! Fetching ahead along a *trail*: a run of directories that hold nothing but the next.
+//!
+//! Whoever enters the first is all but sure to want the rest, and would wait for their locks one after
+//! another. The node that made them knows the whole trail, and sends it along with the first one's lock;
+//! otherwise it is found a step at a time. This only warms caches, as `ahead` does.
+
+use std::ops::ControlFlow;
+use std::rc::Rc;
+
+use allmend_env as env;
+use allmend_format::item::{CONTENT, DirEntry};
+use allmend_format::{Block, FileId};
+use allmend_locks::Mode;
+use futures::FutureExt;
+
+use crate::tree::Tree;
+use crate::{FileKind, Fs, Lock};
+
+pub const TRAIL_MAX: usize = 8;
+
+impl Fs {
+    /// The trail below the directory whose inode is `block`, as far as this node has it in memory.
+    pub(crate) fn trail(&self, block: Block) -> Vec<FileId> {
+        let next = |dir: &FileId| self.only_subdirectory(self.inodes.borrow().get(dir)?.block());
+        std::iter::successors(self.only_subdirectory(block), next)
+            .take(if env::x("CHAIN", 2) == 1 { 1 } else { TRAIL_MAX })
+            .collect()
+    }
+
+    fn only_subdirectory(&self, block: Block) -> Option<FileId> {
+        let fields = block.inode();
+        if fields.kind() != FileKind::Directory
+            || (fields.size.get(), fields.links.get()) != (1, 3)
+            || block.node().level() > 0
+        {
+            return None;
+        }
+        let first = |_, value: &[u8]| Ok(ControlFlow::Break(DirEntry::decode(value)?.file));
+        Tree::new(self, block).scan(CONTENT, first).now_or_never()?.ok()?
+    }
+
+    /// Starts fetching the directories of `trail` side by side.
+    pub(crate) fn follow(&self, trail: Vec<FileId>) {
+        if env::x("CHAIN", 2) == 0 {
+            return;
+        }
+        for dir in trail {
+            if Lock::is_directory(dir) && self.is_plausible(dir) && !self.inodes.borrow().contains_key(&dir) {
+                env::spawn(self.strong().warm(dir, Mode::Shared));
+            }
+        }
+    }
+
+    /// Fetches `file` if nobody is using it.
+    pub(super) async fn warm(self: Rc<Self>, file: FileId, mode: Mode) {
+        let Some(_turn) = self.background_turn() else { return };
+        if let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await {
+            env::reached("a file was fetched ahead");
+            _ = self.load_shared(file, guard).await;
+        }
+    }
+}
