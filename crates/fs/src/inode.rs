@@ -86,7 +86,7 @@ impl Inode {
 
     pub fn set_block(&self, block: Block) {
         self.block.replace(block);
-        self.tenure.questions.set(0);
+        self.tenure.note_change();
     }
 
     /// The attributes as of the last transaction.

@@ -34,8 +34,11 @@ const DEMAND: Duration = Duration::from_millis(20);
 /// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
 pub const LULL: Duration = Duration::from_millis(250);
 
-/// Or when it is asked this much between two changes, which costs as much as giving everyone a copy.
-const QUESTIONS_MAX: u32 = 128;
+/// Or when it is asked this much for each change, which costs as much as giving everyone a copy.
+const QUESTIONS_PER_CHANGE: u32 = 128;
+
+/// Questions come in bursts, so what the changes allow can be saved up, to this much.
+const ALLOWANCE_MAX: u32 = 16 * QUESTIONS_PER_CHANGE;
 
 /// After being sent on this often, a node insists on the lock.
 pub(super) const REDIRECTS_MAX: u32 = 8;
@@ -49,11 +52,15 @@ pub(crate) struct Tenure {
     pub swapped_until: Cell<Option<Instant>>,
     /// The last node to have it changed, the version that made, and how many it has made in a row.
     pub swapper: Cell<Option<(NodeId, u64, u32)>>,
-    /// How many questions other nodes have asked about it since it last changed.
-    pub questions: Cell<u32>,
+    /// How many more questions it will answer, unless it changes.
+    allowance: Cell<u32>,
 }
 
 impl Tenure {
+    pub fn note_change(&self) {
+        self.allowance.update(|allowance| ALLOWANCE_MAX.min(allowance + QUESTIONS_PER_CHANGE));
+    }
+
     pub fn expects_swaps(&self) -> bool {
         self.swapped_until.get().is_some_and(|until| env::now() < until)
     }
@@ -239,6 +246,7 @@ impl Fs {
         if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
             env::reached("a directory got a holder");
             self.counters.holderships.update(|count| count + 1);
+            dir.tenure.note_change();
             dir.guard().set_sticky(true);
         }
     }
@@ -262,10 +270,10 @@ impl Fs {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
             let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
-            locked.tenure.questions.update(|questions| questions + 1);
+            locked.tenure.allowance.update(|allowance| allowance.saturating_sub(1));
             if answer.is_none()
                 || locked.unchanged_for() > Duration::from_millis(env::x("LULL", 250))
-                || locked.tenure.questions.get() > QUESTIONS_MAX
+                || locked.tenure.allowance.get() == 0
             {
                 locked.guard().set_sticky(false);
             }
