@@ -281,11 +281,15 @@ impl Fs {
                 (block.clone(), self.trail(block))
             }
         };
-        self.follow(trail);
+
         let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
             Some(left) => env::now() + left,
             None => Instant::ZERO,
         };
+        // A directory that has just changed may be about to get more than the one entry.
+        if contended_until == Instant::ZERO && guard.mode() == Mode::Shared {
+            self.follow(trail);
+        }
         let mut inodes = self.inodes.borrow_mut();
         let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
         Ok(Shared::new(inode, guard))

@@ -199,9 +199,11 @@ impl Fs {
         let is_given = |target: &Target, name| {
             self.inodes.borrow().get(&target.file).is_some_and(|inode| inode.is_named(dir, name))
         };
-        // The last is always asked about, to see that the holder answers before anything is in doubt.
+        // The holder must have spoken of the last, so that no file is put in doubt with one that is silent.
         let check = async |index: usize| match guesses[index] {
             Some(target) if index + 1 < N && is_given(&target, names[index]) => Ok(Some(target)),
+            // The swap will check this.
+            None if index > 0 && self.holders.take_absent(dir, names[index]) => Ok(None),
             _ => self.answer(dir, &Find(names[index].into())).await.map(|(found, _)| found),
         };
         let Ok(answers) = timeout(PATIENCE, futures::future::try_join_all((0..N).map(check))).await else {

@@ -10,6 +10,7 @@
 //! would come. Whoever needs the lock itself still gets it, and that ends the arrangement.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ const QUESTIONS_PER_CHANGE: u32 = 128;
 
 /// Questions come in bursts, so what the changes allow can be saved up, to this much.
 const ALLOWANCE_MAX: u32 = 16 * QUESTIONS_PER_CHANGE;
+
+/// A holder that answered this long ago is taken to be there still.
+const JUST_NOW: Duration = Duration::from_millis(5);
 
 /// After being sent on this often, a node insists on the lock.
 pub(super) const REDIRECTS_MAX: u32 = 8;
@@ -74,6 +78,8 @@ pub(super) struct Holder {
     pub node: NodeId,
     /// What the directory handed down when this node last made a file in it.
     pub heritage: Option<Rc<Heritage>>,
+    /// A name that it has just called absent, by its hash, and when.
+    absent: Option<(u64, Instant)>,
     /// How often this node has turned to it, since [`Fs::take_busy_holders`] was last called.
     uses: u64,
 }
@@ -100,6 +106,18 @@ impl Holders {
         if let Some(holder) = self.0.borrow_mut().get_mut(&dir) {
             holder.heritage = heritage;
         }
+    }
+
+    pub(super) fn note_absent(&self, dir: FileId, name: &[u8]) {
+        if let Some(holder) = self.0.borrow_mut().peek_mut(&dir) {
+            holder.absent = Some((FxBuildHasher.hash_one(name), env::now()));
+        }
+    }
+
+    /// Whether the holder of `dir` has only just called `name` absent. Says so once.
+    pub(super) fn take_absent(&self, dir: FileId, name: &[u8]) -> bool {
+        let absent = self.0.borrow_mut().peek_mut(&dir).and_then(|holder| holder.absent.take());
+        absent.is_some_and(|(hash, heard)| hash == FxBuildHasher.hash_one(name) && heard.elapsed() < JUST_NOW)
     }
 
     pub(super) fn forget(&self, dir: FileId) {
@@ -233,7 +251,10 @@ impl Fs {
                 Ok(Reach::Here(locked.into_guard()))
             }
             Err(node) => {
-                self.holders.0.borrow_mut().insert(dir, Holder { node, heritage: None, uses: 0 });
+                self.holders
+                    .0
+                    .borrow_mut()
+                    .insert(dir, Holder { node, heritage: None, absent: None, uses: 0 });
                 Ok(Reach::There(node))
             }
         }

@@ -52,6 +52,9 @@ impl Fs {
             let (found, parent) = self.answer(dir, &Find(name.into())).await?;
             self.hints.note(dir, name, found);
             let Some(target) = found else {
+                if parent.is_none() {
+                    self.holders.note_absent(dir, name);
+                }
                 return Ok(Lookup::Absent {
                     valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
                 });

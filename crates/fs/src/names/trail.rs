@@ -6,6 +6,7 @@
 
 use std::ops::ControlFlow;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::item::{CONTENT, DirEntry};
@@ -16,7 +17,9 @@ use futures::FutureExt;
 use crate::tree::Tree;
 use crate::{FileKind, Fs, Lock};
 
-pub const TRAIL_MAX: usize = 8;
+const TRAIL_MAX: usize = 8;
+
+const UNUSED_MAX: Duration = Duration::from_millis(100);
 
 impl Fs {
     /// The trail below the directory whose inode is `block`, as far as this node has it in memory.
@@ -46,8 +49,19 @@ impl Fs {
         }
         for dir in trail {
             if Lock::is_directory(dir) && self.is_plausible(dir) && !self.inodes.borrow().contains_key(&dir) {
-                env::spawn(self.strong().warm(dir, Mode::Shared));
+                env::spawn(self.strong().warm_briefly(dir));
             }
+        }
+    }
+
+    /// Whatever this node holds would wait for it if it died, so it keeps nothing that it has not used.
+    async fn warm_briefly(self: Rc<Self>, dir: FileId) {
+        let fs = self.this.clone();
+        self.warm(dir, Mode::Shared).await;
+        env::sleep(UNUSED_MAX).await;
+        let Some(fs) = fs.upgrade() else { return };
+        if fs.inodes.borrow().get(&dir).is_some_and(|inode| !inode.is_cached_above.get()) {
+            fs.locks.forget(Lock::File(dir).key());
         }
     }
 
