@@ -78,16 +78,18 @@ pub(crate) async fn recover(
 
 /// Waits out the lease, says so in the view, and returns once that has distrusted it for [`Timing::NOTICE`].
 async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
+    let node = fenced.node();
+    // Only the node itself could clear a suspicion, so one that stands after the fence stands for good.
+    if !me.views.roster().trusts(node) {
+        me.views.refresh().await?;
+    }
+    let suspected = (!me.views.roster().trusts(node)).then(|| me.views.installed_at());
+
     lease::wait_out(me, fenced, silence).await?;
     failpoint("cluster.recover.before_expire").await;
-    let (before, before_since) = (me.views.roster(), me.views.installed_at());
     let unexpired = [State::Active, State::Leaving, State::Suspect, State::Evicted];
-    let has_written = me.views.edit(|roster| roster.shift(fenced.node(), &unexpired, State::Expired)).await?;
-
-    // The view before counts only if no other came between, in which the node might have cleared itself.
-    let was_suspect =
-        has_written && me.views.number() == before.head.number + 1 && !before.trusts(fenced.node());
-    sleep_until(if was_suspect { before_since } else { me.views.installed_at() } + Timing::NOTICE).await;
+    me.views.edit(|roster| roster.shift(node, &unexpired, State::Expired)).await?;
+    sleep_until(suspected.unwrap_or(me.views.installed_at()) + Timing::NOTICE).await;
     Ok(())
 }
 
