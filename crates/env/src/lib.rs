@@ -34,16 +34,3 @@ pub fn is_simulated() -> bool {
     }
     false
 }
-
-/// Experiment.
-pub fn x(name: &'static str, default: u64) -> u64 {
-    thread_local!(static X: std::cell::RefCell<Vec<(&'static str, u64)>> = const { std::cell::RefCell::new(Vec::new()) });
-    X.with_borrow_mut(|x| match x.iter().find(|it| it.0 == name) {
-        Some(it) => it.1,
-        None => {
-            let value = std::env::var(format!("X_{name}")).map_or(default, |it| it.parse().unwrap());
-            x.push((name, value));
-            value
-        }
-    })
-}

@@ -166,10 +166,14 @@ impl FileId {
         (slot < crate::SLOTS_MAX).then(|| NodeId { slot: Slot(slot), generation: self.generation.get() })
     }
 
-    /// Tells apart the files of one creator. It is an even number just for a directory, so that the
-    /// order of locks can go by the id alone.
+    /// Tells apart the files of one creator.
     pub fn serial(self) -> u32 {
         self.serial.get()
+    }
+
+    /// Whether it is a directory's, as an even serial says. The order of locks goes by the id alone.
+    pub fn is_directory(self) -> bool {
+        self.serial().is_multiple_of(2)
     }
 }
 

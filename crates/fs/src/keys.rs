@@ -39,7 +39,7 @@ impl fmt::Display for Lock {
             Self::Moves => write!(f, "moving directories"),
             Self::Access(inode) => write!(f, "the permissions of directory inode {inode}"),
             Self::Advisory(inode) => write!(f, "the advisory locks of inode {inode}"),
-            Self::File(dir) if Self::is_directory(dir) => write!(f, "directory inode {dir}"),
+            Self::File(dir) if dir.is_directory() => write!(f, "directory inode {dir}"),
             Self::File(file) => write!(f, "file inode {file}"),
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Growth => write!(f, "growing the volume"),
@@ -50,11 +50,6 @@ impl fmt::Display for Lock {
 }
 
 impl Lock {
-    /// Whether `file` is a directory, going by its id.
-    pub(crate) fn is_directory(file: FileId) -> bool {
-        file.serial().is_multiple_of(2)
-    }
-
     /// The blocks that the lock covers, if it covers any.
     pub(crate) fn owner(self) -> Option<Owner> {
         match self {
@@ -96,7 +91,7 @@ impl Lock {
         match self {
             Self::Moves => plain(0, 0),
             Self::Access(inode) => plain(1, inode.0),
-            Self::File(dir) if Self::is_directory(dir) => born(3, dir),
+            Self::File(dir) if dir.is_directory() => born(3, dir),
             Self::File(file) => born(2, file),
             Self::Ledger(slot) => plain(4, slot.0.into()),
             Self::Shortage => plain(5, 0),

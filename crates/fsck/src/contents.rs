@@ -122,7 +122,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         (self.layout != Layout::Entries || self.size == 0)
             && is_an_id
             && has_a_place
-            && directory.serial().is_multiple_of(2)
+            && directory.is_directory()
             && directory != self.file()
     }
 

@@ -15,17 +15,20 @@ use smallvec::SmallVec;
 
 use crate::Key;
 
+/// How many of one creator's serials in a row share a partition.
+const SERIALS_TOGETHER: u32 = 128;
+
 /// A share of the keys. One from the network may be out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Partition(pub u16);
 
 impl Partition {
+    /// What one node made in a row tends to be wanted together, and can then be had with one batch of messages.
     pub(crate) fn of(key: Key, partitions: usize) -> Self {
-        let shift = allmend_env::x("SHIFT", 7);
-        let which = match key.born.filter(|_| shift > 0) {
-            Some(born) => {
-                mix(u64::from(born.slot.0) << 32 | u64::from(born.generation))
-                    ^ u64::from(key.serial >> shift)
+        let which = match key.born {
+            Some(creator) => {
+                mix((u64::from(creator.slot.0) << 32) | u64::from(creator.generation))
+                    ^ u64::from(key.serial / SERIALS_TOGETHER)
             }
             None => key.id ^ u64::from(key.serial) << 24,
         };

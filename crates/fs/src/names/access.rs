@@ -71,7 +71,7 @@ impl Fs {
 
     /// Locks `file` for a change of its owner, group, mode or access ACL.
     pub(crate) async fn exclusive_access(&self, file: FileId) -> Result<(Exclusive, Option<Guard>)> {
-        if !Lock::is_directory(file) {
+        if !file.is_directory() {
             return Ok((self.exclusive(file).await?, None));
         }
         // Whoever unpacks an archive sets the mode of every directory that it has just made.

@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::entries::Target;
 use crate::tree::Tree;
-use crate::{Fs, Lock, Result};
+use crate::{Fs, Result};
 
 /// How many names in a row make a walk.
 const STREAK: u32 = 3;
@@ -83,8 +83,7 @@ impl Fs {
         let key_of = |index: usize| batch.get(index).map_or(u64::MAX, |(key, _)| *key);
         self.walks.change(dir, |walk| (walk.due_at, walk.fetched_to) = (key_of(0), key_of(BATCH_FILES - 1)));
         for (_, Target { file, .. }) in batch {
-            let mode =
-                if before.removes && !Lock::is_directory(file) { Mode::Exclusive } else { Mode::Shared };
+            let mode = if before.removes && !file.is_directory() { Mode::Exclusive } else { Mode::Shared };
             env::spawn(self.clone().warm(file, mode));
         }
     }

@@ -164,7 +164,7 @@ impl Fs {
         if let Some(locked) = self.shared_at_once(file) {
             return Ok(Consulted::Here(locked));
         }
-        if !Lock::is_directory(file) {
+        if !file.is_directory() {
             return self.shared(file).await.map(Consulted::Here);
         }
         Box::pin(self.consult_afar(file, question)).await
@@ -262,8 +262,7 @@ impl Fs {
 
     /// For a directory whose lock has just been fetched in order to change it.
     pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
-        let is_in_demand =
-            dir.guard().is_wanted() || dir.unchanged_for() < Duration::from_millis(env::x("DEMAND", 20));
+        let is_in_demand = dir.guard().is_wanted() || dir.unchanged_for() < DEMAND;
         if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
             env::reached("a directory got a holder");
             self.counters.holderships.update(|count| count + 1);
@@ -292,10 +291,7 @@ impl Fs {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
             let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
             locked.tenure.allowance.update(|allowance| allowance.saturating_sub(1));
-            if answer.is_none()
-                || locked.unchanged_for() > Duration::from_millis(env::x("LULL", 250))
-                || locked.tenure.allowance.get() == 0
-            {
+            if answer.is_none() || locked.unchanged_for() > LULL || locked.tenure.allowance.get() == 0 {
                 locked.guard().set_sticky(false);
             }
             let lsn = locked.last_change.get();

@@ -123,8 +123,7 @@ impl Fs {
     /// A directory whose name is in doubt is held while its parent is waited for, whichever comes first
     /// in that order. So whoever wants two directories lets go of all from time to time.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
-        let is_directory =
-            |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if Lock::is_directory(file));
+        let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
         if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
             return Ok(self.locks.lock_all(locks).await?);
         }

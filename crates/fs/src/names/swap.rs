@@ -35,7 +35,7 @@ use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
-use crate::{Error, Fs, Lock, Result, peers};
+use crate::{Error, Fs, Result, peers};
 
 /// A node that makes this many changes in a row is better off with the lock.
 const MONOPOLY_SWAPS: u32 = 16;
@@ -199,9 +199,7 @@ impl Fs {
     }
 
     async fn stop_caching(&self, dir: &Exclusive) {
-        dir.tenure
-            .swapped_until
-            .set(Some(env::now() + std::time::Duration::from_millis(env::x("LULL", 250))));
+        dir.tenure.swapped_until.set(Some(env::now() + LULL));
         self.recall_directory(dir).await;
     }
 
@@ -227,7 +225,7 @@ impl Fs {
     async fn settle_by_looking(&self, file: &Exclusive) -> Result<()> {
         env::reached("a name in doubt was settled");
         let (fields, id) = (file.fields(), file.id);
-        let could_be = Lock::is_directory(fields.parent)
+        let could_be = fields.parent.is_directory()
             && (self.is_plausible(fields.parent) || fields.parent == self.root());
         if !could_be || fields.parent == id {
             return Err(self.diagnose(id).await);

@@ -25,9 +25,7 @@ impl Fs {
     /// The trail below the directory whose inode is `block`, as far as this node has it in memory.
     pub(crate) fn trail(&self, block: Block) -> Vec<FileId> {
         let next = |dir: &FileId| self.only_subdirectory(self.inodes.borrow().get(dir)?.block());
-        std::iter::successors(self.only_subdirectory(block), next)
-            .take(if env::x("CHAIN", 2) == 1 { 1 } else { TRAIL_MAX })
-            .collect()
+        std::iter::successors(self.only_subdirectory(block), next).take(TRAIL_MAX).collect()
     }
 
     fn only_subdirectory(&self, block: Block) -> Option<FileId> {
@@ -44,11 +42,8 @@ impl Fs {
 
     /// Starts fetching the directories of `trail` side by side.
     pub(crate) fn follow(&self, trail: Vec<FileId>) {
-        if env::x("CHAIN", 2) == 0 {
-            return;
-        }
         for dir in trail {
-            if Lock::is_directory(dir) && self.is_plausible(dir) && !self.inodes.borrow().contains_key(&dir) {
+            if dir.is_directory() && self.is_plausible(dir) && !self.inodes.borrow().contains_key(&dir) {
                 env::spawn(self.strong().warm_briefly(dir));
             }
         }

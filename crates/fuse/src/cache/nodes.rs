@@ -6,7 +6,7 @@
 use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::rc::Rc;
 
-use allmend_env::Instant;
+use allmend_env::{Instant, now};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use bytes::Bytes;
@@ -51,16 +51,12 @@ pub struct Node {
     contents: OnceCell<Box<Contents>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Named {
     pub parent: Inode,
     pub name: Bytes,
-}
-
-impl Named {
-    pub fn is(&self, parent: &Node, name: &[u8]) -> bool {
-        self.parent == parent.inode && self.name == name
-    }
+    /// For a directory, its parent's [`Directory::shuffles`] at the time.
+    shuffles: u32,
 }
 
 /// What the kernel checks permissions against.
@@ -80,6 +76,8 @@ pub struct Directory {
     pub recalled: Cell<Option<Instant>>,
     /// When a name that the kernel had cached here last turned out false.
     pub misled: Cell<Option<Instant>>,
+    /// How often the kernel may have moved the entry of another subdirectory than the one that was renamed.
+    shuffles: Cell<u32>,
 }
 
 /// Kept only for files that have used the page cache.
@@ -103,8 +101,14 @@ impl Node {
     }
 
     /// Whether the kernel may have an entry for it, cached or in use, other than `name` in `parent`.
-    pub fn may_have_other_name(&self, parent: &Node, name: &[u8]) -> bool {
-        self.has_other_names() || self.named.borrow().as_ref().is_some_and(|named| !named.is(parent, name))
+    pub fn may_have_other_name(&self, parent: &Node, name: &Bytes) -> bool {
+        self.has_other_names()
+            || self.named.borrow().as_ref().is_some_and(|named| *named != self.name(parent, name))
+    }
+
+    pub fn name(&self, parent: &Node, name: &Bytes) -> Named {
+        let shuffles = self.directory().and(parent.directory()).map_or(0, |parent| parent.shuffles.get());
+        Named { parent: parent.inode, name: name.clone(), shuffles }
     }
 
     pub fn has_other_names(&self) -> bool {
@@ -114,12 +118,12 @@ impl Node {
     /// The kernel is being told that this is `name` in `parent`.
     pub fn note_name(&self, parent: &Node, name: &Bytes) {
         self.has_other_names.set(self.may_have_other_name(parent, name));
-        self.named.replace(Some(Named { parent: parent.inode, name: name.clone() }));
+        self.named.replace(Some(self.name(parent, name)));
     }
 
-    /// A directory has only one entry, and the kernel has been seen to move it to the name last told.
-    pub fn note_moved(&self) {
-        self.has_other_names.set(false);
+    /// A directory has only one entry, and the kernel has been seen to move it to `named`.
+    pub fn note_moved(&self, named: Named) {
+        self.has_other_names.set(*self.named.borrow() != Some(named));
     }
 
     /// Whether that may have happened after a request was sent that `arrived` then.
@@ -139,7 +143,18 @@ impl Node {
 
 impl Directory {
     pub fn is_quiet(&self) -> bool {
-        self.recalled.get().is_none_or(|recalled| recalled.elapsed() >= super::QUIET_MIN)
+        self.was_quiet_at(now())
+    }
+
+    /// Whether no other node has changed it from shortly before `time` on.
+    pub fn was_quiet_at(&self, time: Instant) -> bool {
+        self.recalled.get().is_none_or(|recalled| recalled + super::QUIET_MIN <= time)
+    }
+
+    /// A subdirectory has been renamed, and another node may have put another in its place after the lookup.
+    pub fn shuffle(&self) {
+        self.misled.set(Some(now()));
+        self.shuffles.update(|shuffles| shuffles.wrapping_add(1));
     }
 
     pub fn names(&self) -> RefMut<'_, Names> {
@@ -177,7 +192,7 @@ impl Nodes {
     pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
         let (mut node, mut path) = (self.find(file)?, Vec::new());
         while node.inode != Inode::ROOT && path.len() < libc::PATH_MAX as usize {
-            let Named { parent, name } = node.named.borrow().clone()?;
+            let Named { parent, name, .. } = node.named.borrow().clone()?;
             path = [b"/", &name[..], &path].concat();
             node = self.get(parent)?;
         }

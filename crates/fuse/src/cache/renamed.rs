@@ -5,24 +5,40 @@
 
 use std::rc::Rc;
 
-use allmend_env::sleep_until;
+use allmend_env::{Instant, sleep_until};
 use allmend_fs::{FileId, Renamed};
 use bytes::Bytes;
 
 use super::names::{Belief, Told};
 use super::news::WAKING_MAX;
-use super::nodes::{Named, Node};
+use super::nodes::Node;
 use super::{Cache, count};
 
 /// A name, and its directory.
 pub type Place<'a> = (&'a Rc<Node>, Bytes);
 
 impl Cache {
-    pub async fn renamed(&self, from: Place<'_>, to: Place<'_>, files: Renamed, exchanged: bool) {
+    pub async fn renamed(
+        &self,
+        from: Place<'_>,
+        to: Place<'_>,
+        files: Renamed,
+        exchanged: bool,
+        arrived: Instant,
+    ) {
+        let is_directory = files.moved.is_directory() || files.other.is_some_and(FileId::is_directory);
+        let parents = [from.0, to.0].map(|parent| parent.directory());
+        let is_raced = parents.iter().flatten().any(|parent| !parent.was_quiet_at(arrived));
+        let distrust = || {
+            // An entry that is given validity now may be moved with it, before the caller has run.
+            parents.iter().flatten().filter(|_| is_directory && is_raced).for_each(|parent| parent.shuffle());
+        };
+        distrust();
         self.wait_out_unless(&from, Some(files.moved)).await;
         if exchanged {
             self.wait_out_unless(&to, files.other).await;
         }
+        distrust();
         let find = |file| self.nodes.borrow().find(file);
         let (moved, other) = (find(files.moved), files.other.and_then(find));
         moved.iter().for_each(|node| follow(node, &from, &to));
@@ -88,9 +104,8 @@ impl Cache {
 }
 
 fn follow(node: &Node, from: &Place, to: &Place) {
-    let mut named = node.named.borrow_mut();
-    if named.as_ref().is_some_and(|named| named.is(from.0, &from.1)) {
-        *named = Some(Named { parent: to.0.inode, name: to.1.clone() });
+    if *node.named.borrow() == Some(node.name(from.0, &from.1)) {
+        node.named.replace(Some(node.name(to.0, &to.1)));
     }
     // Its `..` may have changed.
     node.directory().inspect(|directory| _ = directory.listing.recall());

@@ -140,10 +140,14 @@ impl Calls {
         let at = if has(file_flags, libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
         self.settle(node).await;
-        let start = self.fs.write(&open.handle, at, &data, drop_privileges).await;
+        let outcome = self.fs.write(&open.handle, at, &data, drop_privileges).await;
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.changed_here(node);
-        let start = start.map_err(errno)?;
+        if outcome.is_err() && through_pages {
+            // The kernel has put the refused bytes in its pages already.
+            node.contents().locked.drop_all_others(&self.cache.notifier, node.inode).await;
+        }
+        let start = outcome.map_err(errno)?;
 
         if through_pages {
             node.pages_live.set(true);

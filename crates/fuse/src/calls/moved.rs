@@ -9,6 +9,7 @@
 //! gets a *stand-in*: another inode for the same file, with no validity.
 
 use allmend_fs::{Entry, FileKind};
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::Calls;
@@ -27,7 +28,7 @@ pub enum Tell {
 
 impl Calls {
     /// Whether the kernel may have what was `found` under another name than `name` in `parent`.
-    pub(super) fn seems_moved(&self, found: &Entry, parent: &Node, name: &[u8]) -> bool {
+    pub(super) fn seems_moved(&self, found: &Entry, parent: &Node, name: &Bytes) -> bool {
         self.cache.nodes.borrow().find(found.file).is_some_and(|node| node.may_have_other_name(parent, name))
     }
 
@@ -44,7 +45,7 @@ impl Calls {
         &self,
         found: &Entry,
         parent: &Node,
-        name: &[u8],
+        name: &Bytes,
         request: &Request,
     ) -> Result<Tell, Errno> {
         let invocation = self.callers.invocation(request.header.thread).await;
@@ -55,16 +56,21 @@ impl Calls {
             Call::RenameToVacant => match self.callers.renamed_names(request.header.thread).await {
                 // Only a regular file is sure to be the end of a path.
                 Some([old, new]) if old != new && found.kind == FileKind::Regular => {
-                    Ok(if new == name { Tell::Absent } else { apart })
+                    Ok(if new == *name { Tell::Absent } else { apart })
                 }
                 _ if apart == Tell::StandIn && self.retries.can_start_again(request) => {
                     Err(self.retries.ask_again(request))
                 }
                 _ => Ok(apart),
             },
-            _ if found.kind != FileKind::Directory => Ok(Tell::Truth),
-            _ if self.retries.may_risk_move(request, invocation, found.file) => Ok(Tell::Truth),
-            _ => Ok(apart),
+            _ => {
+                let directory =
+                    self.cache.nodes.borrow().find(found.file).filter(|node| node.directory().is_some());
+                let may_tell = directory.is_none_or(|directory| {
+                    self.retries.may_risk_move(request, invocation, found.file, directory.name(parent, name))
+                });
+                Ok(if may_tell { Tell::Truth } else { apart })
+            }
         }
     }
 
@@ -72,9 +78,9 @@ impl Calls {
     pub(super) fn note_arrival(&self, node: &Node, request: &Request) {
         if node.directory().is_some()
             && node.has_other_names()
-            && self.retries.survived_move(request, node.file)
+            && let Some(named) = self.retries.survived_move(request, node.file)
         {
-            node.note_moved();
+            node.note_moved(named);
         }
     }
 }

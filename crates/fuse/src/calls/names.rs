@@ -156,7 +156,9 @@ impl Calls {
         let (name, new_name) = (request.take_name()?, request.take_name()?);
         let files =
             self.fs.rename(parent.file, &name, new_parent.file, &new_name, how).await.map_err(errno)?;
-        self.cache.renamed((parent, name), (&new_parent, new_name), files, how == Rename::Exchange).await;
+        self.cache
+            .renamed((parent, name), (&new_parent, new_name), files, how == Rename::Exchange, request.arrived)
+            .await;
         Ok(Reply::Empty)
     }
 }

@@ -15,6 +15,7 @@ use allmend_fs::{FileId, Handle};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
+use crate::cache::nodes::Named;
 use crate::kernel::abi::{Inode, Opcode};
 use crate::kernel::caller::Invocation;
 use crate::kernel::request::Request;
@@ -42,6 +43,7 @@ pub struct Retry {
 struct Risk {
     invocation: Option<Invocation>,
     directory: FileId,
+    named: Named,
     /// Whether it may be told once more. It is asked for twice in a row if the name had an entry already.
     may_repeat: bool,
 }
@@ -104,6 +106,7 @@ impl Retries {
         request: &Request,
         invocation: Option<Invocation>,
         directory: FileId,
+        named: Named,
     ) -> bool {
         if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
             let Some(risk) = &mut retry.risk else { return false };
@@ -111,7 +114,7 @@ impl Retries {
                 return std::mem::take(&mut risk.may_repeat);
             }
         }
-        self.prolong(request).risk = Some(Risk { invocation, directory, may_repeat: true });
+        self.prolong(request).risk = Some(Risk { invocation, directory, named, may_repeat: true });
         true
     }
 
@@ -122,11 +125,11 @@ impl Retries {
         }
     }
 
-    /// Whether the request's thread was at risk of starting again because of `directory`, which it has now reached.
-    pub fn survived_move(&self, request: &Request, directory: FileId) -> bool {
+    /// The name that the request's thread was told for `directory`, which it has now reached without starting again.
+    pub fn survived_move(&self, request: &Request, directory: FileId) -> Option<Named> {
         let (mut retries, thread) = (self.0.borrow_mut(), request.header.thread);
-        let risk = retries.get(&thread).and_then(|retry| retry.risk.as_ref());
-        risk.is_some_and(|risk| risk.directory == directory) && retries.remove(&thread).is_some()
+        retries.get(&thread)?.risk.as_ref().filter(|risk| risk.directory == directory)?;
+        Some(retries.remove(&thread)?.risk?.named)
     }
 
     pub fn is_retrying(&self, request: &Request) -> bool {
