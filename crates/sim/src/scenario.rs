@@ -132,6 +132,7 @@ fn draw_journal() -> allmend_journal::Config {
             Duration::from_millis(2),
             Duration::from_millis(700),
             default.checkpoint_after,
+            Duration::from_secs(15),
         ]),
         commit_after: pick(&[Duration::from_millis(1), default.commit_after, default.commit_after]),
         commits_in_flight: pick(&[1, 2, 2, 4]),

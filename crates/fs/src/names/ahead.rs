@@ -84,7 +84,12 @@ impl Fs {
         self.walks.change(dir, |walk| (walk.due_at, walk.fetched_to) = (key_of(0), key_of(BATCH_FILES - 1)));
         for (_, Target { file, .. }) in batch {
             let mode = if before.removes && !file.is_directory() { Mode::Exclusive } else { Mode::Shared };
-            env::spawn(self.clone().warm(file, mode));
+            let fs = self.clone();
+            env::spawn(async move {
+                if fs.warm(file, mode).await {
+                    env::reached("a file was fetched ahead of a walk");
+                }
+            });
         }
     }
 

@@ -52,7 +52,9 @@ impl Fs {
     /// Whatever this node holds would wait for it if it died, so it keeps nothing that it has not used.
     async fn warm_briefly(self: Rc<Self>, dir: FileId) {
         let fs = self.this.clone();
-        self.warm(dir, Mode::Shared).await;
+        if self.warm(dir, Mode::Shared).await {
+            env::reached("a directory was fetched ahead on a trail");
+        }
         env::sleep(UNUSED_MAX).await;
         let Some(fs) = fs.upgrade() else { return };
         if fs.inodes.borrow().get(&dir).is_some_and(|inode| !inode.is_cached_above.get()) {
@@ -60,12 +62,10 @@ impl Fs {
         }
     }
 
-    /// Fetches `file` if nobody is using it.
-    pub(super) async fn warm(self: Rc<Self>, file: FileId, mode: Mode) {
-        let Some(_turn) = self.background_turn() else { return };
-        if let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await {
-            env::reached("a file was fetched ahead");
-            _ = self.load_shared(file, guard).await;
-        }
+    /// Fetches `file` if nobody is using it, and says whether it did.
+    pub(super) async fn warm(self: Rc<Self>, file: FileId, mode: Mode) -> bool {
+        let Some(_turn) = self.background_turn() else { return false };
+        let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await else { return false };
+        self.load_shared(file, guard).await.is_ok()
     }
 }

@@ -1,8 +1,10 @@
 //! Directories and the names in them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use allmend_fs::{Error, FileId, Fs, Rename};
+use allmend_env::sleep;
+use allmend_fs::{Error, FileId, Fs, Lock, Rename};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -116,6 +118,38 @@ fn every_kind_of_rename_keeps_the_counts_right() {
 }
 
 #[test]
+fn a_trail_of_directories_is_fetched_together_and_kept_only_if_it_is_used() {
+    on_volume(256 * MIB, async |rig| {
+        let (maker, visitor) = (rig.mount().await, rig.mount().await);
+        let make = async |fs: &allmend_fs::Fs, name| {
+            let mut trail = vec![mkdir(fs, fs.root(), name).await];
+            for step in 0..3 {
+                trail.push(mkdir(fs, trail[step], "next").await);
+            }
+            trail
+        };
+        let trails = maker.run(async move |fs| [make(fs, "used").await, make(fs, "unused").await]).await;
+        sleep(Duration::from_secs(4)).await;
+        let visit = visitor.run(async move |fs| {
+            let held = |trail: &[FileId]| {
+                trail.iter().filter(|dir| fs.locks().holds(Lock::File(**dir).key()).is_some()).count()
+            };
+            for (name, trail) in ["used", "unused"].into_iter().zip(&trails) {
+                find(fs, fs.root(), name).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+                assert_eq!(held(trail), 4);
+            }
+            for dir in &trails[0][..3] {
+                find(fs, *dir, "next").await.unwrap();
+            }
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(trails.map(|trail| held(&trail)), [4, 1]);
+        });
+        visit.await;
+    });
+}
+
+#[test]
 fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
     on_volume(256 * MIB, async |rig| {
         let (maker, walker) = (rig.mount().await, rig.mount().await);
@@ -126,7 +160,7 @@ fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
         });
         make.await;
         // By then the directory has no holder.
-        allmend_env::sleep(std::time::Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
         let walk = walker.run(async |fs| {
             let names = some_names(fs, fs.root(), 2, usize::MAX).await.0;
             for name in names.iter().step_by(50) {
@@ -137,7 +171,7 @@ fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
             some_names(fs, fs.root(), 0, 1).await;
             let mut fetched = 0;
             for name in &names {
-                allmend_env::sleep(std::time::Duration::from_millis(1)).await;
+                sleep(Duration::from_millis(1)).await;
                 let grants = fs.locks().stats().grants;
                 find(fs, fs.root(), name).await.unwrap();
                 fetched += u32::from(fs.locks().stats().grants == grants);
