@@ -60,5 +60,6 @@ a small process of their own it takes 3 to 6 cores, and the next run reached 40,
 Link counts are read without looking up the names that they count, since even tmpfs raises the count before the name appears.
 
 *The excuse for a short read was both too wide and too narrow.* It took any error from the next read, at any length, and left the returned
-part unjudged; and it did not apply when the cut fell in a hole, which failed two runs. Now the length must be whole pages, the
+part unjudged; and it did not apply when the cut fell in a hole, nor to files
+that are found by a name that changes. Those gaps failed three runs. Now the length must be whole pages, the
 error that of a dead mount, and the part is judged for order like any other read.

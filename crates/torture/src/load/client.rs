@@ -322,11 +322,6 @@ pub fn read_whole(file: &File, size_bytes: usize, pattern: Pattern) -> io::Resul
     death.map_or(Ok(bytes), Err)
 }
 
-/// Opens `path` and reads it once.
-pub fn read_at(dir: &File, path: &str, limit_bytes: usize) -> io::Result<Vec<u8>> {
-    read_once(&open_at(dir, path, OFlags::RDONLY)?, limit_bytes)
-}
-
 /// Writes `bytes` with one call, which is promised to be atomic.
 pub fn write_once(file: &File, bytes: &[u8], offset: u64) -> io::Result<Answer> {
     Ok(match file.write_at(bytes, offset)? {

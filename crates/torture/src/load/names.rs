@@ -12,7 +12,7 @@ use rand::Rng;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
-use super::client::{Client, Step, failed, open_at, read_at, read_once, stat_at, times};
+use super::client::{Client, Step, death_after, failed, open_at, read_once, stat_at, times};
 use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto, Stamp};
 use crate::pattern::{Pattern, stamp_of};
 use crate::promise::Promise;
@@ -77,6 +77,13 @@ fn identify(bytes: &[u8]) -> Result<Stamp, String> {
     PATTERN.verify(bytes, stamp, size_bytes(stamp)).map(|()| stamp)
 }
 
+/// Which write made `file`, if `bytes` are its beginning and its mount died before the rest was read.
+fn cut_short(file: &File, bytes: &[u8]) -> Option<Stamp> {
+    let stamp = stamp_of(bytes.first_chunk()?);
+    let is_prefix = stamp > BLANK && bytes.len() < size_bytes(stamp) && PATTERN.author(bytes) == Ok(stamp);
+    (is_prefix && death_after(file, bytes.len()).is_some()).then_some(stamp)
+}
+
 /// Takes ENOENT and EEXIST for the answers that they are.
 fn named<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
     result.map_err(Into::into).or_else(|error| match Errno::from_io_error(&error) {
@@ -94,7 +101,9 @@ pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
 type Found = io::Result<Result<Stamp, String>>;
 
 pub fn read_stamp(root: &File, path: &str) -> Found {
-    Ok(identify(&read_at(root, path, READ_LIMIT_BYTES)?))
+    let file = open_at(root, path, OFlags::RDONLY)?;
+    let bytes = read_once(&file, READ_LIMIT_BYTES)?;
+    Ok(identify(&bytes).or_else(|wrong| cut_short(&file, &bytes).ok_or(wrong)))
 }
 
 pub fn stat_stamp(root: &File, path: &str) -> Found {
@@ -263,7 +272,8 @@ impl Client {
         let stamp = if stat.st_size == 0 { BLANK } else { stat.st_mtime as Stamp };
         let promise = if stat.st_nlink == 0 { Promise::UnlinkedOpen } else { Promise::NoUnwritten };
         let whole = |bytes: Vec<u8>| {
-            PATTERN.verify(&bytes, stamp, if stamp == BLANK { 0 } else { size_bytes(stamp) })
+            let verdict = PATTERN.verify(&bytes, stamp, if stamp == BLANK { 0 } else { size_bytes(stamp) });
+            if verdict.is_err() && cut_short(&file, &bytes) == Some(stamp) { Ok(()) } else { verdict }
         };
         self.verify(promise, || read_once(&file, READ_LIMIT_BYTES).map(whole))?;
         self.close(file)
