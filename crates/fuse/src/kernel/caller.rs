@@ -17,6 +17,8 @@ use allmend_env::{Instant, now, sleep, timeout};
 const GLANCE_SHARE: u32 = 20;
 const GLANCE_SLOW: Duration = Duration::from_micros(500);
 
+const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
+
 const POLL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,8 +154,8 @@ impl Callers {
             };
             Some([last_component(old)?, last_component(new)?])
         };
-        // The paths may lie in a mapping of one of our own files.
-        tokio::task::spawn_blocking(read).await.ok().flatten()
+        // The paths may lie in a mapping of one of our own files, whose page may wait for this very caller.
+        timeout(MEMORY_PATIENCE, tokio::task::spawn_blocking(read)).await.ok()?.ok()?
     }
 
     /// What `thread` is doing. Waits for it to sleep, which it does as soon as it is given a processor.
