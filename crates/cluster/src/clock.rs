@@ -13,6 +13,7 @@ use crate::Timing;
 
 /// A wait for the disk this long counts as an outage, even if the connection survived it.
 const OUTAGE: Duration = Duration::from_secs(2);
+const GRACE_PER_GAP: u32 = 4;
 const GRACE_MIN: Duration = Duration::from_secs(1);
 const GRACE_MAX: Duration = Duration::from_secs(3);
 
@@ -53,7 +54,9 @@ impl WatchClock {
         let gap = self.last_beat.replace(now()).elapsed();
         if self.session.replace(session) != session || gap >= OUTAGE {
             reached("a watcher allowed time to reconnect");
-            self.held_until.set(now() + gap.clamp(GRACE_MIN, GRACE_MAX));
+            // A connection that is back at once keeps nobody else away, and may break many times a second.
+            let grace = gap.clamp(GRACE_MIN, GRACE_MAX).min(gap.saturating_sub(self.stride) * GRACE_PER_GAP);
+            self.held_until.update(|until| until.max(now() + grace));
         }
     }
 }

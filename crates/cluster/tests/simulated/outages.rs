@@ -76,6 +76,20 @@ fn a_stall_of_the_disk_does_not_count_against_a_suspect() {
 }
 
 #[test]
+fn a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 4).await;
+        let victim = farm.node(0).me();
+        farm.host(0).pause();
+        for _ in 0..30 {
+            (1..4).for_each(|index| sim::break_connections(farm.host(index), farm.disk.host()));
+            sleep(ms(330)).await;
+        }
+        assert!(farm.all_see(victim, None));
+    });
+}
+
+#[test]
 fn a_disk_that_loses_power_gets_nobody_fenced() {
     simulate(16, async || {
         let farm = Farm::start(8, 6).await;

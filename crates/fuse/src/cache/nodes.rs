@@ -33,6 +33,8 @@ pub struct Node {
     pub access: Cell<Option<Access>>,
     /// How many replies have made attributes up, or repeated old ones.
     pub guesses: Cell<u32>,
+    /// How many callers are waiting for its attributes who could not be sent back if a guess crossed them.
+    insisters: Cell<u32>,
     pub open_count: Cell<u32>,
     pub writer_count: Cell<u32>,
     /// Whether attributes have been given any validity since they were last expired.
@@ -131,6 +133,18 @@ impl Node {
         self.crossed.get().is_some_and(|crossed| arrived < crossed + super::IN_TRANSIT_MAX)
     }
 
+    /// Runs `wait`, during which no lookup may answer with a guess.
+    pub async fn insisting<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.insisters.update(|count| count + 1);
+        let outcome = wait.await;
+        self.insisters.update(|count| count - 1);
+        outcome
+    }
+
+    pub fn is_insisted_on(&self) -> bool {
+        self.insisters.get() > 0
+    }
+
     pub fn is_forgotten(&self) -> bool {
         self.lookups.get() == 0
     }
@@ -225,6 +239,7 @@ impl Nodes {
             size: Size::new(size),
             access: Cell::default(),
             guesses: Cell::default(),
+            insisters: Cell::default(),
             open_count: Cell::default(),
             writer_count: Cell::default(),
             attributes_live: Cell::default(),

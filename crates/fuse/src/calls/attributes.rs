@@ -21,6 +21,13 @@ const RESIZE_POLL: Duration = Duration::from_millis(1);
 
 impl Calls {
     pub(super) async fn getattr(&self, node: &Node, request: &mut Request) -> Answer {
+        match self.retries.is_retrying(request) {
+            true => Box::pin(node.insisting(self.describe(node, request))).await,
+            false => self.describe(node, request).await,
+        }
+    }
+
+    async fn describe(&self, node: &Node, request: &mut Request) -> Answer {
         let GetattrIn { flags, .. } = request.take()?;
         self.note_arrival(node, request);
         let (guesses, access) = (node.guesses.get(), node.access.get());

@@ -58,7 +58,10 @@ impl Calls {
                 Some([old, new]) if old != new && found.kind == FileKind::Regular => {
                     Ok(if new == *name { Tell::Absent } else { apart })
                 }
-                _ if apart == Tell::StandIn && self.retries.can_start_again(request) => {
+                _ if apart == Tell::StandIn
+                    && self.retries.can_start_again(request)
+                    && !self.retries.has_just_missed(request, name) =>
+                {
                     Err(self.retries.ask_again(request))
                 }
                 _ => Ok(apart),

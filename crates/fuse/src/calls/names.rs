@@ -38,14 +38,14 @@ impl Calls {
             let mut found = match self.fs.lookup_for(parent.file, &name, is_doomed).await.map_err(errno)? {
                 Lookup::Found(found) => found,
                 Lookup::Absent { valid_until } => {
-                    self.retries.ended_walks(request);
+                    self.retries.missed(request, &name);
                     return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
                 }
             };
             // A guess can end in `ESTALE`, and a thread that is retrying has had its one.
             let to_hold = match found.attr {
                 Some(_) => retrying && found.kind != FileKind::Directory,
-                None => retrying || tell == Tell::StandIn || !may_guess(parent, found.kind),
+                None => retrying || tell == Tell::StandIn || !self.may_guess(parent, &found),
             };
             if to_hold {
                 let held = Box::pin(self.find_and_hold(parent, &name, found, request)).await?;
@@ -161,10 +161,12 @@ impl Calls {
             .await;
         Ok(Reply::Empty)
     }
-}
 
-/// Whether the kernel will ask again before it relies on a file's attributes. It does not for a
-/// link's length, a device's number, or the owner of a file in a sticky directory.
-fn may_guess(parent: &Node, kind: FileKind) -> bool {
-    matches!(kind, FileKind::Regular | FileKind::Directory) && !parent.has_permission_bits(libc::S_ISVTX)
+    /// Whether the kernel will ask again before it relies on a file's attributes. It does not for a
+    /// link's length, a device's number, or the owner of a file in a sticky directory.
+    fn may_guess(&self, parent: &Node, found: &allmend_fs::Entry) -> bool {
+        matches!(found.kind, FileKind::Regular | FileKind::Directory)
+            && !parent.has_permission_bits(libc::S_ISVTX)
+            && !self.cache.nodes.borrow().find(found.file).is_some_and(|node| node.is_insisted_on())
+    }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep_until, spawn};
 use allmend_fs::{FileId, Handle};
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -33,6 +34,8 @@ pub struct Retry {
     stale: Option<Inode>,
     /// Whether the system call that got `ESTALE` may still be looking up names.
     is_walking: bool,
+    /// The name that it last found absent, and where. If that had an entry, the same call asks again.
+    missed: Option<(Inode, Bytes)>,
     until: Instant,
     held: VecDeque<Handle>,
     /// Set if it is not known to be retrying, but may be because of this.
@@ -67,6 +70,7 @@ impl Retries {
                 Retry {
                     stale: None,
                     is_walking: false,
+                    missed: None,
                     until: Instant::ZERO,
                     held: VecDeque::new(),
                     risk: None,
@@ -93,7 +97,20 @@ impl Retries {
             .is_none_or(|retry| !retry.is_walking && retry.risk.is_none())
     }
 
-    /// The request has found a name absent, or is for the file at the end of its path. Its call looks up no more.
+    /// The request has found `name` absent, so its call looks up no other.
+    pub fn missed(&self, request: &Request, name: &Bytes) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            retry.missed = std::mem::take(&mut retry.is_walking).then(|| (request.inode(), name.clone()));
+        }
+    }
+
+    /// Whether the request, a lookup of `name`, may belong to a retry that has just missed the same name.
+    pub fn has_just_missed(&self, request: &Request, name: &Bytes) -> bool {
+        let missed = Some((request.inode(), name.clone()));
+        self.0.borrow().get(&request.header.thread).is_some_and(|retry| retry.missed == missed)
+    }
+
+    /// The request is for the file at the end of its path, so its call looks up no more.
     pub fn ended_walks(&self, request: &Request) {
         if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
             retry.is_walking = false;
