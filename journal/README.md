@@ -19,6 +19,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
+- [permission-checks](permission-checks.md): half of a holder's work was the kernel checking permissions.
+- [trails](trails.md): the locks of a deep path are fetched side by side.
 - [late-requests](late-requests.md): keeping a holder from serving a node that has been recovered.
 - [fetching-ahead](fetching-ahead.md): locks are fetched in advance only behind a walk, such as `du` or `rm -r`.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
@@ -38,6 +40,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## The kernel and the disk
 
 - [kernel-caches](kernel-caches.md): a recall is one system call that cannot block.
+- [kernel-races](kernel-races.md): a reply takes effect only when its caller runs, and not always then.
 - [fuse-codec](fuse-codec.md): why no FUSE library would do.
 - [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
 - [disk-speed](disk-speed.md): a thread for each connection, and striped files.

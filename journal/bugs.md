@@ -72,3 +72,12 @@ What it was, what found it, and why earlier tests had not.
 - **A hot directory was judged by its old mode.** A holder's answer reached the kernel while this node lacked the lock on the permissions, so no recall came before the next change. Found by the fault test and, on a busy machine, in 11 of 24 runs of `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`; the simulator's kernel never discards a reply for another.
 - **FUSE: a directory that was entered through a stand-in went out of step with its own inode.** Only a rename told that one of a change, and the stand-in's listing was cached with no recall to end it. Found by reading; stand-ins had been made for one rename. Test: `a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_coherent`.
 - **FUSE: after a refused `fallocate`, `stat` on the same node showed the old count of blocks,** for up to half a second; a refused `write` could likewise leave set-ID bits showing. The kernel expects a failed call to have changed nothing. Found by reading the paths of `ENOSPC`; the one test of a refusal asked for more than the volume, which is refused before any step. Test: `what_a_refused_preallocation_has_set_aside_shows_at_once`.
+- **FUSE: a second way for two nodes to win one `rename`,** when the loser had the source cached and had last seen the file, through a link, under the target's name. Found by holding a rename at each of its lookups; racing loops hit it too seldom. Test: `a_rename_that_is_overtaken_at_any_of_its_lookups_loses`.
+- **FUSE: `RENAME_NOREPLACE` said `EEXIST` for a new file that came after the source had gone.** Found by the fault test; earlier tests had the same file at both names. Test: `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went`.
+- **FUSE: a permission check that overlapped one `chmod` missed the one before.** Found by the fault test, once it checked modes; ours changed them between checks. Test: `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`.
+- **FUSE: `stat` showed an old size while its own node's append, which another node had read, had yet to return;** and a `read` could trust a size that the kernel had not taken yet. Found by the fault test, once in 47 million calls. Test of the second: `growth_counts_only_once_the_thread_that_caused_it_has_run`.
+- **FUSE: `ESTALE` reached programs whose path led through a directory that another node had moved.** Found by the fault test; our tests moved directories on an idle node. Test: `a_path_leads_through_a_moved_directory_whose_old_parent_is_locked`.
+- **FUSE: a name showed a file that had never been there,** after a rename whose source another node had replaced. Found by the fault test, which needed a third thread waiting for the directory. Test: `a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_been_first`.
+- **FUSE: `link` gave `ENOENT` for a file with three names, a caller got `ESTALE` twice, and a raced exchange of directories left a false entry.** Each was found once or twice by the fault test, and mended by reading ([kernel-races](kernel-races.md)). No tests.
+- **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. No test.
+- **Cluster: a paused node was fenced only after 38 s.** Its guardian's connection to the disk broke three times a second, and each break stopped its count of silence for a second. Found by the fault test; the tests of outages had long ones, far apart. Test: `a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking`.

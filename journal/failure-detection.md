@@ -40,3 +40,6 @@ fenced, and there were 2 wrong suspicions, both cleared.
 
 **Partitions get one judge.** If each side worked out the verdict for itself, from reports read at different moments, both could
 fence part of the other. A split of 4 and 3 ends after 3.4 to 3.5 s in the simulator, and one of 33 and 31 after 4.0 s.
+
+**The time allowed to reconnect was too generous.** Every new session stopped the clock for a second at least, so a guardian whose connection broke three times
+a second, for 5 ms each, took 38 s to count 3. The allowance is now at most four times what its own heartbeat was late by.

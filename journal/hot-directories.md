@@ -96,3 +96,5 @@ The ranges that were measured also lack things that would cost time to add:
   askers answer `GETATTR` themselves. 6,831 and 5,901 operations a second against 7,857, on a busy machine: the commit and the queue
   use up the promise before it arrives.
 - Rejected: reporting the present moment as a hot directory's mtime. Two nodes would disagree.
+
+The permission checks have since been [taken off the holder](permission-checks.md), and combining now beats 64 ranges on `hotdir` too.

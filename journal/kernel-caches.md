@@ -80,3 +80,5 @@ found would cost a message at each delete; so only what a *retrying* thread find
 `rename` is two lookups, and is never sent if both find one inode. Answering `ESTALE` was considered and dropped: a revalidating lookup swallows
 the error, and we cannot tell that second lookup from the retry. Answering "absent" is wrong for a source and for an exchange. A stand-in inode is
 right for every role that the name can have. Without it, both of its tests fail at once.
+
+Longer fault tests later found [more races of this kind](kernel-races.md).

@@ -1,7 +1,8 @@
 # What the farm's time goes on, and what was tried against it
 
 **The problem.** `farm` at 40,000 operations a second on 64 nodes should have a p99 under 2 ms, and under 5 ms for
-mutations. It had about 11 and 16 ms. It now has about 5 and 7.5 ms, and **both bars are missed**.
+mutations. It had about 11 and 16 ms. The work here brought it to about 5 and 7.5 ms; [trails](trails.md) and
+[cheaper holders](permission-checks.md) came later.
 
 Every figure is from `scripts/measure -- --rate 40000` on a quiet 32-core machine, a virtual one whose host has other
 tenants. Runs last 4 to 8 s after 6 to 10 s of warm-up. The same build gave a p99 of 4.8 ms and of 7.8 ms two minutes
