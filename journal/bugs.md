@@ -81,3 +81,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `link` gave `ENOENT` for a file with three names, a caller got `ESTALE` twice, and a raced exchange of directories left a false entry.** Each was found once or twice by the fault test, and mended by reading ([kernel-races](kernel-races.md)). No tests.
 - **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. No test.
 - **Cluster: a paused node was fenced only after 38 s.** Its guardian's connection to the disk broke three times a second, and each break stopped its count of silence for a second. Found by the fault test; the tests of outages had long ones, far apart. Test: `a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking`.
+- **Names: an `unlink` that lost a race gave `ESTALE`, not `ENOENT`.** It had let go of its locks to settle the file's doubt, and the winner freed the file meanwhile. Found by the simulation, 3 seeds in 200,000; it takes a dead asker and two more callers. Test: `an_unlink_finds_the_name_gone_if_the_file_was_freed_while_it_went_to_settle_a_doubt`.

@@ -24,7 +24,7 @@ So the permissions have a lock of their own (`names/access.rs`). A directory tha
 
 **A wrong guess:** that the lock need only guard what the node *remembers*, and could be fetched in the background while single answers went
 straight to the kernel. The kernel can act on such an answer late, or drop the next, unless a recall comes between them. The fault test
-saw old modes in eight runs of nine. Now no answer of a holder's is used without the lock.
+failed in eight runs of nine, nearly all for an old mode. Now no answer of a holder's is used without the lock.
 
 ## Fewer questions
 

@@ -113,7 +113,12 @@ impl Fs {
             guesses = scope.targets;
             drop(scope);
             if let Some(file) = doubted {
-                Box::pin(self.exclusive(file)).await?;
+                env::failpoint("fs.names.before_settling").await;
+                match Box::pin(self.exclusive(file)).await {
+                    // Somebody else ended the doubt, and the file with it. The names will show that.
+                    Ok(_) | Err(Error::Stale) => {}
+                    Err(error) => return Err(error),
+                }
             }
         }
     }

@@ -106,6 +106,31 @@ fn a_change_happens_whole_or_not_at_all_when_the_asker_dies() {
     }
 }
 
+#[test]
+fn an_unlink_finds_the_name_gone_if_the_file_was_freed_while_it_went_to_settle_a_doubt() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let reached = kill_at("fs.swap.before_request");
+        asker.run(async move |fs| fs.unlink(dir, b"a").await);
+        while !reached.get() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        rig.kill(&asker);
+        let is_held = Rc::new(Cell::new(false));
+        let flag = is_held.clone();
+        sim::on_failpoint(move |_, step| {
+            let is_due = step == "fs.names.before_settling" && !flag.replace(true);
+            is_due.then_some(Fault::Delay(Duration::from_secs(10)))
+        });
+        let slow = holder.run(async move |fs| fs.unlink(dir, b"a").await);
+        while !is_held.get() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        holder.run(async move |fs| fs.unlink(dir, b"a").await.unwrap()).await;
+        assert!(matches!(slow.await, Err(Error::NotFound)));
+    });
+}
+
 /// As [`held_directory`], with an empty directory `d` in it as well.
 async fn held_parent(rig: &Rig) -> (Node, Node, FileId, FileId) {
     let (holder, asker, dir) = held_directory(rig).await;
