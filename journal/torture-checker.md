@@ -62,4 +62,5 @@ Link counts are read without looking up the names that they count, since even tm
 *The excuse for a short read was both too wide and too narrow.* It took any error from the next read, at any length, and left the returned
 part unjudged; and it did not apply when the cut fell in a hole, nor to files
 that are found by a name that changes. Those gaps failed three runs. Now the length must be whole pages, the
-error that of a dead mount, and the part is judged for order like any other read.
+error that of a dead mount, and the part is judged for order like any other read. For named files that error was at first
+not recorded, so a healthy node could have hidden an `EIO` behind a short read. A second reader saw it.

@@ -122,7 +122,7 @@ impl Scenario {
     }
 }
 
-/// The ring is always the smallest that there is; these make it turn over, or leave up to a second's work to replay.
+/// The ring is always the smallest that there is; these make it turn over, or leave many seconds' work to replay.
 fn draw_journal() -> allmend_journal::Config {
     let default = allmend_journal::Config::default();
     allmend_journal::Config {

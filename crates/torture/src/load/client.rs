@@ -38,6 +38,8 @@ const BATCH: usize = 256;
 pub struct Stop;
 /// The result of a part of a visit.
 pub type Step<T = ()> = Result<T, Stop>;
+/// How the mount failed just after a read came short, if it did.
+pub type Excuse = Option<io::Error>;
 
 pub struct Client {
     pub load: Arc<Load>,
@@ -140,6 +142,20 @@ impl Client {
     ) -> Step<Answer> {
         let (result, span) = self.timed(action);
         self.note(object, call, span, result.unwrap_or_else(|error| failed(&error)))
+    }
+
+    /// As [`Client::call`], for a read that may be cut short. The error that excuses it is recorded as a failed
+    /// call too, so the excuse holds only on a node that really was struck.
+    pub fn call_reading(
+        &mut self,
+        object: Object,
+        call: Call,
+        action: impl FnOnce(&mut Excuse) -> io::Result<Answer>,
+    ) -> Step {
+        let mut excuse = None;
+        let (result, span) = self.timed(|| action(&mut excuse));
+        self.note(object, call, span, result.unwrap_or_else(|error| failed(&error)))?;
+        excuse.map_or(Ok(()), |error| self.note(object, call, span, failed(&error)).map(drop))
     }
 
     /// Makes and records a call that need only succeed.

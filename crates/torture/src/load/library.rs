@@ -119,7 +119,8 @@ impl Client {
 
     fn find_asset(&mut self, asset: Asset, name: u8, by_reading: bool) -> Step {
         let (path, root) = (asset.path(name), self.root.clone());
-        let find = || to_answer(if by_reading { read_stamp(&root, &path) } else { stat_stamp(&root, &path) });
-        self.call(Object::Asset(asset.index), Call::Lookup { name }, find).map(drop)
+        self.call_reading(Object::Asset(asset.index), Call::Lookup { name }, |excuse| {
+            to_answer(if by_reading { read_stamp(&root, &path, excuse) } else { stat_stamp(&root, &path) })
+        })
     }
 }

@@ -12,7 +12,7 @@ use rand::Rng;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
-use super::client::{Client, Step, death_after, failed, open_at, read_once, stat_at, times};
+use super::client::{Client, Excuse, Step, death_after, failed, open_at, read_once, stat_at, times};
 use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto, Stamp};
 use crate::pattern::{Pattern, stamp_of};
 use crate::promise::Promise;
@@ -78,10 +78,11 @@ fn identify(bytes: &[u8]) -> Result<Stamp, String> {
 }
 
 /// Which write made `file`, if `bytes` are its beginning and its mount died before the rest was read.
-fn cut_short(file: &File, bytes: &[u8]) -> Option<Stamp> {
+fn cut_short(file: &File, bytes: &[u8], excuse: &mut Excuse) -> Option<Stamp> {
     let stamp = stamp_of(bytes.first_chunk()?);
     let is_prefix = stamp > BLANK && bytes.len() < size_bytes(stamp) && PATTERN.author(bytes) == Ok(stamp);
-    (is_prefix && death_after(file, bytes.len()).is_some()).then_some(stamp)
+    *excuse = if is_prefix { death_after(file, bytes.len()) } else { None };
+    excuse.is_some().then_some(stamp)
 }
 
 /// Takes ENOENT and EEXIST for the answers that they are.
@@ -100,10 +101,10 @@ pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
 /// Which write made what a path leads to, or why none did.
 type Found = io::Result<Result<Stamp, String>>;
 
-pub fn read_stamp(root: &File, path: &str) -> Found {
+pub fn read_stamp(root: &File, path: &str, excuse: &mut Excuse) -> Found {
     let file = open_at(root, path, OFlags::RDONLY)?;
     let bytes = read_once(&file, READ_LIMIT_BYTES)?;
-    Ok(identify(&bytes).or_else(|wrong| cut_short(&file, &bytes).ok_or(wrong)))
+    Ok(identify(&bytes).or_else(|wrong| cut_short(&file, &bytes, excuse).ok_or(wrong)))
 }
 
 pub fn stat_stamp(root: &File, path: &str) -> Found {
@@ -214,16 +215,16 @@ impl Client {
         if way == 0 || (way == 1 && !group.is_hot()) {
             return self.list_side(group, name);
         }
-        let look = || match group.holds() {
+        let look = |excuse: &mut Excuse| match group.holds() {
             Holds::Directories => stat_at(&root, &path).map(|_| Ok(BLANK)),
             Holds::Links => {
                 let target = rustix::fs::readlinkat(&root, &path, Vec::new())?;
                 Ok(target.to_string_lossy().parse().map_err(|_| format!("a link to {target:?}")))
             }
-            Holds::Files if way.is_multiple_of(2) => read_stamp(&root, &path),
+            Holds::Files if way.is_multiple_of(2) => read_stamp(&root, &path, excuse),
             Holds::Files => stat_stamp(&root, &path),
         };
-        self.call(Object::Names(index), Call::Lookup { name }, || to_answer(look())).map(drop)
+        self.call_reading(Object::Names(index), Call::Lookup { name }, |excuse| to_answer(look(excuse)))
     }
 
     /// Lists the directory of `name`. A listing is not a snapshot, so each name in it is judged by itself.
@@ -271,11 +272,14 @@ impl Client {
         let stat = self.chore(Chore::Stat, || rustix::fs::fstat(&file))?;
         let stamp = if stat.st_size == 0 { BLANK } else { stat.st_mtime as Stamp };
         let promise = if stat.st_nlink == 0 { Promise::UnlinkedOpen } else { Promise::NoUnwritten };
-        let whole = |bytes: Vec<u8>| {
+        self.call_reading(self.chores, Call::Verify(promise), |excuse| {
+            let bytes = read_once(&file, READ_LIMIT_BYTES)?;
             let verdict = PATTERN.verify(&bytes, stamp, if stamp == BLANK { 0 } else { size_bytes(stamp) });
-            if verdict.is_err() && cut_short(&file, &bytes) == Some(stamp) { Ok(()) } else { verdict }
-        };
-        self.verify(promise, || read_once(&file, READ_LIMIT_BYTES).map(whole))?;
+            Ok(match verdict {
+                Err(wrong) if cut_short(&file, &bytes, excuse) != Some(stamp) => Answer::Wrong(wrong),
+                _ => Answer::Done,
+            })
+        })?;
         self.close(file)
     }
 }

@@ -8,7 +8,7 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
 
-use super::client::{Client, Step, open_at, stat_at};
+use super::client::{Client, Excuse, Step, open_at, stat_at};
 use super::gate::Latch;
 use super::names::{done, read_stamp, stat_stamp, to_answer};
 use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto};
@@ -194,12 +194,12 @@ impl Client {
     fn find_end(&mut self, trail: Trail, name: u8, by_opening: bool) -> Step {
         let (root, path) = (self.root.clone(), trail.path(name));
         let (leaf, inside) = (format!("{path}/{BRANCH}/leaf"), format!("{path}/."));
-        let find = || match (trail.kind(), by_opening) {
-            (Kind::Trees, true) => read_stamp(&root, &leaf),
+        let find = |excuse: &mut Excuse| match (trail.kind(), by_opening) {
+            (Kind::Trees, true) => read_stamp(&root, &leaf, excuse),
             (Kind::Trees, false) => stat_stamp(&root, &leaf),
             (_, true) => open_at(&root, &inside, OFlags::RDONLY).map(|_| Ok(BLANK)),
             (_, false) => stat_at(&root, &inside).map(|_| Ok(BLANK)),
         };
-        self.call(trail.object(), Call::Lookup { name }, || to_answer(find())).map(drop)
+        self.call_reading(trail.object(), Call::Lookup { name }, |excuse| to_answer(find(excuse)))
     }
 }
