@@ -121,7 +121,13 @@ impl State for File {
     }
 
     fn scarred_by(&self, lost: &Self) -> Option<Self> {
-        Some(self.torn_by(&lost.doomed))
+        let mut scarred = self.torn_by(&lost.doomed);
+        // A punch can take several transactions, and each stamps the file.
+        if lost.doomed.iter().any(|(range, source)| range.start < self.size && *source == Contents::default())
+        {
+            scarred.maybe_stamp();
+        }
+        Some(scarred)
     }
 }
 
