@@ -82,3 +82,6 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. No test.
 - **Cluster: a paused node was fenced only after 38 s.** Its guardian's connection to the disk broke three times a second, and each break stopped its count of silence for a second. Found by the fault test; the tests of outages had long ones, far apart. Test: `a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking`.
 - **Names: an `unlink` that lost a race gave `ESTALE`, not `ENOENT`.** It had let go of its locks to settle the file's doubt, and the winner freed the file meanwhile. Found by the simulation, 3 seeds in 200,000; it takes a dead asker and two more callers. Test: `an_unlink_finds_the_name_gone_if_the_file_was_freed_while_it_went_to_settle_a_doubt`.
+- **Cluster: a split of 32 from 32 cost the winning side a node.** By the verdict, it lacked an answer from within its own side; why is not known. Such a node is now left for the next survey. Found by the hour of faults, once; it takes a loaded machine and 64 nodes that have just mounted. Test: `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
+- **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. No test.
+- **The simulation's model refused a punch that a crash had cut short after it had stamped the file.** The model was wrong, and now allows that stamp for a lost punch alone. Found by one seed in 400,000.

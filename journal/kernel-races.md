@@ -40,7 +40,8 @@ mode was never true during the call: 5 runs of 12 failed so.
 - A stale size from `stat` was put down to a race between threads, then to a window in newer kernels. That window is real, and is in
   [semantics](../docs/semantics.md). But the failure was no race at all: while a `truncate` grows a file the kernel caps `stat` at its own size, every time.
   The test of a waiting truncate had only shrunk.
-- `link` failing with `ENOENT` looked like one more discarded reply. The likelier cause was our own made-up link count of 1, which the kernel counted down to 0.
+- `link` failing with `ENOENT` looked like one more discarded reply. We blamed our own made-up link count of 1, which the kernel counted down to 0, and mended that. It came
+  back once in 49 runs, so the first thought was probably right as well, and a new count of links is now news.
 
 Three mends rest on reading and on the failed seeds passing, with no test that forces them: that link count, a second `ESTALE` for a caller that had had
 its one, and entries moved by an exchange of directories that lost a race.

@@ -184,7 +184,7 @@ impl<'a> Judge<'a> {
     }
 }
 
-/// Those who must go so that all the rest reach each other.
+/// Those who must go so that all the rest reach each other, or else so that the plain part of the split ends.
 ///
 /// The node with the most cuts goes first. That always wears down the smallest side, so in a clean
 /// split the largest one stays whole; for a partial cut it is the usual approximation to a problem
@@ -197,7 +197,7 @@ fn losers(reports: &[(NodeId, Reach)]) -> Vec<NodeId> {
     };
     let mut cuts: Vec<usize> =
         reports.iter().map(|a| reports.iter().filter(|b| is_cut(a, b)).count()).collect();
-    let mut losers = Vec::new();
+    let mut beaten = Vec::new();
     while let Some(worst) = (0..cuts.len())
         .max_by_key(|index| (cuts[*index], reports[*index].0.generation))
         .filter(|index| cuts[*index] > 0)
@@ -206,8 +206,16 @@ fn losers(reports: &[(NodeId, Reach)]) -> Vec<NodeId> {
         for (count, other) in cuts.iter_mut().zip(reports) {
             *count = count.saturating_sub(is_cut(&reports[worst], other).into());
         }
-        losers.push(reports[worst].0);
+        beaten.push(&reports[worst]);
     }
+
+    // In the turmoil of a split, an answer within the winning side may merely be late. So whoever reaches
+    // most of that side stays for now. If its cut is real, the next survey will have nothing else to judge.
+    let winners = || reports.iter().filter(|(node, _)| beaten.iter().all(|(other, _)| other != node));
+    let is_apart = |report| 2 * winners().filter(|winner| is_cut(report, winner)).count() > winners().count();
+    let is_split = beaten.iter().any(|report| is_apart(report));
+    let mut losers: Vec<_> =
+        beaten.iter().filter(|report| !is_split || is_apart(report)).map(|(node, _)| *node).collect();
     losers.sort_unstable();
     losers
 }
@@ -232,6 +240,11 @@ mod tests {
         assert_eq!(losers_among(8, |a, b| (a < 3) == (b < 3)), [0, 1, 2]);
         assert_eq!(losers_among(7, |a, b| a.min(4) / 2 == b.min(4) / 2), [0, 1, 2, 3]);
         assert_eq!(losers_among(5, |a, b| a != 0 && b != 0), [0]);
+    }
+
+    #[test]
+    fn one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody() {
+        assert_eq!(losers_among(9, |a, b| (a < 3) == (b < 3) && (a.min(b), a.max(b)) != (4, 7)), [0, 1, 2]);
     }
 
     #[test]

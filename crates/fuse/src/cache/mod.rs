@@ -94,7 +94,10 @@ impl Cache {
             directory.recalled.set(Some(now()));
         }
         let access = Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid };
-        if node.access.replace(Some(access)).map_or(node.guesses.get() > 0, |old| old != access) {
+        let is_new = node.access.replace(Some(access)).map_or(node.guesses.get() > 0, |old| old != access);
+        // The kernel counts down from the links that it knows, and refuses to link to a file that has none.
+        let old_links = node.links.replace(attr.links);
+        if is_new || node.directory().is_none() && old_links != attr.links && old_links.min(attr.links) > 0 {
             self.news.begin(node.inode);
         }
         abi::Attr {

@@ -31,6 +31,8 @@ pub struct Node {
     pub size: Size,
     /// As last told, or `None` while the kernel has only seen made-up attributes.
     pub access: Cell<Option<Access>>,
+    /// The count of links last told.
+    pub links: Cell<u32>,
     /// How many replies have made attributes up, or repeated old ones.
     pub guesses: Cell<u32>,
     /// How many callers are waiting for its attributes who could not be sent back if a guess crossed them.
@@ -238,6 +240,7 @@ impl Nodes {
             has_other_names: Cell::default(),
             size: Size::new(size),
             access: Cell::default(),
+            links: Cell::default(),
             guesses: Cell::default(),
             insisters: Cell::default(),
             open_count: Cell::default(),
