@@ -85,3 +85,5 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a split of 32 from 32 cost the winning side a node.** By the verdict, it lacked an answer from within its own side; why is not known. Such a node is now left for the next survey. Found by the hour of faults, once; it takes a loaded machine and 64 nodes that have just mounted. Test: `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
 - **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. No test.
 - **The simulation's model refused a punch that a crash had cut short after it had stamped the file.** The model was wrong, and now allows that stamp for a lost punch alone. Found by one seed in 400,000.
+- **Names: moves of directories waited up to 43 s on a saturated machine.** Each let go of the one lock for moves when its other locks took over 100 ms, and queued again behind all the others. It now lets go only while some member is silent. Found by the fault test with 48 nodes on 8 cores; the cause is inferred from the logs. No test.
+- **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. No test.

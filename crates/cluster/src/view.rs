@@ -42,6 +42,11 @@ pub enum Standing {
 }
 
 impl View {
+    /// Whether some member is suspected or dead, so that a wait for a lock may last until its recovery.
+    pub fn has_silent_member(&self) -> bool {
+        self.members.iter().any(|member| matches!(member.standing, Standing::Suspect | Standing::Expired))
+    }
+
     /// How `node` stands, if it is a member.
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
         let index = self.members.binary_search_by_key(&node, |member| member.node).ok()?;

@@ -116,7 +116,19 @@ impl Fs {
         let mut patience = PATIENCE;
         loop {
             let moves = self.locks.lock(Lock::Moves.key(), Mode::Exclusive).await?;
-            let Ok(surveyed) = env::timeout(patience, survey()).await else {
+            // Letting go on a farm that is merely slow would only put this move at the back of the queue.
+            let trouble = async {
+                env::sleep(patience).await;
+                while !self.cluster.view().has_silent_member() {
+                    env::sleep(PATIENCE).await;
+                }
+            };
+            let surveyed = tokio::select! {
+                biased;
+                surveyed = survey() => Some(surveyed),
+                () = trouble => None,
+            };
+            let Some(surveyed) = surveyed else {
                 drop(moves);
                 // This only waits for the slow lock. What it sees may be in the middle of a move.
                 _ = survey().await;

@@ -112,14 +112,13 @@ impl Calls {
 
     pub async fn answer(self: Rc<Self>, mut request: Request) {
         self.unanswered.update(|count| count + 1);
+        self.retries.arrived(&request);
         let answer = match self.dispatch(&mut request).await {
             Err(Errno::STALE) => Err(self.retries.report_stale(&request)),
             Err(Errno::IO) => Err(Errno::IO).inspect_err(|_| count(&self.io_errors)),
             answer => answer,
         };
-        if !matches!(answer, Err(Errno::STALE)) {
-            self.retries.answered(&request);
-        }
+        self.retries.answered(&request, matches!(answer, Err(Errno::STALE)));
         let described = match &answer {
             Ok(Reply::Attributes(..)) => Some(request.inode()),
             Ok(Reply::Entry(entry) | Reply::Created(entry, _)) => entry.inode,

@@ -37,6 +37,8 @@ pub struct Retry {
     /// The name that it last found absent, and where. If that had an entry, the same call asks again.
     missed: Option<(Inode, Bytes)>,
     until: Instant,
+    /// Set while one of its requests is unanswered, which does not count towards `until`.
+    is_waiting: bool,
     held: VecDeque<Handle>,
     /// Set if it is not known to be retrying, but may be because of this.
     risk: Option<Risk>,
@@ -70,6 +72,7 @@ impl Retries {
                 Retry {
                     stale: None,
                     is_walking: false,
+                    is_waiting: false,
                     missed: None,
                     until: Instant::ZERO,
                     held: VecDeque::new(),
@@ -162,14 +165,27 @@ impl Retries {
         }
     }
 
+    pub fn arrived(&self, request: &Request) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
+            retry.is_waiting = true;
+        }
+    }
+
     /// If the request is the last of its system call, the thread's next has a retry of its own.
-    pub fn answered(&self, request: &Request) {
+    pub fn answered(&self, request: &Request, is_sent_back: bool) {
+        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread)
+            && std::mem::take(&mut retry.is_waiting)
+        {
+            retry.until = (retry.until + request.arrived.elapsed()).min(now() + RETRY_MAX);
+        }
         use Opcode::*;
         let opcode = Opcode::from_number(request.header.opcode);
-        if matches!(
-            opcode,
-            Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
-        ) {
+        if !is_sent_back
+            && matches!(
+                opcode,
+                Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
+            )
+        {
             self.0.borrow_mut().remove(&request.header.thread);
         }
     }
@@ -180,7 +196,12 @@ impl Retries {
 }
 
 async fn expire(retries: Rc<RefCell<FxHashMap<u32, Retry>>>, thread: u32) {
-    let until = || retries.borrow().get(&thread).map(|retry| retry.until);
+    let until = || {
+        retries
+            .borrow()
+            .get(&thread)
+            .map(|retry| if retry.is_waiting { now() + RETRY_MAX } else { retry.until })
+    };
     while let Some(until) = until().filter(|&until| until > now()) {
         sleep_until(until).await;
     }
