@@ -43,3 +43,7 @@ fence part of the other. A split of 4 and 3 ends after 3.4 to 3.5 s in the simul
 
 **The time allowed to reconnect was too generous.** Every new session stopped the clock for a second at least, so a guardian whose connection broke three times
 a second, for 5 ms each, took 38 s to count 3. The allowance is now at most four times what its own heartbeat was late by.
+
+**One missing answer cost the winning side a node,** in 2 of the 55 partitions of an hour on 64 nodes. Why it was missing is not known, and the logs name
+no such link. Waiting three times as long for any split that is not clean would hold everyone up for 8 s. Instead the verdict spares whoever reaches most of the
+winners, and leaves a real cut to the next survey. Only that was built, and no run long enough to show its worth has followed.

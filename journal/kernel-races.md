@@ -45,3 +45,9 @@ mode was never true during the call: 5 runs of 12 failed so.
 
 Three mends rest on reading and on the failed seeds passing, with no test that forces them: that link count, a second `ESTALE` for a caller that had had
 its one, and entries moved by an exchange of directories that lost a race.
+
+## Not ended
+
+`link` still says `ENOENT` now and then (3 runs of 92), after both mends above. And `ESTALE` still reaches a caller that has waited for seconds (3 of 12 runs on
+48 nodes), though the time that a request waits no longer counts against its retry. Every guess made by reading alone has been incomplete, and every test that
+holds a step has settled its case. `calls/retries.rs` now infers where a system call stands from five separate signs; one record for each call should replace them.
