@@ -100,6 +100,8 @@ pub enum Chore {
     /// Making a mapping, or loading from one.
     Map,
     SetMode,
+    /// A step of a probe, which judges the answer itself.
+    Probe,
 }
 
 /// What a client asked for.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 
 use crate::faults::Fault;
+use crate::load::probed_promises;
 use crate::promise::Promise;
 
 const MIB: u64 = 1 << 20;
@@ -33,10 +34,15 @@ pub struct Options {
     /// Add clients that make the directories of those paths hot, one after another
     #[arg(long, requires = "deep_paths")]
     pub crowd: bool,
+    /// Add clients that check inode numbers, files' permissions, byte-range locks, holes and extended
+    /// attributes, and the faults `link`, `blip` and `fence`
+    #[arg(long)]
+    pub fine_print: bool,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
-    /// The faults to inject; with no value, none [default: all, but `full` only up to 16G]
+    /// The faults to inject; with no value, none [default: all, but `full` only up to 16G, and the last
+    /// three only with --fine-print]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Fault>>,
     /// The size of the volume, such as 2G or 200T [default: 512M, and 32M and a journal for each slot]
@@ -76,10 +82,14 @@ impl Options {
     }
 
     pub(crate) fn faults(&self) -> Vec<Fault> {
-        let is_possible = |fault: &Fault| *fault != Fault::Full || self.size_bytes() <= FILLABLE_BYTES;
+        let is_usual = |fault: &Fault| match fault {
+            Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
+            Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
+            _ => true,
+        };
         self.faults
             .clone()
-            .unwrap_or_else(|| Fault::value_variants().iter().copied().filter(is_possible).collect())
+            .unwrap_or_else(|| Fault::value_variants().iter().copied().filter(is_usual).collect())
     }
 
     /// The promises that need a fault or a client which this run does not have.
@@ -98,6 +108,7 @@ impl Options {
             .copied()
             .chain(without_trails)
             .chain(without_crowd)
+            .chain(probed_promises().filter(|_| !self.fine_print))
             .collect()
     }
 }

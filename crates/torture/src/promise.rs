@@ -62,4 +62,13 @@ promises! {
     FreshPath: "a moved or removed directory is gone from every deep path",
     FreshLinkCount: "a link count agrees with the names that were made and removed",
     FreshWhenHot: "a hot directory's mtime, and names made in it, are fresh too",
+    SameInode: "inode numbers and symbolic links are the same on all nodes",
+    FilePermission: "a file's new mode, owner or ACL decides the next open",
+    DefaultAcl: "a new file inherits the default ACL that was just set",
+    SetIdCleared: "writing, truncating or allocating clears set-ID bits",
+    ByteRanges: "locks on byte ranges conflict exactly where they overlap",
+    FreshHoles: "SEEK_DATA and SEEK_HOLE find another node's changes",
+    LargeXattrs: "extended attributes of every namespace and size are fresh",
+    OneOfTwo: "a cut between two nodes costs at most one of them",
+    BriefCut: "a partition that heals within 2 s costs nobody its mount",
 }

@@ -54,7 +54,12 @@ pub fn recheck(dir: &Path) -> Result<Report> {
 
 fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     let clock = Clock::start();
-    let extras = Extras { library: options.top_up, trails: options.deep_paths, crowd: options.crowd };
+    let extras = Extras {
+        library: options.top_up,
+        trails: options.deep_paths,
+        crowd: options.crowd,
+        probes: options.fine_print,
+    };
     let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;
     rig.say(&format!("seed {}, {} nodes, in {}", options.seed, options.nodes, dir.display()));

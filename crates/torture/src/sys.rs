@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -44,6 +45,39 @@ pub fn as_user<T>(id: u32, action: impl FnOnce() -> T) -> T {
     let result = action();
     swap(user, group);
     result
+}
+
+/// What an open file holds on some bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RangeLock {
+    None,
+    Shared,
+    Exclusive,
+}
+
+/// Sets a lock that belongs to the open file, without waiting. Returns whether it could.
+pub fn lock_range(file: &File, kind: RangeLock, range: Range<usize>) -> io::Result<bool> {
+    match fcntl_range(file, libc::F_OFD_SETLK, kind, range) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+        set => set.map(|_| true),
+    }
+}
+
+/// Whether [`lock_range`] could.
+pub fn test_range(file: &File, kind: RangeLock, range: Range<usize>) -> io::Result<bool> {
+    Ok(i32::from(fcntl_range(file, libc::F_OFD_GETLK, kind, range)?.l_type) == libc::F_UNLCK)
+}
+
+fn fcntl_range(file: &File, command: i32, kind: RangeLock, range: Range<usize>) -> io::Result<libc::flock> {
+    let mut lock = libc::flock {
+        l_type: [libc::F_UNLCK, libc::F_RDLCK, libc::F_WRLCK][kind as usize] as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: range.start as _,
+        l_len: range.len() as _,
+        l_pid: 0,
+    };
+    // SAFETY: both commands take a pointer to one `flock`, and keep it no longer than the call.
+    result(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) }).map(|()| lock)
 }
 
 /// Has the process killed when the thread that starts it ends, so that no run leaves one behind. It gets a

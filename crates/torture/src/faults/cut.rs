@@ -1,5 +1,6 @@
 //! Faults of the network: between nodes, and between a node and the disk.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,10 +11,18 @@ use super::pause::{Fenced, await_fence};
 use crate::load::Mount;
 use crate::promise::Promise;
 use crate::rig::{Threat, network};
-use crate::timeline::Condition;
+use crate::timeline::{Condition, Micros, SECOND};
 
 /// How long after a cut has healed a node may still be fenced for it.
 const AFTERMATH: Duration = Duration::from_secs(4);
+/// A partition that is shorter than this is promised to cost nothing.
+const HARMLESS: Micros = 2 * SECOND;
+/// How long a cut between two nodes stays if both do. A call that it holds up has hung by then.
+const LINK_LIMIT: Duration = Duration::from_secs(35);
+
+fn addresses(side: &[Mount]) -> Vec<Ipv4Addr> {
+    side.iter().map(|mount| network::address(mount.node)).collect()
+}
 
 impl Nemesis<'_> {
     pub(super) fn partition(&mut self) -> Result<()> {
@@ -22,8 +31,6 @@ impl Nemesis<'_> {
         let (way, brief) = (self.rng.random_range(0..4), self.rng.random_ratio(1, 4));
         let ambush = self.ambush();
         let (few, many) = self.mounts.split_at(count);
-        let addresses =
-            |side: &[Mount]| side.iter().map(|mount| network::address(mount.node)).collect::<Vec<_>>();
         let (from, to) = (addresses(few), addresses(many));
         let both = [(&from[..], &to[..]), (&to[..], &from[..])];
         let (links, how) = match way {
@@ -55,6 +62,66 @@ impl Nemesis<'_> {
         });
         at_risk.iter().for_each(|&life| self.rig.threaten(life, None));
         Ok(())
+    }
+
+    pub(super) fn cut_link(&mut self) -> Result<()> {
+        let (pair, ways, ambush) = (self.victims(2), self.rng.random_range(1..=2), self.ambush());
+        self.announce(if ways == 1 { "cut one way between" } else { "cut between" }, &pair);
+        let (one, other) = (addresses(&self.mounts[..1]), addresses(&self.mounts[1..2]));
+        pair.iter().for_each(|&life| self.rig.threaten(life, Some(Threat::Fenceable)));
+        self.rig.during(Condition::Partitioned, |rig| {
+            rig.network.cut(&[(&one[..], &other[..]), (&other[..], &one[..])][..ways])?;
+            ambush.spring();
+            let resolved = rig.wait(LINK_LIMIT, |rig| pair.iter().any(|life| !rig.is_running(*life)))?;
+            rig.network.heal()?;
+            rig.idle(if resolved { Duration::from_millis(500) } else { AFTERMATH })
+        })?;
+        let one_is_left = pair.iter().any(|life| self.rig.is_running(*life));
+        self.rig.remark(Promise::OneOfTwo, one_is_left, |_| "a cut between two nodes cost both".into());
+        pair.iter().for_each(|&life| self.rig.threaten(life, None));
+        Ok(())
+    }
+
+    pub(super) fn blip(&mut self) -> Result<()> {
+        let nodes = self.mounts.len();
+        let (count, ways) = (self.rng.random_range(1..=nodes / 2), self.rng.random_range(1..=2));
+        let (time, ambush) = (Duration::from_millis(self.rng.random_range(100..1900)), self.ambush());
+        let how = if ways == 1 { "drop what is sent by" } else { "cut off" };
+        self.announce(&format!("for {time:.1?}, {how}"), &self.victims(count));
+        let (few, many) = (addresses(&self.mounts[..count]), addresses(&self.mounts[count..]));
+        let lives = self.victims(nodes);
+        let at_risk = &lives[..if few.len() == many.len() { nodes } else { count }];
+        at_risk.iter().for_each(|&life| self.rig.threaten(life, Some(Threat::Fenceable)));
+        let lasted = self.rig.during(Condition::Partitioned, |rig| {
+            let start = rig.clock.now();
+            rig.network.cut(&[(&few[..], &many[..]), (&many[..], &few[..])][..ways])?;
+            ambush.spring();
+            rig.idle(time)?;
+            rig.network.heal()?;
+            let lasted = rig.clock.now() - start;
+            rig.idle(AFTERMATH).map(|()| lasted)
+        })?;
+        // A busy machine may have been late in healing it.
+        if lasted < HARMLESS {
+            let lost = lives.iter().filter(|life| !self.rig.is_running(**life)).count();
+            self.rig.remark(Promise::BriefCut, lost == 0, |_| {
+                format!("a partition of at most {} ms cost {lost} nodes their mounts", lasted / 1000)
+            });
+        }
+        at_risk.iter().for_each(|&life| self.rig.threaten(life, None));
+        Ok(())
+    }
+
+    /// The node is running and healthy, so it has writes under way when the fence falls.
+    pub(super) fn fence(&mut self) -> Result<()> {
+        let victim = self.mounts[0].clone();
+        self.announce("fence by hand", &[victim.life]);
+        let ambush = self.ambush();
+        self.rig.threaten(victim.life, Some(Threat::Fenceable));
+        self.rig.fence(victim.node)?;
+        let fenced = Fenced::count(self.rig, &victim)?;
+        await_fence(self.rig, victim.life, &ambush)?;
+        fenced.see_out(self.rig)
     }
 
     pub(super) fn unplug(&mut self) -> Result<()> {

@@ -52,6 +52,12 @@ pub enum Fault {
     Storm,
     /// kill -9 every node and the disk at once
     Blackout,
+    /// cut the network between just two nodes
+    Link,
+    /// partition the network for less than 2 s
+    Blip,
+    /// fence a healthy node by hand
+    Fence,
 }
 
 impl Fault {
@@ -75,6 +81,9 @@ impl Fault {
             Self::Remount | Self::DoubleKill | Self::Storm | Self::Blackout => vec![Durable, Recovered],
             Self::Pause | Self::Unplug => [&crash[..], &[FencedCannotWrite]].concat(),
             Self::Partition => vec![LargestSide],
+            Self::Link => vec![OneOfTwo],
+            Self::Blip => vec![BriefCut],
+            Self::Fence => vec![Durable, Recovered, FencedCannotWrite, FencedStops],
             Self::Full => vec![HonestEnospc, Recovered],
             Self::Restart => vec![LeavesNothingBehind],
             Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
@@ -133,6 +142,9 @@ impl Nemesis<'_> {
             Fault::DiskStall => self.disk_stall(),
             Fault::Storm => self.storm(),
             Fault::Blackout => self.blackout(),
+            Fault::Link => self.cut_link(),
+            Fault::Blip => self.blip(),
+            Fault::Fence => self.fence(),
         }?;
         self.rig.await_recoveries()?;
         // Those that died without cause were reported as they did.

@@ -13,8 +13,8 @@ use crate::history::{Answer, Call, Object, Stamp, Via};
 use crate::sys;
 
 /// A user and a group that own nothing else. It is odd, so a gate that it owns is open.
-const STRANGER: u32 = 65_533;
-const ACL: &str = "system.posix_acl_access";
+pub const STRANGER: u32 = 65_533;
+pub const ACL: &str = "system.posix_acl_access";
 /// Where the stranger's permissions are in [`acl`].
 const ACL_STRANGER_AT: usize = 14;
 /// What lies beyond each gate.
@@ -29,7 +29,7 @@ pub enum Latch {
 }
 
 /// An ACL, as the kernel encodes it, that gives the stranger `permissions` and all but the owner nothing.
-fn acl(permissions: u16) -> Vec<u8> {
+pub fn acl(permissions: u16) -> Vec<u8> {
     const NO_ID: u32 = u32::MAX;
     // The owner, one user, the group, the mask and the others.
     let entries = [(1, 7, NO_ID), (2, permissions, STRANGER), (4, 0, NO_ID), (16, 7, NO_ID), (32, 0, NO_ID)];

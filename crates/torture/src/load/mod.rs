@@ -17,6 +17,7 @@ mod mapping;
 mod names;
 mod notes;
 mod overwritten;
+mod probe;
 mod ring;
 mod roles;
 mod space;
@@ -34,6 +35,7 @@ pub use ambush::Ambush;
 pub use client::{Client, Step, Stop};
 use frames::Frame;
 use notes::Note;
+pub use probe::promises as probed_promises;
 pub use space::Space;
 use target::{Target, Turns};
 use trail::Trail;
@@ -68,12 +70,13 @@ impl Mount {
 }
 
 /// The clients that a run has only if it asks for them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Extras {
     pub library: bool,
     pub trails: bool,
     /// It needs the trails.
     pub crowd: bool,
+    pub probes: bool,
 }
 
 /// One client's part of a job that several do.
@@ -97,7 +100,7 @@ pub struct Load {
     turns: Vec<Turns>,
     trail_turns: Vec<Turns>,
     asset_turns: Vec<Turns>,
-    has_crowd: bool,
+    extras: Extras,
     /// When the steady load began, and its rate.
     schedule: OnceLock<(Micros, u32)>,
     /// How many calls have been answered since then, and how many of those were on assets.
@@ -148,7 +151,7 @@ impl Load {
             turns: turns(Target::count(nodes)),
             trail_turns: turns(if extras.trails { Trail::count(nodes) } else { 0 }),
             asset_turns: turns(if extras.library { library::count(nodes) } else { 0 }),
-            has_crowd: extras.crowd,
+            extras,
             schedule: OnceLock::new(),
             answered: Default::default(),
             frames: Mutex::default(),
@@ -212,8 +215,11 @@ impl Load {
             if self.trails() > 0 {
                 self.spawn(move |load| roles::walker(load, node));
             }
-            if self.has_crowd {
+            if self.extras.crowd {
                 self.spawn(move |load| roles::jostler(load, node));
+            }
+            if self.extras.probes {
+                self.spawn(move |load| roles::prober(load, node));
             }
             if self.assets() > 0 {
                 (0..READERS_PER_NODE)
@@ -404,7 +410,7 @@ mod tests {
     fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
         // Before Linux 6.13, two changes of a local directory may leave it the same mtime.
-        let extras = Extras { library: true, trails: true, crowd: false };
+        let extras = Extras { library: true, trails: true, ..Extras::default() };
         let (load, batches) = Load::new(NODES, 1, Clock::start(), extras);
         let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
         fs::create_dir(mount(0).root()).unwrap();

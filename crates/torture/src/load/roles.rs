@@ -27,6 +27,8 @@ const AFTER_FAILURE: Duration = Duration::from_millis(200);
 const BETWEEN_DIVERSIONS: Duration = Duration::from_millis(100);
 /// On all nodes together.
 const BETWEEN_JOSTLES: Duration = Duration::from_millis(4);
+/// On all nodes together.
+const BETWEEN_PROBES: Duration = Duration::from_millis(30);
 const BETWEEN_REVISIONS: Duration = Duration::from_secs(4);
 /// How many calls a reader of the library makes between two rests.
 const READER_BURST: usize = 8;
@@ -151,6 +153,13 @@ pub fn jostler(load: &Arc<Load>, node: usize) {
             other.visit(|other| other.divert(trail));
             client.visit(|client| client.walk(trail, way));
         }
+    });
+}
+
+/// Plays probes, from this node and another.
+pub fn prober(load: &Arc<Load>, node: usize) {
+    in_pairs(load, node, BETWEEN_PROBES * load.nodes() as u32, |client, other| {
+        client.visit(|client| client.probe(other));
     });
 }
 

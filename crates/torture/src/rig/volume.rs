@@ -1,4 +1,4 @@
-//! The commands that look at the volume as a whole: mkfs, status and fsck.
+//! The commands that look at the volume as a whole: mkfs, status, fence and fsck.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -54,6 +54,15 @@ impl Rig {
         command.args(["status", &disk::url(), "--json"]).env("ALLMEND_LOG", "off");
         let (_, output) = Process::run(&mut command, &self.log("status"), PATIENCE)?;
         Ok(serde_json::from_str::<Status>(&output).with_context(|| format!("status said: {output}"))?.slots)
+    }
+
+    /// Returns once the disk has shut `node` out.
+    pub fn fence(&mut self, node: usize) -> Result<()> {
+        let mut command = self.allmend();
+        command.args(["fence", &disk::url(), &format!("node{node}")]);
+        let (status, output) = Process::run(&mut command, &self.log("fence"), PATIENCE)?;
+        ensure!(status.success(), "fence failed: {output}");
+        Ok(())
     }
 
     /// Checks, with no node running, that none has left a slot behind.

@@ -1,0 +1,192 @@
+//! Short scripts that two nodes play on a file of their own, each for one promise of the fine print.
+//!
+//! Nothing overlaps, so every answer is known. A crash would excuse a wrong one, so the verdict is recorded
+//! only once both nodes have proved, by an fsync, that they outlived it.
+
+mod holes;
+mod identity;
+mod permissions;
+mod ranges;
+mod xattrs;
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustix::fs::{AtFlags, OFlags};
+use rustix::io::Errno;
+
+use super::client::{Client, OPEN_TO_ALL, Step, Stop, open_at};
+use crate::history::{Answer, Call, Chore};
+use crate::promise::Promise;
+
+/// The empty file that each script finds in its directory.
+const FILE: &str = "file";
+/// How many times a script changes something and looks.
+const TURNS: usize = 6;
+/// The errors that tell of the state of a file. Any other is a failed call.
+const REFUSALS: [Errno; 5] = [Errno::NOENT, Errno::EXIST, Errno::ACCESS, Errno::NODATA, Errno::NXIO];
+
+type Script = fn(&mut Probe) -> Played;
+const SCRIPTS: [(Promise, Script); 7] = [
+    (Promise::SameInode, identity::play),
+    (Promise::FilePermission, permissions::access),
+    (Promise::DefaultAcl, permissions::inherit),
+    (Promise::SetIdCleared, permissions::set_id),
+    (Promise::ByteRanges, ranges::play),
+    (Promise::FreshHoles, holes::play),
+    (Promise::LargeXattrs, xattrs::play),
+];
+
+/// The promises that only the probes put to the test.
+pub fn promises() -> impl Iterator<Item = Promise> {
+    SCRIPTS.into_iter().map(|(promise, _)| promise)
+}
+
+/// Why a script ended early.
+#[derive(Debug)]
+enum Halt {
+    /// A call failed, and has been recorded.
+    Failed,
+    Wrong(String),
+}
+
+impl From<Stop> for Halt {
+    fn from(_: Stop) -> Self {
+        Self::Failed
+    }
+}
+
+type Played<T = ()> = Result<T, Halt>;
+
+/// Two clients, each with the script's directory open. A *side* is 0 or 1.
+struct Probe<'a> {
+    sides: [(&'a mut Client, File); 2],
+    /// What has been done so far, for the report.
+    story: Vec<String>,
+}
+
+impl Probe<'_> {
+    fn rng(&mut self) -> &mut SmallRng {
+        &mut self.sides[0].0.rng
+    }
+
+    /// One side to make a change, and the other to look.
+    fn draw_sides(&mut self) -> (usize, usize) {
+        let side = self.rng().random_range(0..2);
+        (side, 1 - side)
+    }
+
+    /// Makes a call that may be refused.
+    fn attempt<T, E: Into<io::Error>>(
+        &mut self,
+        side: usize,
+        what: &str,
+        call: impl FnOnce(&File) -> Result<T, E>,
+    ) -> Played<Result<T, Errno>> {
+        let (client, dir) = &mut self.sides[side];
+        self.story.push(format!("node{}: {what}", client.node));
+        let refusal = |error: io::Error| {
+            Errno::from_io_error(&error).filter(|errno| REFUSALS.contains(errno)).map(Err).ok_or(error)
+        };
+        Ok(client.chore(Chore::Probe, || call(dir).map(Ok).or_else(|error| refusal(error.into())))?)
+    }
+
+    /// Makes a call that must not be refused.
+    fn call<T, E: Into<io::Error>>(
+        &mut self,
+        side: usize,
+        what: &str,
+        call: impl FnOnce(&File) -> Result<T, E>,
+    ) -> Played<T> {
+        self.attempt(side, what, call)?.map_err(|errno| Halt::Wrong(errno.to_string()))
+    }
+
+    /// Makes a call whose answer or refusal must be `due`.
+    fn expect<T: PartialEq + Debug, E: Into<io::Error>>(
+        &mut self,
+        side: usize,
+        what: &str,
+        due: Result<T, Errno>,
+        call: impl FnOnce(&File) -> Result<T, E>,
+    ) -> Played {
+        let got = self.attempt(side, what, call)?;
+        if got == due { Ok(()) } else { Err(Halt::Wrong(format!("{got:?}, not {due:?}"))) }
+    }
+
+    /// Opens the file on both sides, for reading and writing.
+    fn open_both(&mut self) -> Played<[File; 2]> {
+        let mut open = |side| self.call(side, "open", |dir| open_at(dir, FILE, OFlags::RDWR));
+        Ok([open(0)?, open(1)?])
+    }
+}
+
+impl Client {
+    /// Plays one of the scripts with `partner`, in a new directory.
+    pub fn probe(&mut self, partner: &mut Client) -> Step {
+        let (promise, script) = SCRIPTS[self.rng.random_range(0..SCRIPTS.len())];
+        let (path, root) = (format!("notes/{}/probe.{}", self.node, self.load.stamp()), self.root.clone());
+        self.mkdir(&path)?;
+        self.set_mode(&path, OPEN_TO_ALL)?;
+        let file = self.open(&format!("{path}/{FILE}"), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        self.sync(&file)?;
+        self.close(file)?;
+        let (ours, theirs) = (self.open(&path, OFlags::RDONLY)?, partner.open(&path, OFlags::RDONLY)?);
+
+        let start = self.load.clock.now();
+        let mut probe = Probe { sides: [(self, ours), (partner, theirs)], story: Vec::new() };
+        let answer = match script(&mut probe) {
+            Ok(()) => Answer::Done,
+            Err(Halt::Wrong(what)) => Answer::Wrong(format!("in {path}\n{}: {what}", probe.story.join("\n"))),
+            Err(Halt::Failed) => return Err(Stop),
+        };
+        probe.sides.into_iter().try_for_each(|(client, dir)| client.chore(Chore::Sync, || dir.sync_all()))?;
+        self.note(self.chores, Call::Verify(promise), (start, start), answer)?;
+        self.empty(&path)?;
+        self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &path, AtFlags::REMOVEDIR))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    use super::*;
+    use crate::load::{Extras, Load, Mount};
+    use crate::timeline::{Clock, LifeId};
+
+    /// Plays `script` in local directories, one for each side.
+    fn play(script: Script, seed: u64, names: [&str; 2]) -> Played {
+        let top = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (load, _batches) = Load::new(1, seed, Clock::start(), Extras::default());
+        let mount = Mount { node: 0, life: LifeId(0), dir: top.path().into() };
+        load.set_mount(0, Some(mount.clone()));
+        let prepare = |dir: &Path| {
+            fs::create_dir_all(dir).unwrap();
+            rustix::fs::chmod(dir, OPEN_TO_ALL).unwrap();
+            fs::write(dir.join(FILE), "").unwrap();
+            File::open(dir).unwrap()
+        };
+        let [ours, theirs] = names.map(|name| prepare(&mount.root().join(name)));
+        let (mut one, mut other) = (Client::attach(&load, &mount)?, Client::attach(&load, &mount)?);
+        script(&mut Probe { sides: [(&mut one, ours), (&mut other, theirs)], story: Vec::new() })
+    }
+
+    #[test]
+    fn every_script_passes_on_a_local_file_system() {
+        for (_, script) in SCRIPTS {
+            (0..50).for_each(|seed| play(script, seed, ["a", "a"]).unwrap());
+        }
+    }
+
+    #[test]
+    fn every_script_catches_nodes_that_never_hear_of_each_other() {
+        for (promise, script) in SCRIPTS {
+            let catches = |seed: &u64| matches!(play(script, *seed, ["a", "b"]), Err(Halt::Wrong(_)));
+            assert!((0..50).filter(catches).count() > 25, "{}", promise.text());
+        }
+    }
+}
