@@ -75,7 +75,7 @@ async fn report(node: &Node, survey: u64) {
         let mut answered = SlotSet::default();
         let (mut heard, mut unheard) = (1, 0);
         for other in candidates(&roster).into_iter().filter(|other| other != id) {
-            if peers.has_answered(other, *probes.entry(other).or_insert_with(|| peers.probe(other))) {
+            if peers.has_answered(other, *probes.entry(other).or_insert_with(|| peers.challenge(other))) {
                 answered.insert(other.slot);
                 heard += 1;
             } else if roster.state(other) != Some(State::Suspect) {
@@ -191,7 +191,7 @@ impl<'a> Judge<'a> {
 /// that is NP-hard. Of several it is the one whose slot has seen the most mounts, or a machine with
 /// a bad link would take another with it each time that it came back.
 fn losers(reports: &[(NodeId, Reach)]) -> Vec<NodeId> {
-    // An answer has crossed the network both ways, so the word of either end is enough.
+    // An answer has crossed the network both ways since the survey opened, so the word of either end is enough.
     let is_cut = |(a, from_a): &(NodeId, Reach), (b, from_b): &(NodeId, Reach)| {
         a != b && !from_a.answered.contains(b.slot) && !from_b.answered.contains(a.slot)
     };

@@ -63,13 +63,21 @@ impl Peers {
         self.ring.borrow().clone()
     }
 
-    /// Sees that `peer` has something to acknowledge, and gives a mark for [`Self::has_answered`].
-    pub fn probe(self: &Rc<Self>, peer: NodeId) -> u64 {
-        let Some(link) = self.link(peer) else { return 0 };
-        if !link.borrow().sequence.awaits_acknowledgement() {
+    /// Sees that `peer` has something to acknowledge.
+    pub fn probe(self: &Rc<Self>, peer: NodeId) {
+        if self.link(peer).is_some_and(|link| !link.borrow().sequence.awaits_acknowledgement()) {
             self.push(peer, Item::Probe, |_| {});
         }
-        link.borrow().sequence.acknowledged()
+    }
+
+    /// Sends `peer` a new probe, and gives a mark for [`Self::has_answered`].
+    ///
+    /// Only the acknowledgement of this very probe shows that the network works both ways. One of an
+    /// earlier item can come from a peer that has since gone deaf.
+    pub fn challenge(self: &Rc<Self>, peer: NodeId) -> u64 {
+        let mark = self.ask(peer, |link| link.sequence.pushed()).unwrap_or(0);
+        self.push(peer, Item::Probe, |_| {});
+        mark
     }
 
     pub fn has_answered(&self, peer: NodeId, mark: u64) -> bool {

@@ -56,6 +56,34 @@ fn a_narrow_majority_of_a_whole_farm_goes_on() {
     });
 }
 
+/// What the deaf side says still arrives, and with it the acknowledgements of messages from before the cut.
+#[test]
+fn acknowledgements_of_what_was_sent_before_a_one_way_cut_cost_the_winning_side_nobody() {
+    simulate(24, async || {
+        let (nodes, few) = pick(&[(64, 32), (64, 31), (9, 4)]);
+        let farm = cut(nodes, |_, _| false).await;
+        farm.chatter.set(None);
+        let pairs = || (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b))).filter(|(a, b)| a != b);
+        let send = |(from, to): (usize, usize)| {
+            farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel(40), Bytes::new()));
+        };
+        pairs().for_each(send);
+        sleep(ms(6000)).await;
+        let (few_are_deaf, percent) = (pick(&[true, false]), pick(&[3, 10, 50, 100]));
+        let is_cut = |(a, b): &(usize, usize)| (*a < few) != few_are_deaf && (*b < few) == few_are_deaf;
+        pairs().filter(|pair| is_cut(pair) && random() % 100 < percent).for_each(send);
+        sleep(ms(20)).await;
+        pairs().filter(is_cut).for_each(|(a, b)| sim::cut(farm.host(a), farm.host(b)));
+
+        let left = survivors(&farm, nodes - few).await;
+        let is_even = nodes == 2 * few;
+        assert!(
+            left.iter().copied().eq(few..nodes) || is_even && left.iter().copied().eq(0..few),
+            "{left:?}"
+        );
+    });
+}
+
 #[test]
 fn of_two_equal_sides_one_goes_on() {
     for nodes in [2, 6] {
