@@ -82,8 +82,10 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. No test.
 - **Cluster: a paused node was fenced only after 38 s.** Its guardian's connection to the disk broke three times a second, and each break stopped its count of silence for a second. Found by the fault test; the tests of outages had long ones, far apart. Test: `a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking`.
 - **Names: an `unlink` that lost a race gave `ESTALE`, not `ENOENT`.** It had let go of its locks to settle the file's doubt, and the winner freed the file meanwhile. Found by the simulation, 3 seeds in 200,000; it takes a dead asker and two more callers. Test: `an_unlink_finds_the_name_gone_if_the_file_was_freed_while_it_went_to_settle_a_doubt`.
-- **Cluster: a split of 32 from 32 cost the winning side a node.** By the verdict, it lacked an answer from within its own side; why is not known. Such a node is now left for the next survey. Found by the hour of faults, once; it takes a loaded machine and 64 nodes that have just mounted. Test: `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
+- **Cluster: a one-way split of 32 from 32 cost the winning side a node.** A survey took any new acknowledgement for an answer. A side that has gone deaf can still be heard, and its probes acknowledged messages from before the cut, so links across the cut counted as whole and the sides were blurred. Now only the survey's own probe counts. Our first guess, a late answer within the winning side, was wrong: with that cure alone the test below lost a winner, or let the smaller side win, in 3 seeds of 30. It stays, as slack. Found by the hour of faults, in 2 of 55 partitions; in the tests' farms every link was silent or asked for its acknowledgements. Tests: `acknowledgements_of_what_was_sent_before_a_one_way_cut_cost_the_winning_side_nobody`, `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
 - **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. No test.
 - **The simulation's model refused a punch that a crash had cut short after it had stamped the file.** The model was wrong, and now allows that stamp for a lost punch alone. Found by one seed in 400,000.
 - **Names: moves of directories waited up to 43 s on a saturated machine.** Each let go of the one lock for moves when its other locks took over 100 ms, and queued again behind all the others. It now lets go only while some member is silent. Found by the fault test with 48 nodes on 8 cores; the cause is inferred from the logs. No test.
 - **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. No test.
+- **Names: a node gave the permissions of a directory that had been freed.** It remembered them under their own lock, which a change of mode took and the sweep did not. Found by the simulation, one seed in 400,000: the node must not ask the holder again between the removal and the sweep. Test: `a_directorys_permissions_are_not_remembered_once_it_is_freed`.
+- **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.

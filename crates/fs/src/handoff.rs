@@ -29,8 +29,10 @@ impl Holder for Fs {
             let inode = match lock {
                 Lock::File(file) => self.inodes.borrow().get(&file).cloned(),
                 Lock::Access(inode) => {
-                    if let Some((dir, kernel)) = self.accesses.forget(inode).zip(self.kernel_cache()) {
-                        kernel.recall(dir).await;
+                    for dir in self.accesses.forget(inode) {
+                        if let Some(kernel) = self.kernel_cache() {
+                            kernel.recall(dir).await;
+                        }
                     }
                     None
                 }

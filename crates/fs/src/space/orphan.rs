@@ -12,6 +12,7 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::Flag;
+use allmend_locks::Guard;
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -143,13 +144,16 @@ impl Fs {
     async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
-            let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
+            let Some((guard, access)) = self.lock_orphan(file, busy).await? else {
                 return Ok(Outcome::InUse);
             };
             let step = match self.load_orphan(file, guard).await {
                 Ok(locked) => self.work_off_step(&locked).await,
                 Err(error) => Err(error),
             };
+            if let Some(access) = access {
+                self.locks.forget(access.key());
+            }
             match step {
                 Ok(Outcome::Progress) => env::yield_now().await,
                 // Another slot listed it too and was first; or it is beyond us, and left to fsck.
@@ -158,6 +162,19 @@ impl Fs {
             }
         }
         Ok(Outcome::Done)
+    }
+
+    /// The lock of `file`, and that on its permissions if any node may remember them past its end.
+    async fn lock_orphan(&self, file: FileId, busy: Busy) -> Result<Option<(Guard, Option<Guard>)>> {
+        if !self.may_be_outlined(file) {
+            let guard = self.lock_unless(busy, Lock::File(file)).await?;
+            if guard.is_none() || !self.may_be_outlined(file) {
+                return Ok(guard.map(|guard| (guard, None)));
+            }
+        }
+        let Some(access) = self.lock_unless(busy, Lock::Access(file.block())).await? else { return Ok(None) };
+        self.accesses.forget(file.block());
+        Ok(self.lock_unless(busy, Lock::File(file)).await?.map(|guard| (guard, Some(access))))
     }
 
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {

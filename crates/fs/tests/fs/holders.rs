@@ -208,6 +208,28 @@ fn of_a_holder_and_an_asker_that_remove_one_directory_one_wins() {
 }
 
 #[test]
+fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let remember = asker.run(async move |fs| {
+            fs.getattr(dir).await.unwrap();
+            assert!(fs.outline(dir).is_some());
+        });
+        remember.await;
+        let remove = holder.run(async move |fs| {
+            fs.unlink(dir, b"a").await.unwrap();
+            fs.unlink(dir, b"b").await.unwrap();
+            fs.rmdir(fs.root(), b"hot").await.unwrap();
+            while !matches!(fs.getattr(dir).await, Err(Error::Stale)) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+        remove.await;
+        assert!(asker.run(async move |fs| fs.outline(dir)).await.is_none());
+    });
+}
+
+#[test]
 fn a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
     for kind in 0..AFTER.len() {
         on_volume(256 * MIB, async |rig| {
