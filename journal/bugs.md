@@ -89,3 +89,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. No test.
 - **Names: a node gave the permissions of a directory that had been freed.** It remembered them under their own lock, which a change of mode took and the sweep did not. Found by the simulation, one seed in 400,000: the node must not ask the holder again between the removal and the sweep. Test: `a_directorys_permissions_are_not_remembered_once_it_is_freed`.
 - **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.
+- **Cluster: for 6 s after many nodes had mounted, one of them read the lobby hundreds of times a second.** It took the keys of those who were joining for strays, and watched the places that they had already left. A key is now watched only if it is unaccounted for in two rounds. Found by `an_idle_node_does_no_more_in_a_large_cluster_than_in_a_small_one` with `ALLMEND_SEEDS=100` (seeds 23, 25 and 59); its one usual seed has no round during the mounts.

@@ -24,23 +24,29 @@ const ROUND: Duration = Duration::from_secs(2);
 const ROUNDS_BETWEEN_FULL_LOOKS: u64 = 15;
 
 pub(crate) async fn collect_strays(node: Rc<Node>) {
-    let mut rounds = 0;
+    let (mut rounds, mut unknown) = (0, Vec::new());
     loop {
         sleep(ROUND).await;
         if node.peers.ring().is_first {
-            if let Err(error) = collect(&node, rounds % ROUNDS_BETWEEN_FULL_LOOKS == 0).await {
-                tracing::debug!("cannot look for stray keys: {error}");
+            match collect(&node, rounds % ROUNDS_BETWEEN_FULL_LOOKS == 0, &unknown).await {
+                Ok(keys) => unknown = keys,
+                Err(error) => tracing::debug!("cannot look for stray keys: {error}"),
             }
             rounds += 1;
         }
     }
 }
 
-async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
+/// One round. Gives the keys that nothing accounts for, and takes those of the round `before`.
+async fn collect(
+    node: &Rc<Node>,
+    regardless: bool,
+    before: &[ReservationKey],
+) -> Result<Vec<ReservationKey>> {
     let me = &node.me;
     let keys = our_keys(&me.disk).await?;
     if !regardless && keys.len() == me.views.view().members.len() + 1 {
-        return Ok(());
+        return Ok(Vec::new());
     }
     for (slot, control) in me.controls().await? {
         let tenant = control.node_in(slot);
@@ -58,7 +64,9 @@ async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
         }
     }
 
-    let strays = without_the_known(me, keys).await?;
+    // A key that is new is most likely on its way to a slot, and its place in the lobby would be watched in vain.
+    let unknown = without_the_known(me, keys).await?;
+    let strays: Vec<_> = unknown.iter().copied().filter(|key| before.contains(key)).collect();
     let fates = join_all(strays.iter().map(|key| is_dead(me, *key))).await;
     let dead: Vec<_> =
         strays.into_iter().zip(fates).filter_map(|(key, is_dead)| is_dead.then_some(key)).collect();
@@ -70,7 +78,7 @@ async fn collect(node: &Rc<Node>, regardless: bool) -> Result<()> {
             let _ = me.disk.preempt_and_abort(key.0).await?;
         }
     }
-    Ok(())
+    Ok(unknown)
 }
 
 /// Looks twice, because there is no hurry and a crowded lobby can hide a heartbeat.
