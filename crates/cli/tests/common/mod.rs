@@ -70,3 +70,8 @@ pub fn contents(seed: u64, len: usize) -> Vec<u8> {
     };
     (0..).flat_map(|index| word(index).to_be_bytes()).take(len).collect()
 }
+
+/// Whether one of this process's threads is waiting for a lock in the kernel.
+pub fn waits_for_lock(thread: std::num::NonZeroI32) -> bool {
+    std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).is_ok_and(|stat| stat.contains(") D "))
+}

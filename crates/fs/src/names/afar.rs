@@ -88,7 +88,7 @@ impl Fs {
         name: &[u8],
         is_directory: bool,
         space: &Reservation,
-    ) -> Result<Option<()>> {
+    ) -> Result<Option<FileId>> {
         let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name], is_directory).await? else {
             return Ok(None);
         };
@@ -106,7 +106,7 @@ impl Fs {
             .swap_doubted(dir, &Swap { steps: vec![step], heritage: None }, Some(&files[0]), space)
             .await?;
         self.hints.note(dir, name, None);
-        Ok(removed.then_some(()))
+        Ok(removed.then_some(target.file))
     }
 
     pub(super) async fn rename_afar(

@@ -10,23 +10,23 @@ use crate::txn::Edit;
 use crate::{Error, Fs, Result};
 
 impl Fs {
-    /// Removes `name`, which is not a directory, from `dir`.
-    pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<()> {
+    /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
+    pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
         self.after_swaps(&[dir], self.remove(dir, name, false).await).await
     }
 
-    /// Removes the empty directory `name` from `dir`.
-    pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<()> {
+    /// Removes the empty directory `name` from `dir`, and returns it.
+    pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
         self.after_swaps(&[dir], self.remove(dir, name, true).await).await
     }
 
-    async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<()> {
+    async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<FileId> {
         self.room_to_unlink().await?;
         self.walks.removed_from(dir);
         let space = Reservation::empty(&self.pool);
         let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
-        if self.try_afar(dir, &[name], is_directory, afar).await?.is_some() {
-            return Ok(());
+        if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
+            return Ok(file);
         }
         let scope = self.lock_names([(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
@@ -39,7 +39,7 @@ impl Fs {
         self.commit(edits).await?;
         self.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
-        Ok(())
+        Ok(child.id)
     }
 }
 

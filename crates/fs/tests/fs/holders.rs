@@ -29,7 +29,7 @@ async fn held_directory(rig: &Rig) -> (Node, Node, FileId) {
 async fn change(fs: &allmend_fs::Fs, dir: FileId, kind: usize) {
     match kind {
         0 => _ = create(fs, dir, "c").await.unwrap(),
-        1 => fs.unlink(dir, b"a").await.unwrap(),
+        1 => _ = fs.unlink(dir, b"a").await.unwrap(),
         2 => _ = fs.rename(dir, b"a", dir, b"c", Rename::NoReplace).await.unwrap(),
         _ => _ = fs.rename(dir, b"a", dir, b"b", Rename::Replace).await.unwrap(),
     }

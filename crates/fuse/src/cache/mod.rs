@@ -7,6 +7,7 @@
 
 mod listing;
 pub mod names;
+pub mod naming;
 mod news;
 pub mod nodes;
 pub mod pages;
@@ -87,6 +88,11 @@ impl Cache {
         })
     }
 
+    /// The kernel's inode for `file`, other than a stand-in.
+    pub fn find(&self, file: FileId) -> Option<Rc<Node>> {
+        self.nodes.borrow().find(file)
+    }
+
     /// The attributes for a reply that the kernel must not keep.
     pub fn tell_attributes(&self, node: &Node, attr: &Attr) -> abi::Attr {
         node.size.tell(attr.size);
@@ -95,9 +101,7 @@ impl Cache {
         }
         let access = Access { permissions: attr.permissions, uid: attr.uid, gid: attr.gid };
         let is_new = node.access.replace(Some(access)).map_or(node.guesses.get() > 0, |old| old != access);
-        // The kernel counts down from the links that it knows, and refuses to link to a file that has none.
-        let old_links = node.links.replace(attr.links);
-        if is_new || node.directory().is_none() && old_links != attr.links && old_links.min(attr.links) > 0 {
+        if is_new {
             self.news.begin(node.inode);
         }
         abi::Attr {
@@ -130,7 +134,7 @@ impl Cache {
         node.attributes_told.set(node.directory().is_some());
         let gate_closed = node.directory().is_some_and(|directory| directory.names().any_suspect());
         // Only the `GETATTR` that then follows shows that the kernel has moved its entry.
-        let is_moving = node.directory().is_some() && node.has_other_names();
+        let is_moving = node.is_moving();
         let unguarded = node.is_stand_in || node.acl_unguarded.get();
         if gate_closed || is_moving || unguarded || node.size.is_changing() || attr.valid_until <= now() {
             return Instant::ZERO;
@@ -224,9 +228,18 @@ impl Cache {
         told
     }
 
-    pub fn removed(&self, parent: &Node, name: Bytes) {
+    /// This node has removed `name`, which stood for `file`.
+    pub async fn removed(&self, parent: &Node, name: Bytes, file: FileId) {
         if let Some(directory) = parent.directory() {
-            directory.names().changed(name, Belief::Absent, None);
+            directory.names().changed(name.clone(), Belief::Absent, None);
+        }
+        let Some(node) = self.find(file).filter(|_| !file.is_directory()) else { return };
+        let named = node.name(parent, &name);
+        let is_alias = node.naming().is_alias(&named);
+        node.naming().removed(&named);
+        if is_alias {
+            // The kernel has counted down a stand-in's links.
+            self.expire_attributes(&node).await;
         }
     }
 
@@ -241,6 +254,8 @@ impl Cache {
         let name_until = match named.kind {
             // A directory's name seldom turns out false, and every path below it needs it.
             FileKind::Directory => in_step_with(parent, |directory| &directory.misled, named.valid_until),
+            // Each use of it has to be judged, as `calls/moved.rs` explains.
+            _ if node.naming().is_alias(&node.name(parent, name)) => Instant::ZERO,
             _ => while_quiet(parent, named.valid_until),
         };
         node.note_name(parent, name);

@@ -1,4 +1,4 @@
-//! Sees to it that a file's new mode, owner, group and count of links reach the kernel.
+//! Sees to it that a file's new mode, owner and group reach the kernel.
 //!
 //! The kernel discards the attributes in a reply if the inode was invalidated after the request was
 //! sent, even once we have replied. The permission check that asked then goes by whatever the kernel

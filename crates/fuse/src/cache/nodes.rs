@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::listing::Listing;
 use super::names::Names;
+use super::naming::{Named, Naming};
 use super::pages::LockedPages;
 use super::size::Size;
 use super::write_back::WriteBack;
@@ -24,15 +25,11 @@ pub struct Node {
     pub file: FileId,
     /// A second inode for a file. No recall reaches it, so it is granted nothing.
     pub is_stand_in: bool,
-    /// The name that it was last told under.
-    pub named: RefCell<Option<Named>>,
-    /// Whether the kernel may have it under another as well. Of a file's, nothing says when they have gone.
-    has_other_names: Cell<bool>,
+    naming: RefCell<Naming>,
     pub size: Size,
     /// As last told, or `None` while the kernel has only seen made-up attributes.
     pub access: Cell<Option<Access>>,
-    /// The count of links last told.
-    pub links: Cell<u32>,
+
     /// How many replies have made attributes up, or repeated old ones.
     pub guesses: Cell<u32>,
     /// How many callers are waiting for its attributes who could not be sent back if a guess crossed them.
@@ -53,14 +50,6 @@ pub struct Node {
     lookups: Cell<u64>,
     directory: Option<Box<Directory>>,
     contents: OnceCell<Box<Contents>>,
-}
-
-#[derive(Clone, PartialEq, Eq)]
-pub struct Named {
-    pub parent: Inode,
-    pub name: Bytes,
-    /// For a directory, its parent's [`Directory::shuffles`] at the time.
-    shuffles: u32,
 }
 
 /// What the kernel checks permissions against.
@@ -104,33 +93,27 @@ impl Node {
         self.contents.get().map(Box::as_ref)
     }
 
-    /// Whether the kernel may have an entry for it, cached or in use, other than `name` in `parent`.
-    pub fn may_have_other_name(&self, parent: &Node, name: &Bytes) -> bool {
-        self.has_other_names()
-            || self.named.borrow().as_ref().is_some_and(|named| *named != self.name(parent, name))
+    pub fn naming(&self) -> RefMut<'_, Naming> {
+        self.naming.borrow_mut()
     }
 
+    /// What it is called as `name` in `parent`.
     pub fn name(&self, parent: &Node, name: &Bytes) -> Named {
         let shuffles = self.directory().and(parent.directory()).map_or(0, |parent| parent.shuffles.get());
         Named { parent: parent.inode, name: name.clone(), shuffles }
     }
 
-    pub fn has_other_names(&self) -> bool {
-        self.has_other_names.get()
+    /// Whether it is a directory whose one entry the kernel has yet to be seen to move.
+    pub fn is_moving(&self) -> bool {
+        self.directory().is_some() && self.naming().has_others()
     }
 
     /// The kernel is being told that this is `name` in `parent`.
     pub fn note_name(&self, parent: &Node, name: &Bytes) {
-        self.has_other_names.set(self.may_have_other_name(parent, name));
-        self.named.replace(Some(self.name(parent, name)));
+        self.naming().told(self.name(parent, name));
     }
 
-    /// A directory has only one entry, and the kernel has been seen to move it to `named`.
-    pub fn note_moved(&self, named: Named) {
-        self.has_other_names.set(*self.named.borrow() != Some(named));
-    }
-
-    /// Whether that may have happened after a request was sent that `arrived` then.
+    /// Whether the kernel may discard the attributes in the reply to a request that `arrived` then.
     pub fn was_crossed(&self, arrived: Instant) -> bool {
         self.crossed.get().is_some_and(|crossed| arrived < crossed + super::IN_TRANSIT_MAX)
     }
@@ -208,7 +191,7 @@ impl Nodes {
     pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
         let (mut node, mut path) = (self.find(file)?, Vec::new());
         while node.inode != Inode::ROOT && path.len() < libc::PATH_MAX as usize {
-            let Named { parent, name, .. } = node.named.borrow().clone()?;
+            let Named { parent, name, .. } = node.naming().latest()?.clone();
             path = [b"/", &name[..], &path].concat();
             node = self.get(parent)?;
         }
@@ -236,11 +219,10 @@ impl Nodes {
             inode: Inode(self.last_inode),
             file,
             is_stand_in,
-            named: RefCell::default(),
-            has_other_names: Cell::default(),
+            naming: RefCell::default(),
             size: Size::new(size),
             access: Cell::default(),
-            links: Cell::default(),
+
             guesses: Cell::default(),
             insisters: Cell::default(),
             open_count: Cell::default(),

@@ -27,7 +27,7 @@ impl KernelCache for Cache {
 
     fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
         let cache = self.this.upgrade().filter(|cache| !cache.unmounted.get());
-        let node = self.nodes.borrow().find(file).filter(|_| !planted(Bug::NoInvalidation));
+        let node = self.find(file).filter(|_| !planted(Bug::NoInvalidation));
         Box::pin(async move {
             if let Some((cache, node)) = cache.zip(node) {
                 cache.take_back(&node).await;
@@ -36,19 +36,25 @@ impl KernelCache for Cache {
         })
     }
 
-    /// A last close queues its `RELEASE` and does not wait for it. Requests are read in order.
+    /// A last close queues its `RELEASE` and does not wait for it.
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
         let cache = self.this.upgrade();
         Box::pin(async move {
-            let Some(cache) = cache else { return };
-            for _ in (0..BACKLOG_TURNS_MAX).take_while(|_| cache.device.has_request()) {
-                yield_now().await;
+            if let Some(cache) = cache {
+                cache.hear_backlog().await;
             }
         })
     }
 }
 
 impl Cache {
+    /// Waits until the requests that the kernel has queued have been read.
+    pub async fn hear_backlog(&self) {
+        for _ in (0..BACKLOG_TURNS_MAX).take_while(|_| self.device.has_request()) {
+            yield_now().await;
+        }
+    }
+
     async fn take_back(&self, node: &Node) {
         self.news.taken(node.inode).await;
         if let Some(directory) = node.directory() {
@@ -80,21 +86,17 @@ impl Cache {
         }
     }
 
-    /// The request being answered has changed `node`. The kernel expects only some of what that does to the
-    /// attributes, and that only once the caller runs again, by when another node may have seen the change.
-    pub fn changed_here(&self, node: &Node) {
-        self.try_expire_attributes(node);
-    }
-
     /// To a file's own inode, a change that was made through a stand-in is like another node's.
     pub async fn changed_by_stand_in(&self, stand_in: &Node) {
-        let node = self.nodes.borrow().find(stand_in.file);
-        if let Some(node) = node {
+        if let Some(node) = self.find(stand_in.file) {
             self.take_back(&node).await;
         }
     }
 
     /// Cannot fail for a file that the request being answered holds on to.
+    ///
+    /// A request that changes a file calls this too. The kernel expects only some of what the change does to the
+    /// attributes, and that only once the caller runs again, by when another node may have seen the change.
     pub fn try_expire_attributes(&self, node: &Node) -> bool {
         if node.attributes_live.get() || node.attributes_told.get() {
             count(&self.counters.attributes_expired);

@@ -39,8 +39,10 @@ impl Cache {
             self.wait_out_unless(&to, files.other).await;
         }
         distrust();
-        let find = |file| self.nodes.borrow().find(file);
-        let (moved, other) = (find(files.moved), files.other.and_then(find));
+        let (moved, other) = (self.find(files.moved), files.other.and_then(|file| self.find(file)));
+        if let Some(replaced) = other.as_ref().filter(|node| !exchanged && node.directory().is_none()) {
+            replaced.naming().removed(&replaced.name(to.0, &to.1));
+        }
         moved.iter().for_each(|node| follow(node, &from, &to));
         other.iter().filter(|_| exchanged).for_each(|node| follow(node, &to, &from));
 
@@ -65,7 +67,7 @@ impl Cache {
 
     /// A change made through a stand-in is news to the directory's own inode, which is returned.
     fn behind_stand_in(&self, (parent, name): &Place) -> Option<Rc<Node>> {
-        let node = self.nodes.borrow().find(parent.file).filter(|_| parent.is_stand_in)?;
+        let node = self.find(parent.file).filter(|_| parent.is_stand_in)?;
         let directory = node.directory()?;
         directory.names().suspect_one(name);
         directory.listing.recall();
@@ -92,7 +94,7 @@ impl Cache {
 
     fn arrived(&self, (parent, name): Place, told: Told) {
         if let Belief::File(file) = told.belief
-            && let Some(node) = self.nodes.borrow().find(file)
+            && let Some(node) = self.find(file)
         {
             node.note_name(parent, &name);
         }
@@ -104,9 +106,7 @@ impl Cache {
 }
 
 fn follow(node: &Node, from: &Place, to: &Place) {
-    if *node.named.borrow() == Some(node.name(from.0, &from.1)) {
-        node.named.replace(Some(node.name(to.0, &to.1)));
-    }
+    node.naming().renamed(&node.name(from.0, &from.1), &node.name(to.0, &to.1));
     // Its `..` may have changed.
     node.directory().inspect(|directory| _ = directory.listing.recall());
 }

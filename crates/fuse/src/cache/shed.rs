@@ -34,7 +34,7 @@ impl Cache {
             self.news.forget(inode);
         }
         // A directory cannot go before what is in it.
-        let parent = forgotten.and_then(|node| Some(node.named.borrow().as_ref()?.parent));
+        let parent = forgotten.and_then(|node| Some(node.naming().latest()?.parent));
         if let Some(parent) = parent.filter(|parent| self.to_shed.borrow().last() != Some(parent)) {
             self.shed(parent);
         }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, sleep, wall_clock};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
-use allmend_fs::SetAttr;
+use allmend_fs::{Attr, SetAttr};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
+use super::retries::START_AGAIN;
 use super::{Answer, Calls, errno};
 use crate::cache::count;
 use crate::cache::nodes::Node;
@@ -29,54 +30,68 @@ impl Calls {
 
     async fn describe(&self, node: &Node, request: &mut Request) -> Answer {
         let GetattrIn { flags, .. } = request.take()?;
+        let is_for_read = flags & GETATTR_HANDLE != 0;
         self.note_arrival(node, request);
         let (guesses, access) = (node.guesses.get(), node.access.get());
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
             Box::pin(self.pass_gate(node, directory, request)).await?;
         }
-        // Most are the kernel's permission checks, which only the caller's system call tells from a `stat`.
-        let is_check = |_: &_| self.callers.glance(request.header.thread) != Call::Unknown;
-        let mut attr = match node.directory().and_then(|_| self.fs.outline(node.file)).filter(is_check) {
-            Some(outline) => {
-                count(&self.cache.counters.checked_by_outline);
-                outline
-            }
-            None => self.fs.getattr(node.file).await.map_err(errno)?,
-        };
-        while flags & GETATTR_HANDLE != 0 && node.size.is_stuck_above(attr.size) {
-            sleep(RESIZE_POLL).await;
-            attr = self.fs.getattr(node.file).await.map_err(errno)?;
-        }
+        let attr = self.fetch_attributes(node, request, is_for_read).await?;
         let told = self.cache.tell_attributes(node, &attr);
         if node.guesses.get() != guesses && node.access.get() != access && node.open_count.get() == 0 {
             // A lookup has answered with a guess meanwhile, so the kernel would discard this reply
             // and check permissions against the guess.
-            return Err(self.retries.ask_again(request));
+            return Err(START_AGAIN);
         }
-        let (is_for_read, is_untold) = (flags & GETATTR_HANDLE != 0, self.cache.news.is_untold(node.inode));
-        // While `truncate` or `fallocate` grows a file, newer kernels let `stat` show no more than their own
-        // size. One may begin at any moment, but raising the size would cost the kernel any news in this reply.
-        let may_be_capped = node.size.is_unsettled() || node.writer_count.get() > 0;
-        let needs_size = is_for_read || may_be_capped && !is_untold || node.size.is_changing();
-        let is_raised = needs_size && !node.size.is_surely(attr.size, request.header.thread);
-        if is_raised {
-            self.cache.notifier.raise_size(node.inode, attr.size).await;
-            node.size.raised_to(attr.size);
-            self.cache.news.crossed(node);
-        }
-        let is_lost = !is_for_read && is_untold && node.was_crossed(request.arrived);
-        if is_lost {
+
+        let has_news = self.cache.news.is_untold(node.inode);
+        let is_raised =
+            needs_size(node, is_for_read, has_news) && self.force_size(node, attr.size, request).await;
+        let is_news_lost = has_news && !is_for_read && node.was_crossed(request.arrived);
+        if is_news_lost {
             Box::pin(self.get_past_writers(node, request)).await?;
         }
         if node.crossed.get().is_some() {
             // Nothing else shows that a call is over if it was sent back and is then refused.
-            self.retries.ended_walks(request);
+            self.retries.reached_end(request);
         }
-        if is_raised || is_lost {
+        if is_raised || is_news_lost {
             return Ok(Reply::Attributes(told, Instant::ZERO));
         }
         node.acl_unguarded.set(false);
         Ok(Reply::Attributes(told, self.cache.grant_attributes(node, &attr)))
+    }
+
+    async fn fetch_attributes(
+        &self,
+        node: &Node,
+        request: &Request,
+        is_for_read: bool,
+    ) -> Result<Attr, Errno> {
+        // Most are the kernel's permission checks, which only the caller's system call tells from a `stat`.
+        let is_check = |_: &_| self.callers.glance(request.header.thread) != Call::Unknown;
+        if let Some(outline) = node.directory().and_then(|_| self.fs.outline(node.file)).filter(is_check) {
+            count(&self.cache.counters.checked_by_outline);
+            return Ok(outline);
+        }
+        loop {
+            let attr = self.fs.getattr(node.file).await.map_err(errno)?;
+            if !is_for_read || !node.size.is_stuck_above(attr.size) {
+                return Ok(attr);
+            }
+            sleep(RESIZE_POLL).await;
+        }
+    }
+
+    /// Raises the kernel's size in a way that it cannot discard. Returns false if it was surely that high already.
+    async fn force_size(&self, node: &Node, size: u64, request: &Request) -> bool {
+        if node.size.is_surely(size, request.header.thread) {
+            return false;
+        }
+        self.cache.notifier.raise_size(node.inode, size).await;
+        node.size.raised_to(size);
+        self.cache.news.crossed(node);
+        true
     }
 
     /// The kernel is likely to discard this reply, which has new permissions. If it is checking them, this
@@ -84,30 +99,30 @@ impl Calls {
     async fn get_past_writers(&self, node: &Node, request: &Request) -> Result<(), Errno> {
         let is_check = matches!(
             Call::of(self.callers.invocation(request.header.thread).await),
-            Call::OpenOrMake | Call::Walk
+            Call::OpenOrMake | Call::Link | Call::Walk
         );
         if !is_check || !self.retries.can_start_again(request) {
             return Ok(());
         }
         self.cache.news.hush(node.inode).await;
-        Err(self.retries.ask_again(request))
+        Err(START_AGAIN)
     }
 
     /// The kernel lets an owner change attributes without asking who the owner is. If all that it
     /// has is a guess, this waits for the truth and has the call start again.
-    pub(super) async fn require_true_owner(&self, node: &Node, request: &Request) -> Result<(), Errno> {
+    pub(super) async fn require_true_owner(&self, node: &Node) -> Result<(), Errno> {
         if node.access.get().is_some() || node.guesses.get() == 0 {
             return Ok(());
         }
         self.fs.getattr(node.file).await.map_err(errno)?;
-        Err(self.retries.ask_again(request))
+        Err(START_AGAIN)
     }
 
     pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {
         let asked: SetattrIn = request.take()?;
         let _resizing = (asked.valid & set::SIZE != 0).then(|| node.size.resizing());
         failpoint("fuse.setattr.begin").await;
-        self.require_true_owner(node, request).await?;
+        self.require_true_owner(node).await?;
         let has = |field| asked.valid & field != 0;
         let time = |field, to_now, seconds, nanos| {
             has(field).then(|| if has(to_now) { wall_clock().into() } else { Time::new(seconds, nanos) })
@@ -123,7 +138,7 @@ impl Calls {
         };
         self.settle(node).await;
         let attr = self.fs.setattr(node.file, change).await.map_err(errno)?;
-        self.cache.changed_here(node);
+        self.cache.try_expire_attributes(node);
         if has(set::SIZE) {
             node.size.truncated_to(attr.size, request.header.thread);
         }
@@ -145,4 +160,13 @@ impl Calls {
         };
         Ok(Reply::Data(reply.as_bytes().to_vec().into()))
     }
+}
+
+/// Whether the caller will go by the kernel's own size, and not by the one in the reply.
+///
+/// A read always does. And while `truncate` or `fallocate` grows a file, newer kernels let `stat` show no more
+/// than their own size. One may begin at any moment, but raising the size would cost the kernel any news in the reply.
+fn needs_size(node: &Node, is_for_read: bool, has_news: bool) -> bool {
+    let may_be_capped = node.size.is_unsettled() || node.writer_count.get() > 0;
+    is_for_read || node.size.is_changing() || may_be_capped && !has_news
 }

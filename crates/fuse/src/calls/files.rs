@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::names::new_file;
+use super::retries::START_AGAIN;
 use super::{Answer, Calls, Open, OpenFile, errno};
 use crate::cache::nodes::Node;
 use crate::cache::pages::WHOLE_FILE;
@@ -52,7 +53,7 @@ impl Calls {
         self.settle(node).await;
         let change = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
         self.fs.setattr(node.file, change).await.map_err(errno)?;
-        self.cache.changed_here(node);
+        self.cache.try_expire_attributes(node);
         node.size.truncated_to(0, thread);
         Ok(())
     }
@@ -69,7 +70,7 @@ impl Calls {
             Ok(created) => created,
             // Another node made the name first, and the kernel is to judge who may open that.
             Err(Error::Stale) if self.fs.resolve(parent.file, &name).await.is_ok() => {
-                return Err(self.retries.ask_again(request));
+                return Err(START_AGAIN);
             }
             Err(error) => return Err(errno(error)),
         };
@@ -142,7 +143,7 @@ impl Calls {
         self.settle(node).await;
         let outcome = self.fs.write(&open.handle, at, &data, drop_privileges).await;
         // Even one that finds the volume full may have cleared the set-ID bits.
-        self.cache.changed_here(node);
+        self.cache.try_expire_attributes(node);
         if outcome.is_err() && through_pages {
             // The kernel has put the refused bytes in its pages already.
             node.contents().locked.drop_all_others(&self.cache.notifier, node.inode).await;
@@ -234,11 +235,11 @@ impl Calls {
         }
         let allocated = self.fs.allocate(&open.handle, how, offset, length).await;
         // A full volume leaves a part done.
-        allocated.inspect_err(|_| self.cache.changed_here(node)).map_err(errno)?;
+        allocated.inspect_err(|_| _ = self.cache.try_expire_attributes(node)).map_err(errno)?;
         if mode == 0 {
             node.size.written_up_to(offset + length, request.header.thread);
         }
-        self.cache.changed_here(node);
+        self.cache.try_expire_attributes(node);
         Ok(Reply::Empty)
     }
 

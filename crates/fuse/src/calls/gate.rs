@@ -14,6 +14,7 @@ use futures::future::join_all;
 use rustix::io::Errno;
 
 use super::Calls;
+use super::retries::START_AGAIN;
 use crate::cache::count;
 use crate::cache::names::{Belief, Dropping, LATE_START_MAX};
 use crate::cache::nodes::{Directory, Node};
@@ -43,7 +44,7 @@ impl Calls {
                     Call::UseDescriptor => return Ok(()),
                     call if call.may_lock_a_directory() && !self.retries.is_retrying(request) => {
                         count(&counters.callers_sent_back);
-                        return Err(self.retries.ask_again(request));
+                        return Err(START_AGAIN);
                     }
                     _ => {}
                 }

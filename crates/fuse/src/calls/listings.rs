@@ -1,6 +1,6 @@
 //! Listing directories. An offset is the file system's own cursor, so an open directory holds no state.
 
-use allmend_env::now;
+use allmend_env::{failpoint, now};
 use allmend_fs::Listed;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
@@ -17,6 +17,7 @@ const ALIGNMENT: usize = 8;
 impl Calls {
     pub(super) async fn opendir(&self, node: &Node) -> Answer {
         let directory = node.directory().ok_or(Errno::NOTDIR)?;
+        failpoint("fuse.opendir.begin").await;
         // Unlike opening it, this leaves a busy directory's lock with its holder.
         let attr = match self.fs.outline(node.file) {
             Some(outline) => outline,

@@ -22,8 +22,7 @@ use rustix::io::Errno;
 use tokio::sync::Notify;
 
 use self::advisory::LockWaits;
-
-use self::retries::Retries;
+use self::retries::{Retries, START_AGAIN};
 use crate::cache::nodes::Node;
 use crate::cache::{Cache, count};
 use crate::kernel::abi::{ForgetOne, Inode, Opcode, OpenOut, ReleaseIn};
@@ -114,7 +113,11 @@ impl Calls {
         self.unanswered.update(|count| count + 1);
         self.retries.arrived(&request);
         let answer = match self.dispatch(&mut request).await {
-            Err(Errno::STALE) => Err(self.retries.report_stale(&request)),
+            Err(START_AGAIN) => Err(self.retries.send_back(&request)),
+            Err(Errno::STALE) => {
+                let is_directory = self.node(request.inode()).is_ok_and(|node| node.file.is_directory());
+                Err(self.retries.report_gone(&request, is_directory))
+            }
             Err(Errno::IO) => Err(Errno::IO).inspect_err(|_| count(&self.io_errors)),
             answer => answer,
         };
@@ -211,14 +214,18 @@ impl Calls {
     }
 
     fn forget(&self, opcode: Opcode, request: &mut Request) -> Result<(), Errno> {
+        let forget = |inode, lookups| {
+            self.retries.forgotten(inode);
+            self.cache.forget(inode, lookups);
+        };
         if opcode == Opcode::Forget {
-            self.cache.forget(request.inode(), request.take()?);
+            forget(request.inode(), request.take()?);
             return Ok(());
         }
         let [count, _padding] = request.take::<[u32; 2]>()?;
         for _ in 0..count {
             let one: ForgetOne = request.take()?;
-            self.cache.forget(Inode(one.node), one.lookups);
+            forget(Inode(one.node), one.lookups);
         }
         Ok(())
     }

@@ -1,20 +1,26 @@
 //! Lookups that find a file which the kernel may have under another name.
 //!
-//! The kernel looks up both names of a rename before it sends it, and if both have one inode it reports
-//! success and sends nothing: so of two nodes that claim a frame by the same rename, both could win.
-//! And to learn a directory's new name it must move its one entry, which it cannot while a rename is under
-//! way or the old parent is locked. It then starts the system call again, but only once.
+//! Three things go wrong when one inode has two names and another node changes them:
 //!
-//! So a thread that is renaming, or has started again, is never told of one inode under a second name. It
-//! gets a *stand-in*: another inode for the same file, with no validity.
+//! - The kernel looks up both names of a rename before it sends it, and if both have one inode it reports
+//!   success and sends nothing. Of two nodes that claim a frame by the same rename, both could win.
+//! - When a name is removed it takes one off the count of links that it last heard of, and it refuses to link
+//!   to an inode whose count is zero. `link` could fail with `ENOENT` for a file that exists.
+//! - To learn a directory's new name it must move its one entry, which it cannot while a rename is under
+//!   way or the old parent is locked. It then starts the system call again, but only once.
+//!
+//! So a thread that could meet one of these gets a *stand-in*: another inode for the same file, with no
+//! validity. Links and removals use the real inode only through its original name, and every other name is
+//! looked up afresh each time. If the original is removed under a `link`, `ENOENT` is true.
 
 use allmend_fs::{Entry, FileKind};
 use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::Calls;
+use super::retries::START_AGAIN;
 use crate::cache::nodes::{Directory, Node};
-use crate::kernel::caller::Call;
+use crate::kernel::caller::{Call, Invocation};
 use crate::kernel::request::Request;
 
 /// How to answer a lookup that has found such a file.
@@ -26,10 +32,16 @@ pub enum Tell {
     Absent,
 }
 
+impl Tell {
+    fn stand_in_if(is_needed: bool) -> Self {
+        if is_needed { Self::StandIn } else { Self::Truth }
+    }
+}
+
 impl Calls {
     /// Whether the kernel may have what was `found` under another name than `name` in `parent`.
     pub(super) fn seems_moved(&self, found: &Entry, parent: &Node, name: &Bytes) -> bool {
-        self.cache.nodes.borrow().find(found.file).is_some_and(|node| node.may_have_other_name(parent, name))
+        self.cache.find(found.file).is_some_and(|node| node.naming().has_other_than(&node.name(parent, name)))
     }
 
     /// Whether what was `found` may be in the way of a `RENAME_NOREPLACE` whose source went before it came.
@@ -49,41 +61,76 @@ impl Calls {
         request: &Request,
     ) -> Result<Tell, Errno> {
         let invocation = self.callers.invocation(request.header.thread).await;
-        let apart = if self.seems_moved(found, parent, name) { Tell::StandIn } else { Tell::Truth };
-        match Call::of(invocation) {
-            Call::Rename => Ok(apart),
-            // The kernel would say by itself that the new name exists, though the old one is gone.
-            Call::RenameToVacant => match self.callers.renamed_names(request.header.thread).await {
-                // Only a regular file is sure to be the end of a path.
-                Some([old, new]) if old != new && found.kind == FileKind::Regular => {
-                    Ok(if new == *name { Tell::Absent } else { apart })
-                }
-                _ if apart == Tell::StandIn
-                    && self.retries.can_start_again(request)
-                    && !self.retries.has_just_missed(request, name) =>
-                {
-                    Err(self.retries.ask_again(request))
-                }
-                _ => Ok(apart),
-            },
-            _ => {
-                let directory =
-                    self.cache.nodes.borrow().find(found.file).filter(|node| node.directory().is_some());
-                let may_tell = directory.is_none_or(|directory| {
-                    self.retries.may_risk_move(request, invocation, found.file, directory.name(parent, name))
-                });
-                Ok(if may_tell { Tell::Truth } else { apart })
+        Ok(match Call::of(invocation) {
+            Call::Rename => Tell::stand_in_if(self.seems_moved(found, parent, name)),
+            Call::RenameToVacant => return self.judge_vacancy(found, parent, name, request).await,
+            _ if found.kind == FileKind::Directory => {
+                self.judge_directory(found, parent, name, request, invocation).await
             }
+            call @ (Call::Link | Call::Remove) => {
+                let Some(node) = self.cache.find(found.file) else { return Ok(Tell::Truth) };
+                let naming = node.naming();
+                // Nobody links through this inode any more, and its watchers should see the file go.
+                let is_last = call == Call::Remove
+                    && naming.original().is_none()
+                    && found.attr.is_some_and(|attr| attr.links == 1);
+                Tell::stand_in_if(naming.is_alias(&node.name(parent, name)) && !is_last)
+            }
+            _ => Tell::Truth,
+        })
+    }
+
+    /// The kernel would say by itself that a rename's new name exists, though the old one is gone.
+    async fn judge_vacancy(
+        &self,
+        found: &Entry,
+        parent: &Node,
+        name: &Bytes,
+        request: &Request,
+    ) -> Result<Tell, Errno> {
+        let names = self.callers.renamed_names(request.header.thread).await;
+        let is_moved = self.seems_moved(found, parent, name);
+        match names {
+            // Only a regular file is sure to be the end of a path.
+            Some([old, new]) if old != new && found.kind == FileKind::Regular => {
+                Ok(if new == *name { Tell::Absent } else { Tell::stand_in_if(is_moved) })
+            }
+            _ if is_moved
+                && self.retries.can_start_again(request)
+                && !self.retries.has_just_missed(request, name) =>
+            {
+                Err(START_AGAIN)
+            }
+            _ => Ok(Tell::stand_in_if(is_moved)),
         }
+    }
+
+    /// Each system call may try once to have the kernel move a directory's entry.
+    async fn judge_directory(
+        &self,
+        found: &Entry,
+        parent: &Node,
+        name: &Bytes,
+        request: &Request,
+        invocation: Option<Invocation>,
+    ) -> Tell {
+        if self.retries.is_retrying(request) {
+            // This may have overtaken the `FORGET` that shows it to be part of the first attempt.
+            self.cache.hear_backlog().await;
+        }
+        let may_tell = self.cache.find(found.file).is_none_or(|directory| {
+            let named = directory.name(parent, name);
+            self.retries.may_risk_move(request, invocation, directory, named)
+        });
+        Tell::stand_in_if(!may_tell && self.seems_moved(found, parent, name))
     }
 
     /// A thread that asks about a directory straight after being told its new name has got the entry moved.
     pub(super) fn note_arrival(&self, node: &Node, request: &Request) {
-        if node.directory().is_some()
-            && node.has_other_names()
-            && let Some(named) = self.retries.survived_move(request, node.file)
+        if node.is_moving()
+            && let Some(named) = self.retries.survived_move(request, node)
         {
-            node.note_moved(named);
+            node.naming().settled_at(&named);
         }
     }
 }

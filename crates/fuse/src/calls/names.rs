@@ -48,11 +48,8 @@ impl Calls {
                 None => retrying || tell == Tell::StandIn || !self.may_guess(parent, &found),
             };
             if to_hold {
-                let held = Box::pin(self.find_and_hold(parent, &name, found, request)).await?;
-                if retrying && found.attr.is_none() {
-                    self.retries.prolong(request);
-                }
-                found = held.ok_or(Errno::NOENT)?;
+                found =
+                    Box::pin(self.find_and_hold(parent, &name, found, request)).await?.ok_or(Errno::NOENT)?;
             }
             self.retries.found(request, found.file);
             if judged.replace(found.file) == Some(found.file) {
@@ -125,18 +122,19 @@ impl Calls {
     pub(super) async fn link(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
         let node = self.node(Inode(request.take()?))?;
         let name = request.take_name()?;
-        self.require_true_owner(&node, request).await?;
+        self.require_true_owner(&node).await?;
         let made = self.fs.link(node.file, parent.file, &name).await.map_err(errno)?;
         Ok(Reply::Entry(self.cache.tell_made(parent, name, &made).1))
     }
 
     pub(super) async fn remove(&self, opcode: Opcode, parent: &Node, request: &mut Request) -> Answer {
         let name = request.take_name()?;
-        match opcode {
-            Opcode::Rmdir => self.fs.rmdir(parent.file, &name).await.map_err(errno)?,
-            _ => self.fs.unlink(parent.file, &name).await.map_err(errno)?,
-        }
-        self.cache.removed(parent, name);
+        failpoint("fuse.remove.begin").await;
+        let removed = match opcode {
+            Opcode::Rmdir => self.fs.rmdir(parent.file, &name).await,
+            _ => self.fs.unlink(parent.file, &name).await,
+        };
+        self.cache.removed(parent, name, removed.map_err(errno)?).await;
         Ok(Reply::Empty)
     }
 
@@ -167,6 +165,6 @@ impl Calls {
     fn may_guess(&self, parent: &Node, found: &allmend_fs::Entry) -> bool {
         matches!(found.kind, FileKind::Regular | FileKind::Directory)
             && !parent.has_permission_bits(libc::S_ISVTX)
-            && !self.cache.nodes.borrow().find(found.file).is_some_and(|node| node.is_insisted_on())
+            && !self.cache.find(found.file).is_some_and(|node| node.is_insisted_on())
     }
 }

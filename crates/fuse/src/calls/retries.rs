@@ -3,121 +3,152 @@
 //! To the kernel, `open` and `stat` are a lookup and then a request on the file found. If another
 //! node replaces the file in between, the answer is `ESTALE`, and the kernel walks the path again,
 //! but only once. So what the retrying thread finds next is held open for a moment, and cannot
-//! vanish a second time. Threads that never lose the race pay nothing.
+//! vanish a second time. Threads that never lose the race have no record here, and pay nothing.
+//!
+//! The kernel says neither that it has started again nor that a system call is over. A record therefore
+//! errs on the side of lasting too long, which only costs its thread some shortcuts.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep_until, spawn};
+use allmend_env::{sleep, spawn};
 use allmend_fs::{FileId, Handle};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
-use crate::cache::nodes::Named;
+use crate::cache::naming::Named;
+use crate::cache::nodes::Node;
 use crate::kernel::abi::{Inode, Opcode};
-use crate::kernel::caller::Invocation;
+use crate::kernel::caller::{Invocation, waits_for_lock};
 use crate::kernel::request::Request;
 
-/// How long after `ESTALE` a thread counts as retrying.
-const RETRY_MAX: Duration = Duration::from_secs(2);
+/// The answer to a request whose file is sound, but whose system call must start again. It goes out as `ESTALE`.
+pub const START_AGAIN: Errno = Errno::RESTART;
+
+/// A record ends once its thread has been found this often to be waiting neither for us nor for a lock.
+/// Counting looks, and not time, allows for a pause of this process.
+const IDLE_LOOKS_MAX: u32 = 4;
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A rename needs two files at once, and each may be looked up twice.
 const HELD_MAX: usize = 4;
 
 #[derive(Default)]
-pub struct Retries(Rc<RefCell<FxHashMap<u32, Retry>>>);
+pub struct Retries(Rc<Records>);
 
-pub struct Retry {
-    stale: Option<Inode>,
-    /// Whether the system call that got `ESTALE` may still be looking up names.
-    is_walking: bool,
-    /// The name that it last found absent, and where. If that had an entry, the same call asks again.
-    missed: Option<(Inode, Bytes)>,
-    until: Instant,
-    /// Set while one of its requests is unanswered, which does not count towards `until`.
-    is_waiting: bool,
-    held: VecDeque<Handle>,
-    /// Set if it is not known to be retrying, but may be because of this.
-    risk: Option<Risk>,
+#[derive(Default)]
+struct Records {
+    by_thread: RefCell<FxHashMap<u32, Retry>>,
+    is_being_swept: Cell<bool>,
 }
 
-/// A directory was told under a new name. If the kernel could not move its entry, it started again unasked.
+struct Retry {
+    stage: Stage,
+    held: VecDeque<Handle>,
+    has_request: bool,
+    idle_looks: u32,
+}
+
+/// How far a thread's system call has got.
+enum Stage {
+    /// It was told a directory's new name. If the kernel could not move its entry, it started again unasked.
+    AtRisk(Box<Risk>),
+    /// It got `ESTALE`, and is walking its path again. `gone` is the file that it found gone, if that was why.
+    Walking { gone: Option<Inode> },
+    /// It has then found this name absent, which ends a walk. If the name had an entry, it asks once more.
+    Missed(Inode, Bytes),
+    /// It has reached the end of its path. Any further lookup belongs to another call, which has its own retry.
+    Arrived,
+}
+
 struct Risk {
     invocation: Option<Invocation>,
-    directory: FileId,
+    directory: Rc<Node>,
     named: Named,
-    /// Whether it may be told once more. It is asked for twice in a row if the name had an entry already.
-    may_repeat: bool,
+    repeat: Repeat,
+}
+
+/// Whether a second lookup of the moved directory is still part of the first attempt.
+#[derive(PartialEq, Eq)]
+enum Repeat {
+    /// Not so far: the kernel has kept our answer.
+    Unfounded,
+    /// The kernel was only checking an entry that it had for another file, and has thrown our answer away.
+    Expected,
+    /// The call has gone on, or has had its second lookup.
+    Past,
 }
 
 impl Retries {
-    /// The error for a request on a file that no longer exists. If the walk has led to the same
-    /// one again, then it began there: in a working directory that has been removed.
-    pub fn report_stale(&self, request: &Request) -> Errno {
-        let mut retry = self.prolong(request);
-        (retry.is_walking, retry.risk) = (true, None);
-        let again = retry.stale.replace(request.inode()) == Some(request.inode());
-        if again { Errno::NOENT } else { Errno::STALE }
-    }
-
-    /// Counts the request's thread as retrying for a while from now, however long it has waited.
-    pub fn prolong(&self, request: &Request) -> RefMut<'_, Retry> {
-        let thread = request.header.thread;
-        RefMut::map(self.0.borrow_mut(), |retries| {
-            let retry = retries.entry(thread).or_insert_with(|| {
-                spawn(expire(self.0.clone(), thread));
-                Retry {
-                    stale: None,
-                    is_walking: false,
-                    is_waiting: false,
-                    missed: None,
-                    until: Instant::ZERO,
-                    held: VecDeque::new(),
-                    risk: None,
-                }
-            });
-            retry.until = now() + RETRY_MAX;
-            retry
-        })
-    }
-
-    /// Has the request's thread hold what it finds next, though the request's own file is sound.
-    pub fn ask_again(&self, request: &Request) -> Errno {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            retry.stale = None;
-        }
-        Errno::STALE
+    pub fn is_retrying(&self, request: &Request) -> bool {
+        self.update(request, |_| ()).is_some()
     }
 
     /// Whether the kernel would start the request's call again on `ESTALE`, and not give up.
     pub fn can_start_again(&self, request: &Request) -> bool {
-        self.0
-            .borrow()
-            .get(&request.header.thread)
-            .is_none_or(|retry| !retry.is_walking && retry.risk.is_none())
+        self.update(request, |retry| matches!(retry.stage, Stage::Missed(..) | Stage::Arrived))
+            .unwrap_or(true)
     }
 
-    /// The request has found `name` absent, so its call looks up no other.
-    pub fn missed(&self, request: &Request, name: &Bytes) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            retry.missed = std::mem::take(&mut retry.is_walking).then(|| (request.inode(), name.clone()));
+    /// The error that makes the request's call start again.
+    pub fn send_back(&self, request: &Request) -> Errno {
+        self.begin(request, Stage::Walking { gone: None });
+        Errno::STALE
+    }
+
+    /// The error for a request on a file that no longer exists.
+    pub fn report_gone(&self, request: &Request, is_directory: bool) -> Errno {
+        let gone = Some(request.inode());
+        // If the walk has led to the same file again, then it began there, at a descriptor.
+        let is_again =
+            |retry: &mut Retry| matches!(retry.stage, Stage::Walking { gone: last } if last == gone);
+        // Directories are not held, since that would take busy ones from their holders. But one that has
+        // gone was empty, and was removed during this call or is where it began.
+        if self.update(request, is_again) == Some(true) || is_directory && !self.can_start_again(request) {
+            return Errno::NOENT;
         }
+        self.begin(request, Stage::Walking { gone });
+        Errno::STALE
+    }
+
+    /// Keeps a file that the request has found from vanishing before its call is over.
+    pub fn hold(&self, request: &Request, handle: Handle) {
+        self.update(request, |retry| {
+            if retry.held.len() == HELD_MAX {
+                retry.held.pop_front();
+            }
+            retry.held.push_back(handle);
+        });
+    }
+
+    /// The request has found `name` absent.
+    pub fn missed(&self, request: &Request, name: &Bytes) {
+        self.update(request, |retry| match retry.stage {
+            Stage::Walking { .. } => retry.stage = Stage::Missed(request.inode(), name.clone()),
+            Stage::Missed(..) => retry.stage = Stage::Arrived,
+            Stage::AtRisk(_) | Stage::Arrived => {}
+        });
     }
 
     /// Whether the request, a lookup of `name`, may belong to a retry that has just missed the same name.
     pub fn has_just_missed(&self, request: &Request, name: &Bytes) -> bool {
-        let missed = Some((request.inode(), name.clone()));
-        self.0.borrow().get(&request.header.thread).is_some_and(|retry| retry.missed == missed)
+        let is_same = |retry: &mut Retry| match &retry.stage {
+            Stage::Missed(parent, missed) => *parent == request.inode() && missed == name,
+            _ => false,
+        };
+        self.update(request, is_same) == Some(true)
     }
 
-    /// The request is for the file at the end of its path, so its call looks up no more.
-    pub fn ended_walks(&self, request: &Request) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            retry.is_walking = false;
-        }
+    /// The request is for the file at the end of its path.
+    pub fn reached_end(&self, request: &Request) {
+        self.update(request, |retry| {
+            if let Stage::Walking { .. } = retry.stage {
+                retry.stage = Stage::Arrived;
+            }
+        });
     }
 
     /// Whether the request's system call, made as `invocation`, has a retry to spend on moving `directory`.
@@ -125,85 +156,105 @@ impl Retries {
         &self,
         request: &Request,
         invocation: Option<Invocation>,
-        directory: FileId,
+        directory: Rc<Node>,
         named: Named,
     ) -> bool {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            let Some(risk) = &mut retry.risk else { return false };
-            if risk.invocation == invocation {
-                return std::mem::take(&mut risk.may_repeat);
+        let verdict = self.update(request, |retry| match &mut retry.stage {
+            Stage::AtRisk(risk) if risk.invocation != invocation => None,
+            Stage::AtRisk(risk) => {
+                Some(std::mem::replace(&mut risk.repeat, Repeat::Past) == Repeat::Expected)
             }
-        }
-        self.prolong(request).risk = Some(Risk { invocation, directory, named, may_repeat: true });
-        true
+            _ => Some(false),
+        });
+        verdict.flatten().unwrap_or_else(|| {
+            let risk = Risk { invocation, directory, named, repeat: Repeat::Unfounded };
+            self.begin(request, Stage::AtRisk(Box::new(risk)));
+            true
+        })
     }
 
-    /// The request has found `file`. After any other than the one at risk, the walk has started again.
-    pub fn found(&self, request: &Request, file: FileId) {
-        if let Some(Retry { risk: Some(risk), .. }) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            risk.may_repeat &= risk.directory == file;
+    /// The kernel has thrown away a reply that named `inode`.
+    pub fn forgotten(&self, inode: Inode) {
+        for retry in self.0.by_thread.borrow_mut().values_mut() {
+            if let Stage::AtRisk(risk) = &mut retry.stage
+                && (risk.directory.inode, &risk.repeat) == (inode, &Repeat::Unfounded)
+            {
+                risk.repeat = Repeat::Expected;
+            }
         }
+    }
+
+    /// The request has found `file`. If that is not the directory at risk, its first attempt at that is over.
+    pub fn found(&self, request: &Request, file: FileId) {
+        self.update(request, |retry| match &mut retry.stage {
+            Stage::AtRisk(risk) if risk.directory.file != file => risk.repeat = Repeat::Past,
+            _ => {}
+        });
     }
 
     /// The name that the request's thread was told for `directory`, which it has now reached without starting again.
-    pub fn survived_move(&self, request: &Request, directory: FileId) -> Option<Named> {
-        let (mut retries, thread) = (self.0.borrow_mut(), request.header.thread);
-        retries.get(&thread)?.risk.as_ref().filter(|risk| risk.directory == directory)?;
-        Some(retries.remove(&thread)?.risk?.named)
-    }
-
-    pub fn is_retrying(&self, request: &Request) -> bool {
-        self.0.borrow().contains_key(&request.header.thread)
-    }
-
-    pub fn hold(&self, request: &Request, handle: Handle) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            if retry.held.len() == HELD_MAX {
-                retry.held.pop_front();
-            }
-            retry.held.push_back(handle);
-        }
+    pub fn survived_move(&self, request: &Request, directory: &Node) -> Option<Named> {
+        let named = self.update(request, |retry| match &retry.stage {
+            Stage::AtRisk(risk) if risk.directory.inode == directory.inode => Some(risk.named.clone()),
+            _ => None,
+        });
+        named.flatten().inspect(|_| self.end(request))
     }
 
     pub fn arrived(&self, request: &Request) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread) {
-            retry.is_waiting = true;
-        }
+        self.update(request, |retry| retry.has_request = true);
     }
 
     /// If the request is the last of its system call, the thread's next has a retry of its own.
     pub fn answered(&self, request: &Request, is_sent_back: bool) {
-        if let Some(retry) = self.0.borrow_mut().get_mut(&request.header.thread)
-            && std::mem::take(&mut retry.is_waiting)
-        {
-            retry.until = (retry.until + request.arrived.elapsed()).min(now() + RETRY_MAX);
-        }
         use Opcode::*;
         let opcode = Opcode::from_number(request.header.opcode);
-        if !is_sent_back
-            && matches!(
-                opcode,
-                Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
-            )
-        {
-            self.0.borrow_mut().remove(&request.header.thread);
+        match opcode {
+            Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
+                if !is_sent_back =>
+            {
+                self.end(request)
+            }
+            _ => _ = self.update(request, |retry| retry.has_request = false),
         }
     }
 
     pub fn clear(&self) {
-        self.0.take();
+        self.0.by_thread.take();
+    }
+
+    fn update<T>(&self, request: &Request, change: impl FnOnce(&mut Retry) -> T) -> Option<T> {
+        self.0.by_thread.borrow_mut().get_mut(&request.header.thread).map(change)
+    }
+
+    fn begin(&self, request: &Request, stage: Stage) {
+        let held = self.update(request, |retry| std::mem::take(&mut retry.held)).unwrap_or_default();
+        let retry = Retry { stage, held, has_request: true, idle_looks: 0 };
+        self.0.by_thread.borrow_mut().insert(request.header.thread, retry);
+        if !self.0.is_being_swept.replace(true) {
+            spawn(self.0.clone().sweep());
+        }
+    }
+
+    fn end(&self, request: &Request) {
+        self.0.by_thread.borrow_mut().remove(&request.header.thread);
     }
 }
 
-async fn expire(retries: Rc<RefCell<FxHashMap<u32, Retry>>>, thread: u32) {
-    let until = || {
-        retries
-            .borrow()
-            .get(&thread)
-            .map(|retry| if retry.is_waiting { now() + RETRY_MAX } else { retry.until })
-    };
-    while let Some(until) = until().filter(|&until| until > now()) {
-        sleep_until(until).await;
+impl Records {
+    /// Ends the records of calls whose end we have not seen. Runs only while there are any.
+    async fn sweep(self: Rc<Self>) {
+        while !self.by_thread.borrow().is_empty() {
+            sleep(LOOK_INTERVAL).await;
+            let threads: Vec<u32> = self.by_thread.borrow().keys().copied().collect();
+            for thread in threads {
+                let is_blocked = waits_for_lock(thread).await;
+                if let Some(retry) = self.by_thread.borrow_mut().get_mut(&thread) {
+                    retry.idle_looks += u32::from(!is_blocked && !retry.has_request);
+                }
+            }
+            self.by_thread.borrow_mut().retain(|_, retry| retry.idle_looks < IDLE_LOOKS_MAX);
+        }
+        self.is_being_swept.set(false);
     }
-    retries.borrow_mut().remove(&thread);
 }

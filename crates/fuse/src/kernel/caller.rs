@@ -27,6 +27,7 @@ pub enum Call {
     /// One with `RENAME_NOREPLACE`.
     RenameToVacant,
     Remove,
+    Link,
     /// Any other that may lock a directory to change a name. Like those above, it starts again once on `ESTALE`.
     OpenOrMake,
     /// One that walks a path, locks no directory on the way, and does not return attributes.
@@ -42,7 +43,7 @@ impl Call {
     }
 
     pub fn may_lock_a_directory(self) -> bool {
-        self.takes_a_name_away() || self == Self::OpenOrMake
+        self.takes_a_name_away() || matches!(self, Self::Link | Self::OpenOrMake)
     }
 
     pub fn of(invocation: Option<Invocation>) -> Self {
@@ -53,11 +54,11 @@ impl Call {
             #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
             libc::SYS_renameat => Self::Rename,
             libc::SYS_unlinkat => Self::Remove,
+            libc::SYS_linkat => Self::Link,
             libc::SYS_openat
             | libc::SYS_openat2
             | libc::SYS_mkdirat
             | libc::SYS_mknodat
-            | libc::SYS_linkat
             | libc::SYS_symlinkat => Self::OpenOrMake,
             libc::SYS_fchmodat
             | libc::SYS_fchownat
@@ -73,12 +74,10 @@ impl Call {
             _ => match number {
                 libc::SYS_rename => Self::Rename,
                 libc::SYS_unlink | libc::SYS_rmdir => Self::Remove,
-                libc::SYS_open
-                | libc::SYS_creat
-                | libc::SYS_mkdir
-                | libc::SYS_mknod
-                | libc::SYS_link
-                | libc::SYS_symlink => Self::OpenOrMake,
+                libc::SYS_link => Self::Link,
+                libc::SYS_open | libc::SYS_creat | libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink => {
+                    Self::OpenOrMake
+                }
                 libc::SYS_chmod
                 | libc::SYS_chown
                 | libc::SYS_lchown
@@ -192,19 +191,41 @@ impl Callers {
     }
 }
 
-/// Waits until `thread`, which has been sent a reply, has run since; or else until `deadline`.
-pub async fn has_run(thread: u32, deadline: Instant) {
-    // The processor time that it has used, if it wants more.
-    let ticks_if_runnable = move || {
+/// What the scheduler knows of a thread.
+#[derive(PartialEq, Eq)]
+enum State {
+    /// It wants a processor, and has had so many ticks on one.
+    Runnable(u64),
+    /// It sleeps and takes no signals, as when it waits for one of the kernel's locks.
+    Blocked,
+    Other,
+}
+
+async fn state(thread: u32) -> State {
+    let read = move || {
         let stat = std::fs::read_to_string(format!("/proc/{thread}/stat")).ok()?;
         let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        (fields[0] == "R").then_some(fields.get(11..13)?.join(" "))
+        let ticks = fields.get(11..13)?.iter().map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+        match fields[0] {
+            "R" => Some(State::Runnable(ticks)),
+            "D" => Some(State::Blocked),
+            _ => None,
+        }
     };
     // Not on this thread: it is not waiting for us, so it may be anywhere in `execve`.
-    let look = async || tokio::task::spawn_blocking(ticks_if_runnable).await.ok().flatten();
+    tokio::task::spawn_blocking(read).await.ok().flatten().unwrap_or(State::Other)
+}
+
+/// Whether `thread` may be waiting for a lock in the kernel, such as a directory's.
+pub async fn waits_for_lock(thread: u32) -> bool {
+    state(thread).await == State::Blocked
+}
+
+/// Waits until `thread`, which has been sent a reply, has run since; or else until `deadline`.
+pub async fn has_run(thread: u32, deadline: Instant) {
     let watch = async {
-        let Some(first) = look().await else { return };
-        while look().await.is_some_and(|ticks| ticks == first) {
+        let first = state(thread).await;
+        while matches!(first, State::Runnable(_)) && state(thread).await == first {
             sleep(POLL).await;
         }
     };

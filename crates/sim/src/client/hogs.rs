@@ -90,7 +90,7 @@ impl Client {
             }
             self.fs.setattr(files[0].file(), SetAttr { size: Some(0), ..SetAttr::default() }).await?;
             self.fs.write(&files[0], WriteAt::Offset(8192), b"x", false).await?;
-            self.fs.unlink(yard, format!("{name}b").as_bytes()).await
+            self.fs.unlink(yard, format!("{name}b").as_bytes()).await.map(drop)
         };
         unless_full(self.call("shred", shred).await?.1)
     }
@@ -108,7 +108,7 @@ impl Client {
     async fn unlink_hog(&self, hog: &Hog) -> Option<()> {
         let unlink = self.fs.unlink(self.farm.layout().yard, hog.name.as_bytes());
         match self.call(("unlink", &hog.name), unlink).await?.1 {
-            Ok(()) | Err(Error::NotFound) => {}
+            Ok(_) | Err(Error::NotFound) => {}
             Err(error) => panic!("deleting must always work, and {} gave: {error}", hog.name),
         }
         self.sync().await?;

@@ -1,0 +1,102 @@
+//! The kernel counts a file's links down by itself, and refuses to link to a file that it has counted to zero.
+//! Another node must not be able to make it miscount.
+
+mod common;
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::thread;
+
+use common::{Farm, wait_until};
+use rustix::fs::inotify;
+
+/// What node 1 knows of a file that is called `kept` and `doomed`: a script, run with `$0` as the other node's side.
+const PASTS: [&str; 5] = [
+    "touch $0/kept; ln $0/kept $0/doomed",
+    "touch $1/kept; ln $0/kept $0/doomed",
+    "touch $1/doomed; ln $0/doomed $0/kept",
+    // It has seen both names, but last heard of one link.
+    "touch $0/kept; ln $0/kept $0/doomed; stat $1/kept $1/doomed; \
+     rm $0/doomed; stat $1/kept; ln $0/kept $0/doomed",
+    "touch $0/kept; ln $0/kept $0/doomed; stat $1/doomed $1/kept; \
+     rm $0/doomed; stat $1/kept; ln $0/kept $0/doomed",
+];
+
+/// Makes a directory for each name, so that one call does not lock out another, and plays `past` there.
+fn set_up(farm: &Farm, case: &str, past: &str) {
+    farm.shell(&format!("mkdir -p 0/{case}/a 0/{case}/b 0/{case}/c"));
+    let past = past.replace("/kept", "/a/kept").replace("/doomed", "/b/doomed");
+    farm.shell(&format!("bash -ec '{past}' 0/{case} 1/{case}"));
+}
+
+#[test]
+fn a_file_can_be_linked_to_after_another_of_its_names_was_removed() {
+    let farm = Farm::new(2);
+    for (number, past) in PASTS.iter().enumerate() {
+        let case = number.to_string();
+        set_up(&farm, &case, past);
+        let path = |name| farm.path(1, format!("{case}/{name}"));
+        fs::remove_file(path("b/doomed")).unwrap();
+        let linked = fs::hard_link(path("a/kept"), path("c/new")).map_err(|error| error.kind());
+        assert_eq!(linked, Ok(()), "after `{past}`");
+        assert_eq!(fs::metadata(path("a/kept")).unwrap().nlink(), 2);
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_file_can_be_linked_to_while_another_of_its_names_is_being_removed() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    for (number, past) in PASTS.iter().enumerate() {
+        let case = number.to_string();
+        set_up(&farm, &case, past);
+        let path = &|name| farm.path(1, format!("{case}/{name}"));
+        let unlinks = node.counter("/fuse/calls/unlink");
+        node.set_failpoints("fuse.remove.begin hold");
+        let linked = thread::scope(|scope| {
+            scope.spawn(|| fs::remove_file(path("b/doomed")).unwrap());
+            wait_until("the unlink to arrive", || node.counter("/fuse/calls/unlink") > unlinks);
+
+            let (sender, thread) = std::sync::mpsc::channel();
+            let link = scope.spawn(move || {
+                sender.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+                fs::hard_link(path("a/kept"), path("c/new")).map_err(|error| error.kind())
+            });
+            let thread = thread.recv().unwrap();
+            wait_until("the link to end or wait", || link.is_finished() || common::waits_for_lock(thread));
+            // The kernel hears of one link, and has yet to take off the one that is being removed.
+            let count = format!("rm 0/{case}/b/doomed; stat 1/{case}/a/kept");
+            farm.shell(&format!("{count}; ln 0/{case}/a/kept 0/{case}/b/doomed"));
+            node.set_failpoints("");
+            link.join().unwrap()
+        });
+        assert_eq!(linked, Ok(()), "after `{past}`");
+        assert_eq!(fs::metadata(path("a/kept")).unwrap().nlink(), 2);
+    }
+    farm.finish();
+}
+
+#[test]
+fn an_open_file_follows_its_links_and_is_seen_to_lose_the_last() {
+    let farm = Farm::new(1);
+    let path = |name| farm.path(0, name);
+    let file = File::create(path("first")).unwrap();
+    let links = || file.metadata().unwrap().nlink();
+    for (step, due) in [("ln first second", 2), ("ln first third", 3), ("rm third", 2)] {
+        farm.shell(&format!("cd 0; {step}"));
+        assert_eq!(links(), due, "after `{step}`");
+    }
+    assert!(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap().ends_with("first"));
+    fs::remove_file(path("first")).unwrap();
+    assert_eq!(links(), 1);
+
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, path("second"), inotify::WatchFlags::ATTRIB).unwrap();
+    fs::remove_file(path("second")).unwrap();
+    assert_eq!(links(), 0);
+    assert!(rustix::io::read(&watcher, &mut [0; 256]).is_ok(), "the watcher heard nothing");
+    drop((file, watcher));
+    farm.finish();
+}

@@ -1,0 +1,94 @@
+//! The kernel starts a call again after `ESTALE`, but only once. No race may send a call back twice.
+
+mod common;
+
+use std::fs::{self, File};
+use std::thread;
+use std::time::Duration;
+
+use common::{Farm, wait_until};
+use rustix::fs::{AtFlags, statat};
+
+/// Longer than a node remembers a thread that it does not hear from.
+const LONG_WAIT: Duration = Duration::from_secs(4);
+
+/// Node 0 moves `old/dir` to `new/dir`. `walk` then runs while node 1 cannot move its own entry, and is given `new`.
+fn with_immovable_entry<T>(farm: &Farm, walk: impl FnOnce(&File) -> T) -> T {
+    farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file 1/old/other");
+    let [_pin, new] = ["old/dir", "new"].map(|path| File::open(farm.path(1, path)).unwrap());
+    fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
+    farm.node(1).set_failpoints("fuse.remove.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::remove_file(farm.path(1, "old/other")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.remove.begin");
+        let outcome = walk(&new);
+        farm.node(1).set_failpoints("");
+        outcome
+    })
+}
+
+#[test]
+fn a_path_may_begin_with_a_moved_directory() {
+    let farm = Farm::new(2);
+    let found = with_immovable_entry(&farm, |new| statat(new, "dir/file", AtFlags::empty()).map(drop));
+    assert_eq!(found, Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_call_that_has_started_again_may_wait_in_the_kernel_for_as_long_as_it_must() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    let found = with_immovable_entry(&farm, |new| {
+        node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold\nfuse.lookup.begin hold");
+        thread::scope(|scope| {
+            let walk = scope.spawn(|| statat(new, "dir/file", AtFlags::empty()).map(drop));
+            node.wait_for_failpoint("fuse.lookup.begin");
+            // This gets the directory's lock between the walk's two attempts.
+            let (sender, maker) = std::sync::mpsc::channel();
+            scope.spawn(move || {
+                sender.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+                rustix::fs::mkdirat(new, "slow", 0o755.into()).unwrap();
+            });
+            let maker = maker.recv().unwrap();
+            wait_until("the mkdir to queue", || common::waits_for_lock(maker));
+            node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold");
+            node.wait_for_failpoint("fuse.make.begin");
+            thread::sleep(LONG_WAIT);
+            assert!(!walk.is_finished());
+            node.set_failpoints("fuse.remove.begin hold");
+            walk.join().unwrap()
+        })
+    });
+    assert_eq!(found, Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell("mkdir 0/dir");
+    let holds = |step| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
+    let remove = || {
+        let place = rustix::fs::open(farm.path(0, "dir"), rustix::fs::OFlags::PATH, 0.into()).unwrap();
+        fs::remove_dir(farm.path(0, "dir")).unwrap();
+        wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
+    };
+    let opened = thread::scope(|scope| {
+        node.set_failpoints("fuse.opendir.begin hold");
+        let open = scope.spawn(|| File::open(farm.path(1, "dir")).map(drop).map_err(|error| error.kind()));
+        wait_until("the first attempt", || holds("opendir") == 1);
+        remove();
+        farm.shell("mkdir 0/dir");
+        node.set_failpoints("fuse.lookup.begin hold");
+        wait_until("the second attempt to begin", || holds("lookup") == 1);
+        node.set_failpoints("fuse.opendir.begin hold");
+        wait_until("the second attempt", || holds("opendir") == 2);
+        remove();
+        node.set_failpoints("");
+        open.join().unwrap()
+    });
+    assert_eq!(opened, Err(std::io::ErrorKind::NotFound));
+    farm.finish();
+}
