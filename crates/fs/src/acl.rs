@@ -8,13 +8,15 @@ use allmend_format::inode::FileKind;
 use crate::txn::Edit;
 use crate::{Error, Result};
 
+/// The extended attribute that holds a file's own ACL.
 pub const ACCESS: &[u8] = b"system.posix_acl_access";
+/// The extended attribute that holds the ACL which a directory hands down.
 pub const DEFAULT: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();
 const ENTRY_BYTES: usize = 8;
 
-/// Keeps a new directory, which gets two copies, within one transaction.
+/// The largest ACL. A new directory gets two copies of its parent's, and both must fit one transaction.
 const BYTES_MAX: usize = 8192;
 
 const OWNER: u8 = 0x01;
@@ -22,10 +24,10 @@ const GROUP: u8 = 0x04;
 const MASK: u8 = 0x10;
 const OTHERS: u8 = 0x20;
 
-/// An ACL that has the entries that the mode mirrors.
+/// An ACL that is known to have the three entries which the mode mirrors.
 pub struct Acl {
     bytes: Vec<u8>,
-    /// Where the permissions of the owner, the group class and the others are, in the mode's order.
+    /// Where in `bytes` the permissions of the owner, the group class and the others lie, in that order.
     classes: [usize; 3],
 }
 
@@ -79,7 +81,7 @@ impl Edit<'_> {
         self.insert_xattr(DEFAULT, &Acl::parse(bytes)?.bytes).await
     }
 
-    /// After a change of the permissions.
+    /// Brings the access ACL, if there is one, into line with permissions that have just changed.
     pub async fn fit_acl_to_mode(&mut self) -> Result<()> {
         let Some(bytes) = self.tree.xattr(ACCESS).await? else { return Ok(()) };
         let mut acl = Acl::parse(&bytes)?;

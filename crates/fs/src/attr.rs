@@ -11,6 +11,7 @@ use crate::names::{Consulted, Question};
 use crate::txn::Edit;
 use crate::{Attr, Fs, Result, SetAttr, peers};
 
+/// Asks a directory's holder for the directory's attributes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stat;
 
@@ -43,12 +44,15 @@ impl Fs {
                 Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => fleeting_attr(file, fields),
                 _ => break Box::pin(self.shared(file)).await?,
             };
+            // A holder's answer counts only if the access lock has been here since before the question. If
+            // it has not, take that lock and ask again.
             if self.accesses.heard(access, attr) {
                 return Ok((attr, None));
             }
             drop(access_guard);
             access_guard = Some(Box::pin(self.shared_access(file)).await?);
         };
+        // What another node had changed here must be durable before it is shown.
         if !self.journal.is_durable(locked.tenure.last_swap.get()) {
             let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
             drop(locked);

@@ -9,13 +9,15 @@ use tokio::sync::Mutex;
 
 use crate::{VolumeError, read_superblock};
 
-/// Reads as the newest superblock. The few older ones are kept, so a reference can be held across a wait.
+/// Dereferences to the newest superblock. The few older ones are kept, so that a reference to one can be
+/// held across a wait.
 pub(crate) struct Geometry {
     first: Version,
     /// Held from reading a superblock until it is known, so that a slow read cannot bring an old one back.
     learning: Mutex<()>,
 }
 
+/// A superblock, and the one that replaced it.
 struct Version {
     superblock: Superblock,
     next: OnceCell<Box<Version>>,
@@ -58,7 +60,10 @@ impl Deref for Geometry {
     }
 }
 
-/// Reads a superblock that the disk can no longer lose: one that is being written is readable before that.
+/// Reads a superblock that the disk can no longer lose.
+///
+/// A write can be read before it is durable, so the read is followed by a flush. If the session changed in
+/// between, the disk may have restarted and lost the write, and the read is repeated.
 pub(crate) async fn read_durable(disk: &Disk) -> Result<Superblock, VolumeError> {
     loop {
         let session = disk.session();

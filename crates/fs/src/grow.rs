@@ -5,8 +5,9 @@
 //! once every member has read the first. A node that joins reads the superblock after it has entered
 //! the view, so it either is among those told or sees the first write by itself.
 //!
-//! Each write leaves a sound volume, and growing again finishes what a crash cut short. The lock is
-//! withheld until a grower that seems dead is fenced, so it cannot blank a header that is in use.
+//! Each write leaves a sound volume, and growing again finishes what a crash cut short. If the growing node
+//! seems dead, its lock is withheld until it has been fenced. So it cannot wake up and blank the header of
+//! a group that has since come into use.
 
 use allmend_cluster::{SlotState, Visit};
 use allmend_env::{failpoint, timeout};
@@ -21,6 +22,7 @@ use crate::mkfs::{format_tables, write_superblock};
 use crate::peers::{GROW, GROWN, encode};
 use crate::{Error, Fs, Lock, VolumeError, read_superblock};
 
+/// How long to try to reach one node before turning to the next.
 const CONNECT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// What a node tells the visitor that had it grow the volume.
@@ -42,6 +44,7 @@ impl Fs {
         }
     }
 
+    /// Does the growing, under the lock that keeps other growers out.
     async fn grow_alone(&self, slots: Option<u16>) -> Result<(), VolumeError> {
         let _guard = self.locks.lock(Lock::Growth.key(), Mode::Exclusive).await.map_err(Error::from)?;
         self.superblock.refresh(&self.disk).await?;
@@ -75,6 +78,7 @@ impl Fs {
         join_all(told).await.into_iter().collect()
     }
 
+    /// Follows a growth that another node makes, and makes one when `allmend grow` asks.
     pub(crate) fn serve_growth(&self) {
         self.serve(GROWN, async |fs, _, (): ()| {
             failpoint("fs.grow.before_learning").await;

@@ -91,6 +91,7 @@ impl Fs {
         failpoint("fs.handoff.after_release").await;
     }
 
+    /// Forgets `inode`, here and in the kernel.
     async fn evict(&self, inode: &Inode) {
         inode.evicted.set(true);
         self.inodes.borrow_mut().remove(&inode.id);
@@ -99,19 +100,20 @@ impl Fs {
         }
     }
 
-    /// Has the kernel forget a directory that has changed without its asking.
+    /// Has the kernel forget a directory that this node has changed on behalf of another.
     pub(crate) async fn recall_directory(&self, dir: &Exclusive) {
         if let Some(kernel) = self.kernel_cache().filter(|_| dir.is_cached_above.take()) {
             kernel.recall(dir.id).await;
         }
     }
 
-    /// What goes along with a file's lock, to spare the next holder its reads.
+    /// The value that goes along with a file's lock, to spare the next holder its reads: the length of the
+    /// directory's trail, the trail, the inode, and the tree nodes that changed last.
     fn pack(&self, inode: &Inode) -> Bytes {
         let trail = self.trail(inode.block());
         let mut value = [&[trail.len() as u8], trail.as_bytes()].concat();
-        narrow(&inode.block(), &mut value);
-        inode.recent_nodes.borrow().iter().for_each(|node| narrow(node, &mut value));
+        append_without_gap(&inode.block(), &mut value);
+        inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, &mut value));
         value.shrink_to_fit();
         value.into()
     }
@@ -122,7 +124,7 @@ impl Fs {
         let (trail, mut value) = <[FileId]>::ref_from_prefix_with_elems(value, usize::from(*steps)).ok()?;
         let mut image = [0; BLOCK_BYTES];
         let mut blocks = std::iter::from_fn(|| {
-            value = widen(value, &mut image)?;
+            value = read_with_gap(value, &mut image)?;
             Some(Block::verify_anywhere(&image, self.superblock.volume))
         });
         let inode = blocks.next()?.ok().filter(|block| block.is(BlockKind::Inode, file))?;
@@ -139,15 +141,15 @@ impl Fs {
 }
 
 /// Appends `block` without the gap in the middle of its node, which is most of most inodes.
-fn narrow(block: &Block, value: &mut Vec<u8>) {
+fn append_without_gap(block: &Block, value: &mut Vec<u8>) {
     let (sealed, gap) = (block.sealed(), block.node_gap());
     [gap.start, gap.end].into_iter().for_each(|at| value.extend((at as u16).to_le_bytes()));
     value.extend_from_slice(&sealed[..gap.start]);
     value.extend_from_slice(&sealed[gap.end..]);
 }
 
-/// Undoes [`narrow`], and returns what follows.
-fn widen<'a>(value: &'a [u8], image: &mut [u8; BLOCK_BYTES]) -> Option<&'a [u8]> {
+/// Undoes [`append_without_gap`] into `image`, and returns the rest of `value`.
+fn read_with_gap<'a>(value: &'a [u8], image: &mut [u8; BLOCK_BYTES]) -> Option<&'a [u8]> {
     let ([a, b, c, d], value) = value.split_first_chunk()?;
     let [start, end] = [[*a, *b], [*c, *d]].map(|at| usize::from(u16::from_le_bytes(at)));
     image.get_mut(start..end)?.fill(0);

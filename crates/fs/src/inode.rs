@@ -32,7 +32,8 @@ pub(crate) struct Inode {
     pub buffer: RefCell<Option<Box<Buffer>>>,
     /// Set while a buffer that was taken off the file is being written back.
     pub writing_back: Cell<bool>,
-    /// Keeps readers of a buffer apart from a handoff, which lets them in while it writes the buffer back.
+    /// Keeps readers out of the buffer while a handoff writes it back. The lock cache cannot, since it
+    /// admits readers during the handoff of an exclusive lock.
     buffer_gate: OnceCell<Arc<RwLock<()>>>,
     /// The tree nodes changed last, which the next holder is likely to want.
     pub recent_nodes: RefCell<Vec<Block>>,
@@ -43,15 +44,16 @@ pub(crate) struct Inode {
     pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
     contended_until: Instant,
-    /// Set when an answer is given that may be repeated, and cleared when the kernel has forgotten those.
+    /// Set when the kernel is given an answer that it may cache, and cleared when it has been recalled.
     pub is_cached_above: Cell<bool>,
     /// For a directory: what this node has done as its holder.
     pub tenure: Tenure,
-    /// A name that this node gave it in a hot directory. Nobody can take that away without the file's lock.
+    /// The directory and the name under which this node put the file in a hot directory. Nobody can take
+    /// the name away without the file's lock, so it can be looked up without asking the directory's holder.
     pub given_name: RefCell<Option<(FileId, Box<[u8]>)>>,
     /// Set while no other node has had its lock.
     pub is_private: Cell<bool>,
-    /// Set once it is known to have no file capabilities, for a write to remove.
+    /// Set once the file is known to have no capabilities, so that a write need not look for any to remove.
     pub lacks_capabilities: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
@@ -112,15 +114,18 @@ impl Inode {
         self.buffer_gate.get_or_init(Arc::default).clone()
     }
 
-    /// By the wall clock, which may differ from the one that stamped the change. Good for guesses only.
+    /// How long ago the file last changed. This node's wall clock may differ from the one that stamped the
+    /// change, so it is good only for guesses.
     pub fn unchanged_for(&self) -> Duration {
         age(self.fields().changed)
     }
 
+    /// Whether this node gave the file `name` in the hot directory `dir`.
     pub fn is_named(&self, dir: FileId, name: &[u8]) -> bool {
         self.given_name.borrow().as_ref().is_some_and(|given| given.0 == dir && *given.1 == *name)
     }
 
+    /// Whether it is not yet known if one of the file's names exists (see `names::swap`).
     pub fn is_in_doubt(&self) -> bool {
         self.block.borrow().inode().has(Flag::InDoubt)
     }
@@ -202,6 +207,7 @@ impl Deref for Exclusive {
 }
 
 impl Fs {
+    /// Locks `file` for reading. If a name of its is in doubt, that is settled first.
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
         loop {
             let locked =
@@ -214,6 +220,7 @@ impl Fs {
         }
     }
 
+    /// Loads `file` for a reader that has its lock already. A name of its may be in doubt.
     pub(crate) async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
         let mut locked = self.load(file, guard).await?;
         if locked.has_unwritten() {
@@ -233,6 +240,7 @@ impl Fs {
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }
 
+    /// Locks `file` for changing. If a name of its is in doubt, that is settled first.
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
         self.load_settled(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
     }
@@ -244,13 +252,14 @@ impl Fs {
         Ok(locked)
     }
 
-    /// The file may have a name in doubt, which the caller must see settled before it relies on the links.
+    /// Like [`Fs::load_settled`], but a name may be left in doubt. The caller must see that settled before
+    /// it relies on the file's links.
     pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
         self.load(file, guard).await.map(Exclusive)
     }
 
-    /// For the sweep, which alone may see a file that is half deleted.
+    /// Like [`Fs::load_exclusive`], but also loads a file that is half deleted. Only the sweep may see one.
     pub(crate) async fn load_orphan(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
         self.find_inode(file, guard).await.map(Exclusive)
@@ -295,8 +304,10 @@ impl Fs {
         Ok(Shared::new(inode, guard))
     }
 
-    /// An id outlives its file, whose block may hold anything by now. So a block that is not this
-    /// file's inode is called corrupt only when the file is known to exist.
+    /// Reads the inode of `file` from the disk.
+    ///
+    /// An id outlives its file, whose block may hold anything by now. So a block that is not this file's
+    /// inode is called corrupt only when the file is known to exist. Otherwise the id is stale.
     async fn read_inode(&self, file: FileId) -> Result<Block> {
         match self.probe_block(file.block(), BlockKind::Inode, file.into()).await? {
             Ok(block) => Ok(block),
@@ -330,6 +341,7 @@ impl Fs {
         self.cluster.lease_end()
     }
 
+    /// The attributes of `inode`, with buffered writes counted in.
     pub(crate) fn attr(&self, inode: &Inode) -> Attr {
         let mut attr = Attr {
             contended: inode.contended_until != Instant::ZERO && env::now() < inode.contended_until,
@@ -344,7 +356,7 @@ impl Fs {
     }
 }
 
-/// The attributes that `fields` give, to be used once.
+/// The attributes that `fields` give, marked as not to be cached.
 pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
     let (size, blocks) = match (fields.kind(), fields.size.get(), fields.blocks.get()) {
         (FileKind::Directory, _, blocks) => {

@@ -17,13 +17,13 @@ use allmend_locks::Key;
 pub enum Lock {
     /// Every directory's parent: held to move a directory from one parent to another.
     Moves,
-    /// What other nodes remember of the permissions of the directory with this inode.
+    /// The right to remember the permissions of the directory with this inode (see `names::access`).
     Access(BlockAddr),
     /// A file's inode, tree and data.
     File(FileId),
     /// A slot's ledger. A mounted node holds its own throughout.
     Ledger(Slot),
-    /// The turn to call in everybody's spare space.
+    /// The turn to lead a round that calls in every node's spare space (see `space::call_in`).
     Shortage,
     /// A group's header and bitmaps.
     Group(GroupId),

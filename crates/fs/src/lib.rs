@@ -65,7 +65,9 @@ pub struct Fs {
     kernel: RefCell<Option<Rc<dyn KernelCache>>>,
     life: mount::Life,
 
+    /// The files whose locks are here, and that have been used since.
     inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
+    /// The cache of B+tree nodes.
     nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
@@ -75,7 +77,7 @@ pub struct Fs {
     accesses: names::Accesses,
     walks: names::Walks,
     advisory: advisory::Advisory,
-    /// For the ids of the next directory and of the next other file.
+    /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
 
     ledger: RefCell<space::Ledger>,
@@ -107,6 +109,7 @@ impl Fs {
         self.kernel.replace(Some(kernel));
     }
 
+    /// An owning reference, for a task that outlives the call which starts it.
     fn strong(&self) -> Rc<Self> {
         self.this.upgrade().expect("a call is running on it")
     }

@@ -41,7 +41,9 @@ impl Default for Config {
 /// What an unmount has to end.
 #[derive(Default)]
 pub(crate) struct Life {
+    /// The background tasks.
     tasks: RefCell<Vec<Task<()>>>,
+    /// The lock on this node's own ledger, which it holds while it is mounted.
     ledger_guard: RefCell<Option<Guard>>,
     /// Read-locked by background work while it runs.
     turns: RwLock<()>,
@@ -66,7 +68,8 @@ impl Fs {
         let started = tokio::select! {
             biased;
             started = fs.start() => started,
-            // The dead node's locks are not coming back, and to wait for them would keep `fsck` out as well.
+            // A dead node's journal cannot be replayed, so its locks will never come back. To wait for them
+            // would also keep out `fsck`, which could repair the journal.
             error = fs.cluster.recovery_stuck() => {
                 fs.cluster.stop(&error);
                 return Err(error.into());
@@ -124,6 +127,7 @@ impl Fs {
         }
     }
 
+    /// Reads this slot's ledger, and starts to answer other nodes and to work in the background.
     async fn start(self: &Rc<Self>) -> Result<()> {
         self.serve_growth();
         self.serve_totals();
@@ -162,6 +166,7 @@ impl Fs {
         }
     }
 
+    /// Gives up the locks, empties the journal and frees the slot.
     async fn leave(&self) -> Result<()> {
         self.life.ledger_guard.take();
         self.kernel.take();
@@ -184,7 +189,7 @@ impl Fs {
     }
 }
 
-/// Step three of a recovery, for the cluster to call.
+/// The step of a recovery that replays a dead node's journal. The cluster calls it once the node is fenced.
 fn replayer(disk: Disk) -> Replay {
     Rc::new(move |fenced| {
         let disk = disk.clone();

@@ -1,4 +1,5 @@
-//! The questions that one node's file system asks another's.
+//! The questions that one node's file system asks another's. Each kind has a channel of its own, and the
+//! comment on a channel is its question in words.
 
 use std::rc::Rc;
 

@@ -21,6 +21,8 @@ const RECENT_NODES: usize = 4;
 
 /// What one more change to a tree may add to a transaction: two splits a level, and ledger pages.
 const STEP_BLOCKS_MAX: usize = 48;
+/// How many extents an edit may take and free before it counts as full.
+const EXTENTS_MAX: usize = 128;
 
 /// What becomes of a file when an edit commits.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,13 +44,16 @@ pub(crate) struct Edit<'a> {
     pub fate: Fate,
     /// `None` for a file that this edit creates.
     locked: Option<&'a Exclusive>,
+    /// The blocks that the file gains.
     claims: Vec<Claim>,
     created_nodes: Vec<BlockAddr>,
     freed_nodes: Vec<BlockAddr>,
+    /// The blocks that the file loses, those of `freed_nodes` included.
     freed: Vec<Extent>,
 }
 
 impl<'a> Edit<'a> {
+    /// Starts to change the file that is `locked`. Any blocks that it needs come from `space`.
     pub fn new(fs: &'a Fs, locked: &'a Exclusive, space: &'a Reservation) -> Self {
         Self::of_block(fs, locked.block(), Some(locked), space)
     }
@@ -136,7 +141,8 @@ impl<'a> Edit<'a> {
     pub fn is_full(&self) -> bool {
         let extents = self.claims.len() + self.freed.len();
         let ledger_pages = (3 * extents).min(self.tree.fs.ledger.borrow().pages() + 1);
-        extents >= 128 || self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
+        extents >= EXTENTS_MAX
+            || self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
     }
 
     fn add_blocks(&mut self, blocks: i64) {
@@ -144,7 +150,8 @@ impl<'a> Edit<'a> {
         fields.blocks = fields.blocks.get().saturating_add_signed(blocks).into();
     }
 
-    /// A damaged tree could free what is free already, and two files would then get it.
+    /// Fails if the edit frees a block twice, or one that is free already. A damaged tree could lead to
+    /// that, and two files would then get the block.
     fn check_frees(&mut self) -> Result<()> {
         self.freed.sort_unstable();
         let ledger = self.tree.fs.ledger.borrow();
@@ -162,7 +169,8 @@ impl<'a> Edit<'a> {
 }
 
 impl Fs {
-    /// Makes `edits` happen, as one. They are durable once the journal is, up to what this returns.
+    /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
+    /// that this returns.
     pub(crate) async fn commit<'a, E>(&self, mut edits: E) -> Result<Lsn>
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
@@ -179,7 +187,8 @@ impl Fs {
         Ok(lsn)
     }
 
-    /// Returns the file's inode, unless it was deleted.
+    /// Applies `edit` to the ledger and the caches, and adds its blocks to `changes`. Returns the file's
+    /// inode, unless the file was deleted.
     fn apply(&self, edit: Edit<'_>, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
         let file = edit.file();
         let Tree { root, changed, .. } = edit.tree;

@@ -49,6 +49,7 @@ pub struct Attr {
     pub contended: bool,
     /// Whether only the kind, the permissions, the owner and the group are sure to be current.
     pub is_outline: bool,
+    /// How long these attributes may be cached.
     pub valid_until: Instant,
 }
 
@@ -61,7 +62,7 @@ pub struct Entry {
     pub kind: FileKind,
     /// Missing only from a lookup, when the file's lock is slow to come: the directory does not wait.
     pub attr: Option<Attr>,
-    /// For the name. The attributes have their own.
+    /// How long the name may be cached. The attributes have a limit of their own.
     pub valid_until: Instant,
 }
 

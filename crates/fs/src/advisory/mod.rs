@@ -29,7 +29,8 @@ use self::table::{Origin, Table, Ticket};
 use crate::peers::{OBSTACLE, OBSTACLE_GONE};
 use crate::{Error, Fs, Handle, Lock, Result};
 
-/// How long a node watches a lock for another, whose caller may have given up. Then it is asked again.
+/// How long a node waits for a lock to clear on behalf of another node. The caller there may have given up,
+/// so the node answers after this long, and is asked again if the lock is still wanted.
 const WATCH_MAX: Duration = Duration::from_secs(5);
 
 /// The files on which this node holds locks.
@@ -39,13 +40,16 @@ pub(crate) struct Advisory {
     last_ticket: Cell<Ticket>,
 }
 
+/// One file on which this node holds locks.
 struct Locked {
     table: Table,
+    /// Signalled whenever the table changes.
     changed: Rc<Notify>,
+    /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
 }
 
-/// Part of a handle through which a lock was taken. Such locks end with it at the latest.
+/// Kept in a handle through which a lock was taken. Dropping it ends all such locks.
 pub(crate) struct Locking {
     fs: Weak<Fs>,
     file: FileId,
@@ -64,6 +68,7 @@ impl Drop for Locking {
 struct Obstacle(Claim, Option<NodeId>);
 
 impl Advisory {
+    /// Changes the table of `file`, and wakes those who wait on it. An empty table is dropped with its pin.
     fn change(&self, file: FileId, change: impl FnOnce(&mut Table)) {
         let mut files = self.files.borrow_mut();
         let Some(locked) = files.get_mut(&file) else { return };
@@ -98,7 +103,7 @@ impl Fs {
         Ok(self.unless_stopped(self.attempt(handle, claim)).await?.is_none())
     }
 
-    /// The same, but waits for those in the way. Deadlocks are not detected.
+    /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
     pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
         let wait = async {
             while let Some(Obstacle(_, node)) = self.attempt(handle, claim).await? {
@@ -128,6 +133,7 @@ impl Fs {
         self.advisory.files.borrow().contains_key(&file)
     }
 
+    /// Takes the lock and returns `None`, or returns what is in its way.
     async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
         let file = handle.file();
         if claim.bytes.is_empty() {
@@ -154,7 +160,8 @@ impl Fs {
         Ok(None)
     }
 
-    /// The file's turn, under a valid lease, if nothing on any node is in the way of `claim`.
+    /// Asks every node that has locks on `file` whether one is in the way of `claim`. If none is, returns
+    /// the file's turn, and this node's lease is valid at that moment.
     async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
         let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
         self.cluster.lease().await?;
@@ -175,7 +182,7 @@ impl Fs {
         Ok(here().or_else(|| elsewhere.into_iter().flatten().next()).map_or(Ok(turn), Err))
     }
 
-    /// A question to another node is never answered once this one has stopped.
+    /// Runs `work`, but fails as soon as this node stops, after which no other node would answer it.
     async fn unless_stopped<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             biased;
@@ -184,10 +191,12 @@ impl Fs {
         }
     }
 
+    /// Answers other nodes' questions about the locks that are held here.
     pub(crate) fn serve_advisory_locks(&self) {
         self.serve(OBSTACLE, async |fs, _, (file, claim): (FileId, Claim)| {
             fs.advisory.obstacle(file, &claim, Origin::Elsewhere)?;
-            // Its holder may have closed the file, and told the asker so.
+            // The program that holds the lock may have closed the file already, and told the asker so. The
+            // kernel reports a close a little later, so wait for that and look again.
             if let Some(kernel) = fs.kernel_cache() {
                 kernel.closes_heard().await;
             }

@@ -8,7 +8,8 @@ use std::ops::Range;
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
-/// Who holds a lock. The numbers mean something on one node only, and the two kinds never meet.
+/// Who holds a lock. The numbers mean something on one node only. Locks of one kind never conflict with
+/// locks of the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Locker {
     /// An open file description, through `flock`.
@@ -26,7 +27,7 @@ pub struct Claim {
     pub mode: Mode,
     /// What it covers, which need not lie within the file.
     pub bytes: Range<u64>,
-    /// The process to name to those in its way. Zero for one on another node.
+    /// The process to report to whoever the lock keeps out. It is zero for a process on another node.
     pub pid: u32,
 }
 
@@ -46,7 +47,7 @@ impl Claim {
     }
 }
 
-/// Where a claim comes from.
+/// Whether a claim comes from this node. One from elsewhere has another locker, whatever its number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
     Here,
@@ -56,6 +57,7 @@ pub(super) enum Origin {
 /// Tells apart the handles through which locks were taken.
 pub(super) type Ticket = u64;
 
+/// Each lock, with the ticket of the handle through which it was taken.
 #[derive(Default)]
 pub(super) struct Table(Vec<(Claim, Ticket)>);
 

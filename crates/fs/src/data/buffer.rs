@@ -17,9 +17,11 @@ use crate::Fs;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 
+/// One file's buffered writes.
 pub(crate) struct Buffer {
     /// Runs of consecutive blocks, by the number of the first.
     pub(super) runs: BTreeMap<u64, Vec<u8>>,
+    /// Enough space to write all of it back.
     pub(super) space: Reservation,
     /// The size that the file will have.
     pub size: u64,
@@ -35,12 +37,13 @@ pub(crate) struct Buffer {
 pub(crate) struct Buffered {
     pub blocks: Cell<u64>,
     pub new_blocks: Cell<u64>,
-    /// When each was started, oldest first. Most have been written back before their turn comes.
+    /// When each buffer was started, oldest first. Most are written back by a `close` before they grow old.
     pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
-    /// Those whose turn has come, until they have been written back.
+    /// The buffers that have grown old, and whose write-back has not ended yet.
     pub(super) due: RefCell<BTreeSet<(Instant, FileId)>>,
-    /// Set once one was lost because this node had been fenced.
+    /// Set once a buffer was lost because this node had been fenced.
     pub(super) met_fence: Cell<bool>,
+    /// Signalled when `started` stops being empty.
     pub(super) stirred: Notify,
 }
 
@@ -49,6 +52,7 @@ impl Buffer {
         self.run_before(block).is_some_and(|run| run.contains(&block))
     }
 
+    /// Whether none of its blocks has a place on the disk yet.
     pub(super) fn is_all_new(&self) -> bool {
         self.new_blocks == self.blocks
     }

@@ -38,6 +38,7 @@ pub struct Handle {
     open: Option<Rc<OpenFile>>,
     /// The failures that this handle has reported, or that came before it.
     failures_seen: Cell<u32>,
+    /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Locking>,
 }
 
@@ -86,7 +87,8 @@ impl Fs {
         self.sync().await
     }
 
-    /// Has any other node that has changed `file` make that durable, as it must before anyone may look.
+    /// Makes any other node that has changed `file` commit the change. Looking at the file is enough, since
+    /// no node may show a change before it is durable.
     async fn call_for_changes(&self, file: FileId) -> Result<()> {
         match self.stat(file).await {
             // A directory can be deleted while it is open.
@@ -102,6 +104,7 @@ impl Fs {
         if has_stopped { Err(Error::Stopped) } else { Ok(()) }
     }
 
+    /// Opens the file that is `locked`.
     pub(crate) fn handle(&self, locked: &Shared) -> Handle {
         let open = self.open_file(locked.id).unwrap_or_else(|| {
             let open = Rc::new(OpenFile {

@@ -32,7 +32,7 @@ impl Tree<'_> {
         self.scan(from..=*CONTENT.end(), decode).await
     }
 
-    /// What is mapped of `blocks`.
+    /// The mappings that lie within `blocks`, clipped to that range.
     pub async fn mappings(&self, blocks: Range<u64>) -> Result<Vec<Mapping>> {
         let mut found = Vec::new();
         let collect = |mapping: Mapping| {
@@ -43,7 +43,7 @@ impl Tree<'_> {
         Ok(found)
     }
 
-    /// Where block `index` would have to lie to follow the one before it.
+    /// Where on the disk block `index` would have to lie in order to follow the block before it.
     pub async fn goal_for(&self, index: u64) -> Result<Option<BlockAddr>> {
         let Some(before) = index.checked_sub(1) else { return Ok(None) };
         Ok(self.mappings(before..index).await?.pop().map(|before| before.extent.end()))

@@ -1,4 +1,4 @@
-//! Reading: what is on the disk, under what is in the buffer, up to the size.
+//! Reading a file: the bytes on the disk, overlaid with buffered writes, and cut off at the size.
 
 use std::ops::{ControlFlow, Range};
 
@@ -94,6 +94,7 @@ impl Fs {
             };
             try_join_all(written.map(read)).await?
         };
+        // If a single read covers the whole range, it is returned without a copy.
         if let [(offset, data)] = &pieces[..]
             && stored == bytes
             && *offset <= bytes.start

@@ -107,10 +107,12 @@ impl Fs {
             return Ok(None);
         }
         let hole_end = next.map_or(end, |next| next.index.min(end));
-        // Each block that is gathered may take a cell of the ledger, and cannot be given back while it is reserved.
+        // The step is kept small, because each block that is gathered for it may take a cell of the ledger,
+        // and cannot be given back while it is reserved.
         let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
         space.ensure(blocks)?;
-        // All that was gathered is used. If only its first piece were, each step would gather just that much again.
+        // The step uses every piece that was gathered. If it used only the first, each step would have to
+        // gather again, and would advance by just one piece.
         let (step_end, mut goal) = (index + blocks, edit.tree.goal_for(index).await?);
         while let blocks @ 1.. = space.blocks().min(step_end - index)
             && !edit.is_full()

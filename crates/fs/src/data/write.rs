@@ -1,4 +1,4 @@
-//! Writing into the buffer, with all the space that this can come to need.
+//! Writing into a file's buffer. A write reserves all the space that its write-back could need.
 
 use std::ops::Range;
 
@@ -14,8 +14,9 @@ use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{Error, Fs, Handle, Result, WriteAt};
 
-/// A writer writes its file back once it has buffered this much, or the node has.
+/// A writer writes its file back once that file has buffered this much.
 const FILE_BLOCKS_MAX: u64 = 1024;
+/// A writer also does so once all files together have buffered this much.
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
 /// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
@@ -151,10 +152,12 @@ impl Fs {
         let mappings = tree.mappings(blocks.clone()).await?;
         let buffer = locked.buffer.borrow();
         let (mut new_blocks, mut splits) = (0, 0);
-        // How the block before this one is mapped, if it is being written too. A stretch that crosses from a hole
-        // into preallocated space, or back, may cross into another leaf.
+        // Writing on at the end of a run of new blocks needs no new mapping.
         let adjoins =
             buffer.as_ref().is_some_and(|buffer| buffer.is_all_new() && buffer.adjoins(blocks.start));
+        // `before` is how the previous block is mapped, if it is being written too: `Some(None)` for a
+        // hole, and otherwise whether its mapping is written. A stretch that crosses from a hole into
+        // preallocated space, or back, may cross into another leaf, and so may split that one as well.
         let mut before = adjoins.then_some(None);
         for block in blocks.filter(|block| buffer.as_ref().is_none_or(|buffer| !buffer.has(*block))) {
             let mapping = mappings.get(mappings.partition_point(|mapping| mapping.end() <= block));

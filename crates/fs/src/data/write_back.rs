@@ -48,7 +48,7 @@ impl Fs {
         join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await.into_iter().collect()
     }
 
-    /// Runs for as long as the node does.
+    /// Writes back each buffer that has reached `BUFFERED_MAX`. Runs for as long as the node does.
     pub(crate) async fn write_back_old(self: Rc<Self>) {
         loop {
             let Some((since, _)) = self.buffered.started.borrow().front().copied() else {
@@ -56,11 +56,12 @@ impl Fs {
                 continue;
             };
             env::sleep_until(since + BUFFERED_MAX).await;
-            // Those that are halfway there go too, which keeps the rounds few.
+            // Buffers that are half as old go too, so that this task wakes less often.
             let is_due = |(since, _): &mut (env::Instant, FileId)| since.elapsed() >= BUFFERED_MAX / 2;
             let mut started = self.buffered.started.borrow_mut();
             while let Some(due @ (_, file)) = started.pop_front_if(is_due) {
-                // Each goes apart, since a file's guard may be with a call that waits on a dead node.
+                // Each file gets a task of its own, since its guard may be with a call that waits on a dead
+                // node.
                 if self.has_unwritten(file) && self.buffered.due.borrow_mut().insert(due) {
                     let fs = self.clone();
                     env::spawn(async move {
@@ -76,8 +77,8 @@ impl Fs {
         self.inodes.borrow().get(&file).is_some_and(|inode| inode.has_unwritten())
     }
 
-    /// Also waits for a write-back of `file` that is under way. With neither, the file's lock is
-    /// left where it is.
+    /// Writes back the buffer of `file`, or waits for a write-back that is under way. If there is neither,
+    /// the file's lock is not fetched.
     pub(super) async fn write_back_if_buffered(&self, file: FileId) -> Result<()> {
         if !self.has_unwritten(file) {
             return Ok(());
@@ -105,28 +106,19 @@ impl Fs {
         outcome.inspect_err(|error| self.report_lost_writes(locked.id, error))
     }
 
+    /// Writes the data of `buffer`, and then commits its mappings and the file's new size.
     async fn write_out(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
+        if locked.fields().has(Flag::Inline) && buffer.size <= INLINE_BYTES_MAX as u64 {
+            return self.write_inline(locked, buffer).await;
+        }
         let Buffer { runs, space, size, modified, .. } = buffer;
         let mut edit = Edit::new(self, locked, &space);
-        if locked.fields().has(Flag::Inline) && size <= INLINE_BYTES_MAX as u64 {
-            let mut bytes = match runs.into_values().next() {
-                Some(bytes) => bytes,
-                None => edit.tree.inline_bytes().await?,
-            };
-            bytes.resize(size as usize, 0);
-            edit.set_inline_bytes(&bytes).await?;
-            edit.touch(modified);
-            return self.commit([edit]).await.map(drop);
-        }
-
         let old_size = locked.fields().size.get();
         let mut pieces = Vec::new();
         for (start, run) in runs {
             place(&Tree::of(self, locked), &space, start, run.into(), &mut pieces).await?;
         }
-        let grown = blocks_of(0..old_size).end..blocks_of(0..size).end;
-        let filled = pieces.iter().filter_map(|piece| piece.mapping.clip(grown.start, grown.end));
-        let has_hole = filled.map(|mapping| mapping.extent.blocks).sum::<u64>() < grown.end - grown.start;
+        let has_hole = leaves_hole(&pieces, old_size, size);
         let writes: Vec<_> =
             pieces.iter().map(|piece| (piece.mapping.extent.start.offset(), piece.data.clone())).collect();
         if !planted(Bug::SizeBeforeData) {
@@ -170,17 +162,40 @@ impl Fs {
         Ok(())
     }
 
+    /// Stores the contents of a file that is still small enough to lie in its own tree.
+    async fn write_inline(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
+        let Buffer { runs, space, size, modified, .. } = buffer;
+        let mut edit = Edit::new(self, locked, &space);
+        let mut bytes = match runs.into_values().next() {
+            Some(bytes) => bytes,
+            None => edit.tree.inline_bytes().await?,
+        };
+        bytes.resize(size as usize, 0);
+        edit.set_inline_bytes(&bytes).await?;
+        edit.touch(modified);
+        self.commit([edit]).await.map(drop)
+    }
+
+    /// Writes file data to the disk, durably.
     async fn write_data(&self, locked: &Exclusive, writes: &[(u64, Bytes)]) -> Result<()> {
-        // If a crash undid the shortening, what is written behind it would be part of the old file.
+        // A truncation must be durable before anything is written past the new size. If a crash undid it,
+        // the new bytes would appear in the middle of the old file.
         if let Some(lsn) = locked.shortened.take() {
             self.journal.durable(lsn).await?;
         }
         failpoint("fs.write_back.before_data").await;
-        // All must have ended before a failure lets their blocks go back to the pool.
+        // Every write must have ended before the failure of one lets their blocks go back to the pool.
         let outcomes =
             join_all(writes.iter().map(|(offset, data)| self.disk.write(*offset, data.clone()))).await;
         Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
     }
+}
+
+/// Whether a file that grows from `old_size` to `size` gains any block that none of `pieces` fills.
+fn leaves_hole(pieces: &[Piece], old_size: u64, size: u64) -> bool {
+    let grown = blocks_of(0..old_size).end..blocks_of(0..size).end;
+    let filled = pieces.iter().filter_map(|piece| piece.mapping.clip(grown.start, grown.end));
+    filled.map(|mapping| mapping.extent.blocks).sum::<u64>() < grown.end - grown.start
 }
 
 /// Finds the blocks for `data`, which starts at the file's block `index`.

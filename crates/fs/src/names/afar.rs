@@ -1,7 +1,7 @@
 //! Making, removing and renaming files in a directory that another node holds. `swap` has the protocol.
 //!
-//! Each of these returns `None` when nothing has changed and the call should be tried afresh.
-//! Renames of directories, and from one directory to another, always take the locks.
+//! The `_afar` calls return `None` when they have lost a race and changed nothing, and are then tried
+//! afresh. Renames of directories, and renames from one directory to another, always take the locks.
 
 use std::borrow::Cow;
 use std::rc::Rc;
@@ -25,12 +25,15 @@ use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// After losing this many races, a call takes the directory's lock, under which it cannot lose.
 pub const RACES_MAX: u32 = 3;
-/// How long files stay locked for a holder's word on their names.
+/// How long files stay locked while a holder is asked about their names.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Fs {
-    /// Has `change` made to `names` if another node holds `dir`. `None` if it is still to be made.
-    /// The names are to stand for directories if `are_directories`, and else for none.
+    /// Runs `change` on `names` if another node holds `dir`, and again if it loses a race. `None` means
+    /// that the caller must make the change itself, under the directory's lock.
+    ///
+    /// `are_directories` says whether the names are expected to stand for directories. If the guess for any
+    /// of them is of the other sort, nothing is tried.
     pub(super) async fn try_afar<T>(
         &self,
         dir: FileId,
@@ -53,6 +56,7 @@ impl Fs {
         Ok(None)
     }
 
+    /// Makes a file here, with its name in doubt, and has the holder of `dir` enter the name.
     pub(super) async fn make_afar(
         &self,
         dir: FileId,
@@ -82,6 +86,7 @@ impl Fs {
         Ok(Some((Entry { file: target.file, kind: new.kind, attr, valid_until: Instant::ZERO }, child)))
     }
 
+    /// Puts `name` in doubt in its file, and has the holder of `dir` remove it.
     pub(super) async fn unlink_afar(
         &self,
         dir: FileId,
@@ -109,6 +114,8 @@ impl Fs {
         Ok(removed.then_some(target.file))
     }
 
+    /// Has the holder of `dir` move a name. Only a file that is replaced loses a link, so only its name is
+    /// put in doubt.
     pub(super) async fn rename_afar(
         &self,
         dir: FileId,
@@ -150,12 +157,14 @@ impl Fs {
         Ok(Some(renamed))
     }
 
+    /// Remembers that `file` is now `name` in `dir`, so that the next lookup need not ask the holder.
     fn gave_name(&self, file: &Exclusive, dir: FileId, name: &[u8]) {
         self.hints.note(dir, name, Some(Target { file: file.id, kind: file.kind() }));
         file.given_name.replace(Some((dir, name.into())));
     }
 
-    /// Swaps, and ends the doubt of the file that the last step's name was or is to be for.
+    /// Has `swap` made, and then ends the doubt of `doubted`: the file that gains or loses the name in the
+    /// last step. False if the entries were not as expected.
     async fn swap_doubted(
         &self,
         dir: FileId,
@@ -176,7 +185,10 @@ impl Fs {
         outcome
     }
 
-    /// Locks the files that `names` stand for. The first must exist, and all be of the sort asked for.
+    /// Locks the files that `names` stand for, and returns the targets and the files.
+    ///
+    /// The files are guessed, locked, and then confirmed with the holder. `None` means that a guess was
+    /// wrong, or that a file is not of the sort asked for. The first name must exist.
     async fn lock_files_afar<const N: usize>(
         &self,
         dir: FileId,
@@ -199,7 +211,8 @@ impl Fs {
         let is_given = |target: &Target, name| {
             self.inodes.borrow().get(&target.file).is_some_and(|inode| inode.is_named(dir, name))
         };
-        // The holder must have spoken of the last, so that no file is put in doubt with one that is silent.
+        // A name that this node gave needs no confirming. The last name is confirmed all the same, so that
+        // no file is put in doubt unless the holder has just been heard from.
         let check = async |index: usize| match guesses[index] {
             Some(target) if index + 1 < N && is_given(&target, names[index]) => Ok(Some(target)),
             // The swap will check this.
@@ -229,8 +242,9 @@ impl Fs {
                 Err(error) => return Err(error),
             }
         }
-        // What is published by a rename must not be seen empty. And if the holder dies in the swap, a
-        // buffer left behind these locks would hold up the write-back of all that are younger.
+        // Buffered writes go to the disk first. A file that is published by a rename must never be seen
+        // empty. And if the holder died during the swap, a buffer stuck behind these locks would hold up
+        // the write-back of every younger one.
         for file in &files {
             file.given_name.take();
             self.write_back(file).await?;

@@ -22,20 +22,25 @@ use crate::{Fs, Result};
 /// How many names in a row make a walk.
 const STREAK: u32 = 3;
 
-/// How many files are fetched at a time. The next batch starts when the walk reaches this one.
+/// How many files are fetched at a time. The next batch is started when the walk reaches the last one's
+/// first file.
 const BATCH_FILES: usize = 32;
 
-/// The directories that were listed last.
+/// The walks through the directories that were listed most recently.
 pub(crate) struct Walks(RefCell<LruCache<FileId, Walk, FxBuildHasher>>);
 
+/// How far a program has got through one directory's listing.
 #[derive(Clone, Copy, Default)]
 struct Walk {
-    /// The key of the name that was looked up last, and how many before it came in order.
+    /// The key of the name that was looked up last.
     at: u64,
+    /// How many names before it came in order.
     streak: u32,
-    /// Where the last batch ended, and where the next is due.
+    /// The key at which the last batch ended.
     fetched_to: u64,
+    /// The key whose lookup starts the next batch.
     due_at: u64,
+    /// Whether the program removes what it finds, so that the locks are better fetched exclusively.
     removes: bool,
 }
 
@@ -46,6 +51,7 @@ impl Default for Walks {
 }
 
 impl Walks {
+    /// Notes that a listing of `dir` has begun, which a walk may follow.
     pub(super) fn listed(&self, dir: FileId) {
         self.0.borrow_mut().insert(dir, Walk::default());
     }

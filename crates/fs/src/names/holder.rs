@@ -5,9 +5,9 @@
 //! its *holder*. The others then ask the holder, which answers many of them with one commit. Any
 //! node can be a holder, for any number of directories, and file data never passes through it.
 //!
-//! A holder answers only with what is durable, and its own callers with no change of another's that is not.
-//! Nothing that it says may be cached, since no recall
-//! would come. Whoever needs the lock itself still gets it, and that ends the arrangement.
+//! A holder tells other nodes only what is durable. It also keeps a change that it made for another node
+//! from its own callers until that is durable. No answer of a holder's may be cached, since no recall would
+//! follow. Whoever needs the lock itself still gets it, and that ends the arrangement.
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
@@ -28,23 +28,26 @@ use super::make::Heritage;
 use crate::inode::{Exclusive, Inode, Shared};
 use crate::{Fs, Lock, Result};
 
-/// A directory is in demand if a node has to fetch its lock to change it this soon after the last change,
-/// or finds others queued behind it. The queue still tells when a handoff takes longer, or the clocks disagree.
+/// A directory is in demand if a node has to fetch its lock, in order to change it, this soon after the
+/// last change. It is also in demand if others are queued for the lock, which covers the cases in which a
+/// handoff takes longer than this or the clocks disagree.
 const DEMAND: Duration = Duration::from_millis(20);
 
-/// It stops being so when it has not changed for this long. Its readers are better off with a copy then.
+/// A holder gives up a directory that has not changed for this long. Its readers are then better off with a
+/// copy each.
 pub const LULL: Duration = Duration::from_millis(250);
 
-/// Or when it is asked this much for each change, which costs as much as giving everyone a copy.
+/// A holder also gives up a directory that draws more questions than this for each change. By then the
+/// questions cost as much as giving every reader a copy.
 const QUESTIONS_PER_CHANGE: u32 = 128;
 
-/// Questions come in bursts, so what the changes allow can be saved up, to this much.
+/// Questions come in bursts, so the questions that changes have earned can be saved up, to this many.
 const ALLOWANCE_MAX: u32 = 16 * QUESTIONS_PER_CHANGE;
 
 /// A holder that answered this long ago is taken to be there still.
 const JUST_NOW: Duration = Duration::from_millis(5);
 
-/// After being sent on this often, a node insists on the lock.
+/// After being sent from one holder to another this often, a node insists on getting the lock.
 pub(super) const REDIRECTS_MAX: u32 = 8;
 
 /// What a holder keeps with a directory's inode.
@@ -52,12 +55,21 @@ pub(super) const REDIRECTS_MAX: u32 = 8;
 pub(crate) struct Tenure {
     /// The last transaction that changed it for another node.
     pub last_swap: Cell<Lsn>,
-    /// Until when more of those are expected, so that no answer may be repeated.
+    /// Until when more changes for other nodes are expected. The kernel may cache no answer meanwhile.
     pub swapped_until: Cell<Option<Instant>>,
-    /// The last node to have it changed, the version that made, and how many it has made in a row.
-    pub swapper: Cell<Option<(NodeId, u64, u32)>>,
+    /// The latest changes for other nodes, as far back as one node asked for them all.
+    pub streak: Cell<Option<Streak>>,
     /// How many more questions it will answer, unless it changes.
     allowance: Cell<u32>,
+}
+
+/// Changes that one node has had made in a row.
+#[derive(Clone, Copy)]
+pub(crate) struct Streak {
+    pub node: NodeId,
+    /// The directory's version after the last of them.
+    pub version: u64,
+    pub swaps: u32,
 }
 
 impl Tenure {
@@ -73,6 +85,7 @@ impl Tenure {
 /// The holders that this node has heard of.
 pub(crate) struct Holders(RefCell<LruCache<FileId, Holder, FxBuildHasher>>);
 
+/// What this node knows of the node that holds one directory.
 #[derive(Clone)]
 pub(super) struct Holder {
     pub node: NodeId,
@@ -91,6 +104,7 @@ impl Default for Holders {
 }
 
 impl Holders {
+    /// The holder of `dir`, for a caller that is about to turn to it.
     pub(super) fn get(&self, dir: FileId) -> Option<Holder> {
         let mut holders = self.0.borrow_mut();
         let holder = holders.get_mut(&dir)?;
@@ -136,6 +150,7 @@ pub(crate) trait Question: Serialize {
     const CHANNEL: Channel;
     type Answer: Serialize + DeserializeOwned;
 
+    /// Reads the answer from `dir`, on the node that has it locked.
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
 }
 
@@ -190,7 +205,7 @@ impl Fs {
         unreachable!("a node that insists gets the lock")
     }
 
-    /// The answer to `question`, and the inode if it was read here.
+    /// The answer to `question`. The inode comes with it if the answer was read here, and may be cached.
     pub(crate) async fn answer<Q: Question>(
         &self,
         file: FileId,
@@ -217,7 +232,8 @@ impl Fs {
         Ok(!is_durable)
     }
 
-    /// Holds back the outcome of a change to `dirs`, which tells something of their entries.
+    /// Returns `outcome` once what other nodes had changed in `dirs` is durable. Even an error tells the
+    /// caller something about their entries.
     pub(super) async fn after_swaps<T>(&self, dirs: &[FileId], outcome: Result<T>) -> Result<T> {
         for dir in dirs {
             let inode = self.inodes.borrow().get(dir).cloned();
@@ -228,7 +244,8 @@ impl Fs {
         outcome
     }
 
-    /// Takes the lock of `dir`, or names the node that is thought to hold it.
+    /// Takes the lock of `dir`, or names the node that is thought to hold it. `redirects` counts the nodes
+    /// that the caller has already been sent to in vain.
     pub(super) async fn reach(&self, dir: FileId, mode: Mode, redirects: u32) -> Result<Reach> {
         let key = Lock::File(dir).key();
         if let Some(guard) = self.locks.lock_cached(key, mode) {
@@ -260,7 +277,8 @@ impl Fs {
         }
     }
 
-    /// For a directory whose lock has just been fetched in order to change it.
+    /// Makes this node the holder of `dir` if that is in demand. Its lock has just been fetched in order to
+    /// change it.
     pub(super) fn hold_if_in_demand(&self, dir: &Exclusive) {
         let is_in_demand = dir.guard().is_wanted() || dir.unchanged_for() < DEMAND;
         if is_in_demand && dir.expect_directory().is_ok() && !dir.is_in_doubt() {
@@ -271,6 +289,7 @@ impl Fs {
         }
     }
 
+    /// Whether this node has the lock of `dir` exclusively.
     pub(super) fn is_here(&self, dir: FileId) -> bool {
         self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive)
     }
@@ -284,8 +303,8 @@ impl Fs {
         self.locks.lock_or_holder(key, mode).await.ok()?.ok()
     }
 
-    /// Answers `Q` for the directories that this node holds. To any other the answer is `None`, and
-    /// so it is on an error, which the asker will meet for itself.
+    /// Answers `Q` for the directories that this node holds. For any other directory the answer is `None`.
+    /// It is `None` after an error too: the asker then takes the lock, and meets the error for itself.
     pub(crate) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
             let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;

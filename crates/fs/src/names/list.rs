@@ -52,6 +52,7 @@ impl Fs {
     }
 }
 
+/// Shows `take` the names from position `from` on, of a directory that is locked here.
 async fn list_locked(
     fs: &Fs,
     dir: &Shared,
@@ -74,6 +75,7 @@ async fn list_locked(
     Ok(())
 }
 
+/// Asks a directory's holder for the names from one position on.
 #[derive(Serialize, Deserialize)]
 pub(super) struct List {
     from: u64,

@@ -18,10 +18,11 @@ use crate::inode::Shared;
 use crate::tree::Tree;
 use crate::{Entry, Error, FileKind, Fs, Lookup, Result, peers};
 
-/// How long a lookup waits for the attributes of what it found. The kernel holds the directory
-/// meanwhile, and their lock may be a dead node's.
+/// How long a lookup waits for the attributes of the file that it found. The file's lock may be a dead
+/// node's, and the kernel keeps the whole directory locked until the lookup is answered.
 const PATIENCE: Duration = Duration::from_millis(30);
 
+/// Asks a directory's holder what a name stands for.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Find<'a>(pub Cow<'a, [u8]>);
 
@@ -41,7 +42,9 @@ impl Fs {
         self.lookup_for(dir, name, || false).await
     }
 
-    /// The same. A regular file whose lock is not here is fetched to be changed, if it `is_doomed`.
+    /// Like [`Fs::lookup`]. If the name stands for a regular file whose lock has to be fetched, `is_doomed`
+    /// says whether the caller is about to remove it. The lock is then fetched exclusively, to save a
+    /// second trip.
     pub async fn lookup_for(&self, dir: FileId, name: &[u8], is_doomed: impl Fn() -> bool) -> Result<Lookup> {
         check_name(name)?;
         if let Some(entry) = self.find_given_name(dir, name) {
@@ -69,7 +72,8 @@ impl Fs {
             let attr = match at_once.or_else(|| self.outline(target.file)) {
                 Some(attr) => Some(attr),
                 None => match Box::pin(env::timeout(PATIENCE, fetch())).await {
-                    // It was deleted since the directory was read, unless it is still there.
+                    // The file was deleted since the directory was read, so look again. If the name still
+                    // stands for the same file then, its inode is damaged.
                     Ok(Err(Error::Stale)) if vanished.replace(target) != Some(target) => continue,
                     Ok(Err(Error::Stale)) => return Err(self.diagnose(target.file).await),
                     Ok(attr) => Some(attr?),
@@ -86,7 +90,8 @@ impl Fs {
         }
     }
 
-    /// Answers for a name that this node gave in a directory that another holds, without asking that one.
+    /// Looks up a name that this node itself gave in a hot directory, without asking the holder. The name
+    /// cannot have gone while the file's lock has stayed here.
     fn find_given_name(&self, dir: FileId, name: &[u8]) -> Option<Entry> {
         let Target { file, kind } = self.holders.has(dir).then(|| self.hints.guess(dir, name))??;
         let locked = self.shared_at_once(file).filter(|locked| locked.is_named(dir, name))?;

@@ -33,6 +33,7 @@ impl Heritage {
     }
 }
 
+/// Asks a directory's holder for the directory's [`Heritage`].
 #[derive(Serialize, Deserialize)]
 pub(super) struct Inherit;
 
@@ -94,6 +95,7 @@ impl Fs {
         .await
     }
 
+    /// Locks `file` and `dir` in their order, with no name of either in doubt.
     async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
         loop {
             let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
@@ -162,6 +164,7 @@ impl Fs {
         Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
     }
 
+    /// An edit that creates the inode for `new` in `dir`. Nothing names the file yet.
     pub(super) async fn new_inode<'a>(
         &'a self,
         dir: FileId,
@@ -198,7 +201,8 @@ impl Fs {
         Ok(edit)
     }
 
-    /// `None` if the name has gone again.
+    /// Opens the file that a create has found under `name`, as [`IfExists::Open`] describes. `None` if the
+    /// name has gone again.
     async fn open_existing(
         &self,
         dir: FileId,

@@ -8,6 +8,7 @@ mod access;
 mod afar;
 mod ahead;
 mod entries;
+mod hints;
 mod holder;
 mod list;
 mod lookup;
@@ -20,8 +21,8 @@ mod trail;
 
 pub(crate) use access::Accesses;
 pub(crate) use ahead::Walks;
+pub(crate) use hints::Hints;
 pub(crate) use holder::{Consulted, Holders, Question, Tenure};
-pub(crate) use scope::Hints;
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one holds.

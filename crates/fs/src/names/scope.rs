@@ -4,14 +4,11 @@
 //! order. So the files are guessed, from the lookups with which the kernel precedes every change,
 //! and the guess is checked once everything is locked.
 
-use std::cell::Cell;
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::FileId;
 use allmend_locks::{Guard, Key, Mode};
-use rustc_hash::FxBuildHasher;
 
 use super::entries::{Target, check_name};
 use crate::inode::Exclusive;
@@ -21,43 +18,13 @@ use crate::{Error, Fs, Lock, Result};
 /// How long one directory is held at first while another is waited for.
 const PATIENCE: Duration = Duration::from_millis(200);
 
-/// What some names stood for when they were last looked up. Only ever a guess.
-///
-/// Each place has room for two, so that the names of one rename cannot keep pushing each other out.
-pub(crate) struct Hints(Box<[Cell<[Option<Hint>; 2]>]>);
-
-/// The hash of a directory and a name, and what they stood for.
-type Hint = (u64, Target);
-
-impl Default for Hints {
-    fn default() -> Self {
-        Self(vec![Cell::new([None; 2]); 512].into())
-    }
-}
-
-impl Hints {
-    pub(super) fn note(&self, dir: FileId, name: &[u8], target: Option<Target>) {
-        let (hash, place) = self.place(dir, name);
-        let mut others = place.get().into_iter().flatten().filter(|(noted, _)| *noted != hash);
-        place.set([target.map(|target| (hash, target)).or_else(|| others.next()), others.next()]);
-    }
-
-    pub(super) fn guess(&self, dir: FileId, name: &[u8]) -> Option<Target> {
-        let (hash, place) = self.place(dir, name);
-        place.get().into_iter().flatten().find(|(noted, _)| *noted == hash).map(|(_, target)| target)
-    }
-
-    fn place(&self, dir: FileId, name: &[u8]) -> (u64, &Cell<[Option<Hint>; 2]>) {
-        let hash = FxBuildHasher.hash_one((dir, name));
-        (hash, &self.0[hash as usize % self.0.len()])
-    }
-}
-
 /// Exclusive locks on `N` names.
 pub struct Scope<const N: usize> {
     /// What each name stands for.
     pub targets: [Option<Target>; N],
+    /// The directories and targets that have been loaded.
     inodes: Vec<Exclusive>,
+    /// The locks whose inodes have not been loaded.
     guards: Vec<Guard>,
 }
 
@@ -145,7 +112,8 @@ impl Fs {
         }
     }
 
-    /// Adds the targets' inodes. A lock that was not guessed is out of order now, so it is only tried.
+    /// Adds the targets' inodes to `scope`. To wait now for a lock that was not guessed would break the
+    /// order, so such a lock is only tried. False if it was not to be had.
     async fn complete<const N: usize>(&self, scope: &mut Scope<N>) -> Result<bool> {
         for lock in locks_of(scope.targets) {
             if !scope.has(lock) {

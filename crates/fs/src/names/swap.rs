@@ -29,7 +29,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::entries::Target;
-use super::holder::{LULL, Question, Reach};
+use super::holder::{LULL, Question, Reach, Streak};
 use super::make::Heritage;
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
@@ -43,12 +43,14 @@ const MONOPOLY_SWAPS: u32 = 16;
 /// Entries of one directory to change as one, provided that all are as expected.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Swap<'a> {
-    /// The first gives a name to, or takes one from, a file that the asker has locked.
+    /// One step, or two for a rename. The first gives a name to, or takes one from, a file that the asker
+    /// has locked.
     pub steps: Vec<Step<'a>>,
-    /// For a new file: what it was made with.
+    /// For a new file, what it inherited. The swap fails if the directory now hands down something else.
     pub heritage: Option<Cow<'a, Heritage>>,
 }
 
+/// The change of one entry. `None` stands for an absent name.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Step<'a> {
     pub name: Cow<'a, [u8]>,
@@ -56,7 +58,8 @@ pub(super) struct Step<'a> {
     pub new: Option<Target>,
 }
 
-/// Whether an entry with one of some keys stands for `file`.
+/// Asks a directory's holder whether a name in doubt exists: whether an entry that hashes like `key` stands
+/// for `file`.
 #[derive(Serialize, Deserialize)]
 struct Names {
     key: u64,
@@ -116,6 +119,7 @@ impl Fs {
         unreachable!("a node that insists gets the lock")
     }
 
+    /// Finds out, by looking at `dir`, whether a holder that died without answering had made `step`.
     async fn has_happened(&self, dir: FileId, step: &Step<'_>) -> Result<bool> {
         let found = match self.resolve(dir, &step.name).await {
             Err(Error::NotFound | Error::Stale) => None,
@@ -127,6 +131,7 @@ impl Fs {
         })
     }
 
+    /// Makes `swap` in a directory that is locked here. `None` if the entries were not as expected.
     async fn swap_here(&self, dir: &Exclusive, swap: &Swap<'_>, space: &Reservation) -> Result<Option<Lsn>> {
         dir.expect_directory()?;
         if let Some(heritage) = &swap.heritage
@@ -146,19 +151,7 @@ impl Fs {
 
     /// Step 3 for another node. `None` if this node is not the holder, and then nothing has changed.
     async fn swap_for(&self, asker: NodeId, dir: FileId, swap: &Swap<'_>) -> Option<bool> {
-        let is_sound = |step: &Step| {
-            let targets = [step.expected, step.new];
-            // A directory is only made or removed this way, never moved or replaced.
-            let is_plain = swap.steps.len() == 1 && targets.contains(&None);
-            DirEntry::is_name(&step.name)
-                && step.expected != step.new
-                && targets.iter().flatten().all(|target| {
-                    (is_plain || !target.is_directory())
-                        && target.file != dir
-                        && self.is_plausible(target.file)
-                })
-        };
-        if swap.steps.len() > 2 || !swap.steps.iter().all(is_sound) {
+        if !self.is_sound(dir, swap) {
             return None;
         }
         self.room_to_free().await.ok()?;
@@ -198,12 +191,30 @@ impl Fs {
         swapped.ok().map(|lsn| lsn.is_some())
     }
 
+    /// Whether `swap`, which came from the network, is one that a node would ask for.
+    fn is_sound(&self, dir: FileId, swap: &Swap<'_>) -> bool {
+        let is_sound = |step: &Step| {
+            let targets = [step.expected, step.new];
+            // A directory is only made or removed this way, never moved or replaced.
+            let is_plain = swap.steps.len() == 1 && targets.contains(&None);
+            DirEntry::is_name(&step.name)
+                && step.expected != step.new
+                && targets.iter().flatten().all(|target| {
+                    (is_plain || !target.is_directory())
+                        && target.file != dir
+                        && self.is_plausible(target.file)
+                })
+        };
+        swap.steps.len() <= 2 && swap.steps.iter().all(is_sound)
+    }
+
+    /// Has this node's kernel forget the entries of `dir`, and keeps it from caching any for a while.
     async fn stop_caching(&self, dir: &Exclusive) {
         dir.tenure.swapped_until.set(Some(env::now() + LULL));
         self.recall_directory(dir).await;
     }
 
-    /// Step 4: the file keeps the link for its doubted name if that `exists`.
+    /// Step 4. If the name in doubt `exists`, the file keeps the link for it; otherwise it loses that link.
     pub(super) async fn end_doubt(&self, file: &Exclusive, exists: bool) -> Result<()> {
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, file, &space);
@@ -222,6 +233,7 @@ impl Fs {
         if file.is_in_doubt() { Box::pin(self.settle_by_looking(file)).await } else { Ok(()) }
     }
 
+    /// Ends the doubt of `file` by asking its directory whether the name is there.
     async fn settle_by_looking(&self, file: &Exclusive) -> Result<()> {
         env::reached("a name in doubt was settled");
         let (fields, id) = (file.fields(), file.id);
@@ -249,8 +261,8 @@ impl Fs {
 /// Counts the change that `asker` has just had made, and says whether nobody else makes any.
 fn is_monopoly(dir: &Exclusive, asker: NodeId) -> bool {
     let version = dir.block().version();
-    let run = dir.tenure.swapper.get().filter(|(last, before, _)| *last == asker && before + 1 == version);
-    let swaps = run.map_or(1, |(_, _, swaps)| swaps + 1);
-    dir.tenure.swapper.set(Some((asker, version, swaps)));
+    let streak = dir.tenure.streak.get().filter(|last| last.node == asker && last.version + 1 == version);
+    let swaps = streak.map_or(1, |last| last.swaps + 1);
+    dir.tenure.streak.set(Some(Streak { node: asker, version, swaps }));
     swaps >= MONOPOLY_SWAPS
 }

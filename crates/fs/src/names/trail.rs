@@ -17,8 +17,10 @@ use futures::FutureExt;
 use crate::tree::Tree;
 use crate::{FileKind, Fs, Lock};
 
+/// How many directories of a trail are fetched ahead.
 const TRAIL_MAX: usize = 8;
 
+/// How long a directory that was fetched ahead is kept without being used.
 const UNUSED_MAX: Duration = Duration::from_millis(100);
 
 impl Fs {
@@ -28,6 +30,7 @@ impl Fs {
         std::iter::successors(self.only_subdirectory(block), next).take(TRAIL_MAX).collect()
     }
 
+    /// The one entry of the directory whose inode is `block`, if it has just one and that is a directory.
     fn only_subdirectory(&self, block: Block) -> Option<FileId> {
         let fields = block.inode();
         if fields.kind() != FileKind::Directory
@@ -49,7 +52,8 @@ impl Fs {
         }
     }
 
-    /// Whatever this node holds would wait for it if it died, so it keeps nothing that it has not used.
+    /// Fetches `dir`, and gives its lock up again unless it is soon used. If this node died, other nodes
+    /// would have to wait for every lock that it had.
     async fn warm_briefly(self: Rc<Self>, dir: FileId) {
         let fs = self.this.clone();
         if self.warm(dir, Mode::Shared).await {

@@ -22,8 +22,9 @@ const DELAY: Duration = Duration::from_secs(2);
 const BATCH_ENTRIES: usize = 20;
 
 impl Fs {
-    /// Runs for as long as the node does. It is the first active member's job; if that one dies the
-    /// view changes again, and it is the next one's.
+    /// Adopts ownerless ledgers after each change of the view. This is the job of the first active member;
+    /// if that one dies, the view changes again and the next one takes over. Runs for as long as the node
+    /// does.
     pub(crate) async fn adopt_ledgers(self: Rc<Self>) {
         let mut views = self.cluster.views();
         loop {
@@ -42,8 +43,8 @@ impl Fs {
         }
     }
 
-    /// Adopts every ledger without an owner. False if some of one is left: it was in use by another
-    /// adopter or by a node that is just mounting, or this ledger has no room.
+    /// Adopts every ledger that has no owner. False if any entries are left over, because another adopter
+    /// or a mounting node was using their ledger, or because this node's ledger has no room.
     pub(super) async fn adopt_all(&self) -> Result<bool> {
         let mut all = true;
         for (slot, head) in self.read_ledger_heads().await? {
@@ -58,7 +59,8 @@ impl Fs {
         Ok(all)
     }
 
-    /// The first page of each ledger as it is at home, unless it is being written just now.
+    /// The first page of each slot's ledger, read from the disk without a lock. It is `None` if it does not
+    /// verify, which usually means that it is being written just now.
     pub(super) async fn read_ledger_heads(&self) -> Result<Vec<(Slot, Option<Block>)>> {
         let superblock = &self.superblock;
         let table = Extent { start: superblock.ledger_page(Slot(0), 0), blocks: superblock.slots.into() };
@@ -69,6 +71,7 @@ impl Fs {
         Ok(heads.collect())
     }
 
+    /// Moves the entries of the ledger of `slot` to this node's. False if some are left.
     async fn adopt(&self, slot: Slot) -> Result<bool> {
         let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else { return Ok(false) };
         let mut other = Ledger::read(self, slot).await?;
@@ -93,6 +96,7 @@ impl Fs {
         Ok(moved == entries.len())
     }
 
+    /// Moves `entries` from `other` to this node's ledger, in one transaction.
     async fn move_entries(&self, other: &mut Ledger, entries: &[Entry]) -> Result<()> {
         let room = self.journal.room().await?;
         let (mut own, mut changes) = (self.ledger.borrow_mut(), Vec::new());

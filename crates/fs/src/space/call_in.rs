@@ -25,7 +25,8 @@ use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
 use crate::peers::{CALL_IN, RATION};
 use crate::{Error, Fs, Lock, Result};
 
-/// How long a node that was called in takes no more than it needs, and, if space is scarce, only its ration.
+/// For this long after it was called in, a node takes no more space than it needs. If space is scarce, it
+/// takes only its ration.
 const FRUGAL: Duration = Duration::from_secs(3);
 
 /// The pause between two rounds, if something may come of waiting.
@@ -37,14 +38,15 @@ const CRUMB_BLOCKS: u64 = 32;
 /// When a call is refused, at most this part of the volume is free but owed to calls that came earlier.
 const OWED_SHARE: u64 = 200;
 
+/// The first question of a round.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct CallIn {
-    /// A pool that has more goes back to the groups whole.
+    /// A node whose pool has more spare blocks than this returns all of them to the groups.
     keep_blocks_max: u64,
 }
 
 impl Fs {
-    /// Runs for as long as the node does.
+    /// Leads rounds whenever calls on this node starve. Runs for as long as the node does.
     pub(crate) async fn lead_call_ins(self: Rc<Self>) {
         loop {
             self.pool.waiters.starving.notified().await;
@@ -54,7 +56,8 @@ impl Fs {
         }
     }
 
-    /// Returns once nobody starves on this node, which is usually another leader's doing.
+    /// Waits for the turn to lead, and leads rounds until nobody starves. Usually another leader serves
+    /// this node's waiters first, and it returns without having led.
     async fn lead_in_turn(&self) -> Result<()> {
         let waiters = &self.pool.waiters;
         let mut turn = pin!(self.locks.lock(Lock::Shortage.key(), Mode::Exclusive));
@@ -66,7 +69,8 @@ impl Fs {
                 break turn?;
             }
         };
-        // The groups may only have been busy.
+        // The waiters may have starved only because the groups were busy. Then no pool needs to be
+        // returned.
         let in_groups: u64 = self.free_in_groups().await?.iter().map(|(_, blocks)| blocks).sum();
         let is_short = in_groups < waiters.wants().iter().map(|want| want.blocks).sum();
         let mut keep_blocks_max = if is_short { CRUMB_BLOCKS } else { u64::MAX };
@@ -80,7 +84,8 @@ impl Fs {
         Ok(())
     }
 
-    /// Says who is to return their pools in the next round, and whether anybody waits for one.
+    /// Leads one round. Returns the nodes that are to give back their pools in the next, and whether any
+    /// call on any node still waits.
     async fn lead_round(&self, terms: impl Fn(NodeId) -> CallIn) -> Result<(Vec<NodeId>, bool)> {
         self.counters.call_in_rounds.update(|count| count + 1);
         let (me, view) = (self.cluster.me(), self.cluster.view());
@@ -96,7 +101,8 @@ impl Fs {
         let mut groups = self.free_in_groups().await?;
         drop(turn);
         groups.retain(|(id, _)| reports.iter().all(|report| !report.damaged_groups.contains(id)));
-        // While a member is unwell, nodes search the groups whatever their ration, and what they take is missed.
+        // While some member is not active, nodes search the groups whatever their ration, and the count
+        // misses what they take.
         let is_complete = adopted_all && !is_stalled(&view) && view.number == self.cluster.view().number;
         let stock =
             Stock { groups, is_complete, owed_blocks_max: self.superblock.space_blocks() / OWED_SHARE };
@@ -119,7 +125,8 @@ impl Fs {
         ))
     }
 
-    /// `None` if the node died or left. It is out of the view by then, and its ledger can be adopted.
+    /// Asks `node` for its report. `None` if it died or left; it is out of the view by then, so that its
+    /// ledger can be adopted.
     async fn call_in_from(&self, node: NodeId, terms: CallIn) -> Option<Report> {
         if let Some(report) = self.ask(node, CALL_IN, &terms).await {
             return Some(report);
@@ -133,6 +140,7 @@ impl Fs {
         self.cluster.view().members.iter().map(|member| member.node).collect()
     }
 
+    /// Answers the two questions of another node's rounds.
     pub(crate) fn serve_call_ins(&self) {
         self.serve(CALL_IN, async |fs, _, terms| {
             if let Some(_turn) = fs.background_turn()
@@ -146,7 +154,8 @@ impl Fs {
         self.serve(RATION, async |fs, _, ration| fs.take_ration(&ration).await);
     }
 
-    /// Fails only with the journal.
+    /// Frees all that this node can, serves its own waiters from that, and reports what it has and still
+    /// wants. It fails only if the journal does.
     async fn free_and_report(&self, terms: CallIn) -> Result<Report> {
         let (pool, first_latecomer) = (&self.pool, self.pool.waiters.next_ticket());
         pool.frugal_until.set(env::now() + FRUGAL);
@@ -175,6 +184,7 @@ impl Fs {
         })
     }
 
+    /// Tells the waiters what the round decided, and fetches the blocks of those that were granted theirs.
     async fn take_ration(&self, ration: &Ration) {
         let (pool, waiters) = (&self.pool, &self.pool.waiters);
         pool.scarce_until.set(env::now() + if ration.is_scarce { FRUGAL } else { Duration::ZERO });

@@ -11,6 +11,7 @@ pub enum Delta {
     Removed(Extent),
 }
 
+/// The same extents twice over: each start with its length, and each length with its start.
 #[derive(Default)]
 pub struct ExtentSet {
     by_start: BTreeMap<BlockAddr, u64>,

@@ -50,6 +50,7 @@ struct Group {
 }
 
 impl Fs {
+    /// Takes `lock` exclusively. `None` if it is in use and `busy` says not to wait for it.
     pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
         let (wait, mut views) = (self.locks.lock(lock.key(), Mode::Exclusive), self.cluster.views());
         match busy {
@@ -64,8 +65,8 @@ impl Fs {
         Ok(self.locks.try_lock(lock.key(), Mode::Exclusive).await?)
     }
 
-    /// Moves space from the groups to the pool until `wanted` says that no more blocks are, or every
-    /// group that is to be had at once has been tried.
+    /// Moves space from the groups to the pool, in pieces of any size. It stops when `wanted`, the number
+    /// of blocks still needed, is zero, or when it has tried every group that is not in use.
     pub(super) async fn borrow_any(&self, wanted: impl Fn() -> u64) -> Result<()> {
         self.borrow(1, usize::MAX, wanted).await
     }
@@ -92,7 +93,7 @@ impl Fs {
         Ok(())
     }
 
-    /// Moves so many blocks from each of these groups to the pool, and calls `arrived` whenever some have.
+    /// Moves each lot, a number of blocks from one group, to the pool. Calls `arrived` after every trade.
     pub(super) async fn borrow_lots(&self, lots: &[(GroupId, u64)], arrived: impl Fn()) -> Result<()> {
         let lots = lots.iter().filter(|(id, _)| id.0 < self.superblock.open_groups);
         let arrived = &arrived;
@@ -105,7 +106,8 @@ impl Fs {
         side_by_side(trades).await.map(drop)
     }
 
-    /// `wanted` is told how many blocks have come so far, which is also the result.
+    /// Moves space from one group to the pool, and returns how many blocks. `wanted` is given the number so
+    /// far, and says how many more are needed.
     async fn borrow_from(
         &self,
         id: GroupId,
@@ -179,8 +181,8 @@ impl Fs {
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
 
-    /// What is free in each of `groups`, read without a lock. A header that does not verify is probably
-    /// being written, so it is worth a proper look.
+    /// How many blocks are free in each of `groups`, read without a lock. `None` stands for a header that
+    /// does not verify. It is probably being written, so the group is still worth a look under its lock.
     async fn read_headers(&self, groups: Range<u32>) -> Result<Vec<(GroupId, Option<u64>)>> {
         let start = self.superblock.group_header(GroupId(groups.start));
         let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
@@ -201,7 +203,8 @@ impl Fs {
         Ok(self.or_skip(id, header)?.map(|header| Group { id, header, _guard: guard }))
     }
 
-    /// A corrupt group has been logged, and the other groups still serve.
+    /// Turns the error of a corrupt group into `None`, and remembers the group. The damage has been logged,
+    /// and the other groups still serve.
     fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
         if let Err(Error::Corrupt { .. }) = result {
             self.pool.damaged_groups.borrow_mut().insert(id);
@@ -210,12 +213,13 @@ impl Fs {
         result.map(Some)
     }
 
-    /// Sends the header home, where other nodes look for room.
+    /// Writes the group's header to its home, where other nodes look for room, and unlocks the group.
     async fn close_group(&self, group: Group) -> Result<()> {
         Ok(self.journal.release(group.id.into()).await?)
     }
 
-    /// Of those that have `blocks` free, and are not known to be `barren`.
+    /// The emptiest of the group's bitmaps that have `blocks` free, leaving out the `barren` ones, which
+    /// turned out to have no piece that is long enough.
     fn emptiest_bitmap(&self, group: &Group, blocks: u64, barren: &[usize]) -> Option<usize> {
         let free_in = |index: &usize| {
             let space = self.superblock.bitmap_space(group.id, *index).blocks;
@@ -247,7 +251,8 @@ impl Fs {
         failpoint("fs.borrow.before_commit").await;
         let room = self.journal.room().await?;
         let mut ledger = self.ledger.borrow_mut();
-        // Many waiters at once can want more crumbs than a ledger has cells for. The first will soon have used theirs.
+        // Many waiters together can want more small pieces than the ledger has cells for. The rest must
+        // wait until the first have used theirs.
         if ledger.extents() > ledger.capacity() / 8 * 5 {
             return Ok(0);
         }
@@ -268,6 +273,8 @@ impl Fs {
         Ok(blocks)
     }
 
+    /// Returns `pieces`, each given with the number of its bitmap, in one transaction. Says how many blocks
+    /// went.
     async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {
         let mut header = group.header.clone();
         let mut bitmaps = BTreeMap::new();
@@ -357,10 +364,12 @@ fn eighths(free: u64, of: u64) -> u64 {
     (free * 8).div_ceil(of)
 }
 
+/// The bits that stand for `extent` in the bitmap that covers `space`.
 fn bits(space: Extent, extent: Extent) -> Range<u64> {
     extent.start.0 - space.start.0..extent.end().0 - space.start.0
 }
 
+/// Gives `block` its next version, and returns the change that writes it.
 fn rewritten(block: &mut Block) -> Change {
     block.set_version(block.version().wrapping_add(1));
     Change::Write(block.clone())

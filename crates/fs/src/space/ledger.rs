@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::extent_set::{Delta, ExtentSet};
 use crate::{Error, Fs, Result};
 
+/// What one slot's ledger lists: the extents of its pool, and its orphans.
 pub(crate) struct Ledger {
     space: ExtentSet,
     cells: Cells,
@@ -25,7 +26,7 @@ struct Cells {
     pages: Vec<Block>,
     changed_pages: BTreeSet<usize>,
     filled: FxHashMap<Entry, usize>,
-    /// The lowest is used first, which keeps a transaction to few pages.
+    /// The empty cells. The lowest is used first, which keeps a transaction to few pages.
     vacant: BTreeSet<usize>,
 }
 
@@ -57,6 +58,7 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// Takes in the next page that was read, and checks its entries.
     fn index(&mut self, fs: &Fs, page: Block) -> Result<(), Damage> {
         for (cell, number) in page.ledger().cells.iter().zip(self.pages() * PAGE_CELLS..) {
             let Some(entry) = cell.get() else {

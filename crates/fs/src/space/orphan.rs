@@ -52,6 +52,7 @@ impl Orphans {
         self.schedule(file, if unlinked { GRACE } else { ROUND });
     }
 
+    /// Has the sweep look at `file` after `wait`.
     pub fn schedule(&self, file: FileId, wait: Duration) {
         let (key, mut queue) = ((env::now() + wait, file), self.queue.borrow_mut());
         if queue.first_key_value().is_none_or(|(first, _)| key < *first) {
@@ -60,8 +61,9 @@ impl Orphans {
         queue.insert(key, wait);
     }
 
-    /// Notes that `file` may lose its last name on another node at any moment, before this one hears of it.
-    /// A sweep of everything then waits for that, and no other looks at it for long.
+    /// Notes that a directory's holder may take the last name of `file` at any moment, before this node
+    /// hears of it. A sweep of everything then waits for the file's lock, and so for the outcome. An
+    /// ordinary sweep leaves the file alone for as long as it can.
     pub fn expect(&self, file: FileId) {
         self.schedule(file, RETRY_MAX);
     }
@@ -75,14 +77,16 @@ impl Orphans {
 
 /// How a look at an orphan ended.
 enum Outcome {
+    /// It is no longer listed.
     Done,
+    /// One transaction's worth of work was done, and more may be left.
     Progress,
     /// It is open somewhere, or its lock was not to be had.
     InUse,
 }
 
 impl Fs {
-    /// Runs for as long as the node does.
+    /// Works off each orphan when it is due. Runs for as long as the node does.
     pub(crate) async fn sweep_orphans(self: Rc<Self>) {
         loop {
             let first = self.orphans.queue.borrow().first_key_value().map(|((due, _), _)| *due);
@@ -141,6 +145,7 @@ impl Fs {
         work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, in_use| sum + in_use).await
     }
 
+    /// Does all that is left to do for one orphan, taking its lock afresh for each transaction.
     async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
@@ -156,7 +161,8 @@ impl Fs {
             }
             match step {
                 Ok(Outcome::Progress) => env::yield_now().await,
-                // Another slot listed it too and was first; or it is beyond us, and left to fsck.
+                // Either another slot listed it too and has deleted it, or it is damaged and is left to
+                // fsck.
                 Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,
                 other => return other,
             }
@@ -177,6 +183,7 @@ impl Fs {
         Ok(self.lock_unless(busy, Lock::File(file)).await?.map(|guard| (guard, Some(access))))
     }
 
+    /// Trims the file, unlists it or deletes it, as far as one transaction goes.
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
         self.settle_doubt(locked).await?;
         let (file, fields) = (locked.id, locked.fields());
@@ -206,6 +213,7 @@ impl Fs {
         Ok(Outcome::Progress)
     }
 
+    /// Takes `file` off this node's list of orphans, without touching the file.
     async fn drop_listing(&self, file: FileId) -> Result<()> {
         let room = self.journal.room().await?;
         let (mut ledger, mut changes) = (self.ledger.borrow_mut(), Vec::new());

@@ -18,17 +18,20 @@ use super::runs::Runs;
 use super::waiters::Waiters;
 use crate::{Error, Result};
 
+/// This node's stock of free blocks.
 pub(crate) struct Pool {
     available: RefCell<ExtentSet>,
+    /// How many of the available blocks are promised to reservations.
     reserved_blocks: Cell<u64>,
     quarantine: RefCell<Vec<Freed>>,
     /// How many extents are in quarantine, those being let out included.
     quarantined: Cell<usize>,
-    /// Held while some are being let out.
+    /// Held while extents are being let out of quarantine.
     pub(super) quarantine_turn: Mutex<()>,
     /// Held while the pool is tended. Blocks may then be on their way to or from a group.
     pub(super) tending: Mutex<()>,
-    /// How much to keep in runs, and the most to keep in crumbs. It may have twice as much for a while.
+    /// How many blocks to keep in runs, and the most to keep in crumbs (see `runs`). Either stock may grow
+    /// to twice this before it is cut back.
     pub(super) target_blocks: u64,
     /// Until when it is not refilled ahead of need, because space is short.
     pub(super) frugal_until: Cell<Instant>,
@@ -41,7 +44,7 @@ pub(crate) struct Pool {
     /// Where the search for a group with room starts.
     pub(super) home_group: Cell<GroupId>,
     pub(super) runs: Runs,
-    /// Signalled when the pool may want tending.
+    /// Signalled when the pool may need tending.
     pub(super) stirred: Notify,
     pub(super) waiters: Waiters,
 }
@@ -49,7 +52,8 @@ pub(crate) struct Pool {
 /// Blocks in quarantine.
 pub(super) struct Freed {
     pub extent: Extent,
-    /// Whose tombstone must reach the disk first.
+    /// For an inode's block, the deleted file. Its tombstone must reach the disk before the block is
+    /// reused.
     pub tombstone: Option<Owner>,
 }
 
@@ -80,11 +84,12 @@ impl Pool {
         self.available.borrow().blocks().saturating_sub(self.reserved_blocks.get())
     }
 
+    /// Whether space is so short that the pool must not be refilled ahead of need.
     pub(super) fn is_frugal(&self) -> bool {
         env::now() < self.frugal_until.get()
     }
 
-    /// The blocks in runs that are left even if every promise is kept from them.
+    /// How many blocks in runs would be left even if every reservation were filled from runs.
     pub(super) fn spare_in_runs(&self) -> u64 {
         self.available.borrow().blocks_in_runs().saturating_sub(self.reserved_blocks.get())
     }
@@ -195,7 +200,7 @@ impl Reservation {
         self.refused_blocks.get()
     }
 
-    /// Makes it at least `blocks`. `NoSpace` here only means that the pool is short.
+    /// Grows the reservation to at least `blocks`. `NoSpace` here only means that the pool is short.
     pub fn ensure(&self, blocks: u64) -> Result<()> {
         let more = blocks.saturating_sub(self.blocks.get());
         let spare = self.pool.spare_blocks();
@@ -215,7 +220,7 @@ impl Reservation {
         self.resize(blocks.min(self.blocks.get() + self.pool.spare_blocks()));
     }
 
-    /// Makes a reservation of their own of `blocks`, which this must have.
+    /// Moves `blocks`, which this must have, to a new reservation.
     pub(super) fn split_off(&self, blocks: u64) -> Self {
         let part = Self::empty(&self.pool);
         self.transfer(blocks, &part);
@@ -275,7 +280,7 @@ impl Claim {
         self.extent.expect("only `keep` empties a claim")
     }
 
-    /// For the transaction that takes the blocks out of the ledger.
+    /// Keeps the blocks from going back. The caller's transaction must take them out of the ledger.
     pub fn keep(mut self) -> Extent {
         self.extent.take().expect("only `keep` empties a claim")
     }

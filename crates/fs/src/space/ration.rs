@@ -19,15 +19,16 @@ pub(super) struct Ticket(pub u64);
 pub(super) struct Want {
     pub ticket: Ticket,
     pub blocks: u64,
-    /// How many it has been through, which is its age by no machine's clock.
+    /// How many rounds it has been through. This is its age, measured without any machine's clock.
     pub rounds: u32,
+    /// Whether a round has already found too little for it. A second such round refuses it.
     pub was_short: bool,
 }
 
 /// What a node has and wants, once it has freed all that it can.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Report {
-    /// What it could still return to the groups.
+    /// The spare blocks in its pool, which it could still return to the groups.
     pub kept_blocks: u64,
     pub wants: Vec<Want>,
     /// Orphans that were open somewhere.
@@ -39,7 +40,7 @@ pub(super) struct Report {
 /// What a round decides for one want.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Share {
-    /// It is in the groups.
+    /// The groups have enough for it.
     Granted,
     /// There is enough, but not in the groups yet.
     Deferred,
@@ -55,7 +56,7 @@ pub(super) struct Ration {
     pub shares: Vec<(Ticket, Share)>,
     /// How many blocks it may take from which groups.
     pub lots: Vec<(GroupId, u64)>,
-    /// Some go without, so the groups have nothing for those who look by themselves.
+    /// Whether some wants go without. No node may then search the groups by itself.
     pub is_scarce: bool,
 }
 
@@ -68,16 +69,19 @@ pub(super) struct Stock {
     pub owed_blocks_max: u64,
 }
 
-/// Both lists are in the order of the reports.
+/// The outcome of a round. Both lists are in the order of the reports.
 pub(super) struct Plan {
     pub rations: Vec<Ration>,
     /// Whether the node is to return its pool in the next round.
     pub donors: Vec<bool>,
 }
 
+/// Decides every want in `reports`: the oldest first, and of equal age the smallest.
 pub(super) fn share_out(stock: &Stock, reports: &[Report]) -> Plan {
     let mut in_groups = sum(stock.groups.iter().map(|(_, blocks)| *blocks));
     let found = in_groups.saturating_add(sum(reports.iter().map(|report| report.kept_blocks)));
+    // `unowed` is what no older want has a right to. `missing` is what the deferred wants need from the
+    // pools.
     let (mut unowed, mut missing, mut is_scarce) = (found, 0, false);
 
     let of_nodes = reports.iter().enumerate();
@@ -115,7 +119,7 @@ pub(super) fn share_out(stock: &Stock, reports: &[Report]) -> Plan {
     Plan { rations, donors: richest(reports, missing.saturating_mul(2)) }
 }
 
-/// Takes from whichever groups have most by now, which spreads the takers over them.
+/// Takes `blocks` from `groups`, always from the one that has most left, which spreads the nodes over them.
 fn draw(groups: &mut BinaryHeap<(u64, GroupId)>, mut blocks: u64) -> Vec<(GroupId, u64)> {
     let mut lots = Vec::new();
     while blocks > 0

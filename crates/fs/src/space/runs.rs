@@ -35,6 +35,7 @@ const REST_MAX: Duration = Duration::from_secs(5);
 pub(super) struct Runs {
     long_blocks: u64,
     pub short_blocks: u64,
+    /// How long the groups will be left alone if the next search fails.
     rest: Cell<Duration>,
     resting_until: Cell<Instant>,
 }

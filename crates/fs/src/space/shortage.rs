@@ -17,7 +17,8 @@ use crate::{Error, Fs, Result};
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_millis(800);
 
-/// What each further try is given on top of the last, since a tree is refused one node at a time.
+/// Each further try asks for at least this much more than the last. A tree asks for one node at a time, so
+/// a refusal does not tell all that it needs.
 const TREE_SLACK_BLOCKS: u64 = 2;
 
 impl Fs {
@@ -31,7 +32,8 @@ impl Fs {
     ) -> Result<T> {
         let mut space = Reservation::empty(&self.pool);
         let mut wanted = 0;
-        // Only once: making room means giving blocks back, which a reservation would stand in the way of.
+        // This is done only before the first try. Making room means giving blocks back, and the reservation
+        // of a later try would stand in the way of that.
         self.room_to_free().await?;
         loop {
             match attempt(&space).await {
@@ -53,7 +55,8 @@ impl Fs {
         }
     }
 
-    /// Runs for as long as the node does.
+    /// Looks for space for this node's waiters, and starts a call-in for those that are left. Runs for as
+    /// long as the node does.
     pub(crate) async fn feed_waiters(self: Rc<Self>) {
         let (waiters, mut pause) = (&self.pool.waiters, POLL_MIN);
         loop {
@@ -63,7 +66,8 @@ impl Fs {
             } else {
                 env::timeout(pause, waiters.came.notified()).await.is_ok()
             };
-            // Rounds wait for the dead, and what the living have returned meanwhile should not.
+            // A round of calling in waits for a dead node's recovery. Meanwhile the groups are polled, for
+            // what the living nodes return to them.
             let searches = if is_stalled(&self.cluster.view()) {
                 pause = POLL_MAX.min(2 * pause);
                 true

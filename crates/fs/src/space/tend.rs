@@ -19,7 +19,7 @@ const ROUND: Duration = Duration::from_millis(20);
 const BARREN: Duration = Duration::from_secs(5);
 
 impl Fs {
-    /// Runs for as long as the node does.
+    /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
     pub(crate) async fn tend_pool(self: Rc<Self>) {
         loop {
             self.pool.stirred.notified().await;
@@ -52,7 +52,8 @@ impl Fs {
         Ok(())
     }
 
-    /// Neither stock is given away because the other has grown.
+    /// Gives back what the pool has too much of. Runs and crumbs are judged apart, so that neither is given
+    /// away because the other has grown.
     async fn shed_surplus(&self) -> Result<()> {
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         let surplus = || {

@@ -59,6 +59,7 @@ impl Fs {
         Ok(Usage { blocks, free_blocks, files: sum(|totals| totals.files) + 1 })
     }
 
+    /// Brings the totals of all other slots up to date.
     async fn take_census(&self) -> Result<()> {
         let (view, members) = (self.cluster.view().number, self.members());
         if self.census.read_in_view.get() != Some(view) {

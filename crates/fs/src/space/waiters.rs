@@ -12,16 +12,17 @@ use super::Reservation;
 use super::ration::{Share, Ticket, Want};
 use crate::{Error, Result};
 
+/// The queue of waiting calls.
 #[derive(Default)]
 pub(super) struct Waiters {
     /// Oldest first.
     queue: RefCell<BTreeMap<Ticket, Waiter>>,
     tickets_issued: Cell<u64>,
-    /// Those below this were left over by a search of their own node's.
+    /// Waiters with a lower ticket are *starving*: this node has searched for them, and found too little.
     starving_below: Cell<Ticket>,
-    /// Signalled when one comes.
+    /// Signalled when a waiter joins.
     pub came: Notify,
-    /// Signalled when some are left that the groups had too little for.
+    /// Signalled when a search has left some waiters starving.
     pub starving: Notify,
 }
 
@@ -31,6 +32,7 @@ struct Waiter {
 }
 
 impl Waiters {
+    /// Queues a call that needs `blocks`, and returns where its answer will come.
     pub fn join(&self, blocks: u64) -> oneshot::Receiver<Result<Reservation>> {
         let ticket = self.next_ticket();
         self.tickets_issued.update(|count| count + 1);
@@ -41,7 +43,7 @@ impl Waiters {
         answered
     }
 
-    /// Whoever waits now has a lower one.
+    /// The ticket that the next waiter will get. All who wait now have a lower one.
     pub fn next_ticket(&self) -> Ticket {
         Ticket(self.tickets_issued.get())
     }
@@ -64,8 +66,9 @@ impl Waiters {
         self.queue.borrow().values().map(|waiter| waiter.want).collect()
     }
 
-    /// Answers those of the `chosen` that `basket` and the pool have enough for, and says how many more blocks
-    /// the rest need. What the pool has towards that is put in the basket, out of the reach of other calls.
+    /// Answers those of the `chosen` waiters that `basket` and the pool have enough for, and returns how
+    /// many more blocks the rest need. Whatever the pool has towards that is put in the basket, where no
+    /// other call can take it.
     pub fn serve(&self, basket: &Reservation, chosen: impl Fn(Ticket) -> bool) -> u64 {
         let mut wanted = 0;
         for want in self.wants().into_iter().filter(|want| chosen(want.ticket)) {
