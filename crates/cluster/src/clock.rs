@@ -13,16 +13,23 @@ use crate::Timing;
 
 /// A wait for the disk this long counts as an outage, even if the connection survived it.
 const OUTAGE: Duration = Duration::from_secs(2);
+/// After a reconnection the clock is held for at most this many times as long as the heartbeat was late.
 const GRACE_PER_GAP: u32 = 4;
+/// Within that limit, it is held for as long as the gap lasted, but for no less and no more than these.
 const GRACE_MIN: Duration = Duration::from_secs(1);
 const GRACE_MAX: Duration = Duration::from_secs(3);
 
+/// The *watch clock*. Its readings are durations since the node registered, less the times that it stood
+/// still.
 pub(crate) struct WatchClock {
-    /// How far one heartbeat carries the clock.
+    /// How far the clock may run past the last heartbeat.
     stride: Duration,
+    /// The reading at the last heartbeat.
     counted: Cell<Duration>,
     last_beat: Cell<Instant>,
+    /// Until when the clock stands still, to let the others reconnect.
     held_until: Cell<Instant>,
+    /// The disk session that took the last heartbeat.
     session: Cell<u64>,
 }
 

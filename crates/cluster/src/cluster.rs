@@ -27,14 +27,17 @@ pub struct Cluster(Rc<Node>);
 
 /// What the tasks of one member share.
 pub(crate) struct Node {
+    /// This node's key, heartbeat and copy of the view.
     pub me: Running,
     pub id: NodeId,
     pub peers: Rc<Peers>,
     pub replay: Replay,
     pub is_leaving: Cell<bool>,
-    /// It is on the smaller side of a partition, and stays a suspect until the verdict.
+    /// Set while this node finds itself on the smaller side of a partition. It stays a suspect until the
+    /// verdict.
     pub is_isolated: Cell<bool>,
     pub duties: Duties,
+    /// The session as the layers above use it. Its commands do not overtake others, as those of `me` do.
     disk: Disk,
 }
 
@@ -153,14 +156,17 @@ impl Cluster {
         self.0.duties.stuck().await
     }
 
-    /// The number of the newest view that there is, by the disk.
+    /// Reads the view from the disk, and returns its number.
     pub async fn read_view_number(&self) -> Result<u64> {
         self.0.me.views.refresh().await?;
         Ok(self.0.me.views.number())
     }
 
-    /// Whether to act for `node`: it has not expired as far as this node has heard, and its recovery had surely
-    /// not ended when this call began. The disk is asked only after a pause, or about a suspect.
+    /// Whether this node may act on a request from `node`.
+    ///
+    /// If it may, `node` has not expired as far as this node has heard, and its recovery had certainly not
+    /// ended when this call began (see [`Timing::NOTICE`]). The disk is asked only about a suspect, or if
+    /// this node's copy of the view has grown old.
     pub async fn may_serve(&self, node: NodeId) -> Result<bool> {
         let views = &self.0.me.views;
         if !views.roster().trusts(node) || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {

@@ -45,8 +45,9 @@ impl Timing {
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
     pub const LEASE_MARGIN: Duration = Duration::from_millis(200);
 
-    /// For how long the view must have distrusted a node before its recovery ends. So whoever has lately
-    /// found a node trusted knows, without asking the disk, that it has not been recovered since.
+    /// For how long the view must have distrusted a node before its recovery may end. Whoever has found a
+    /// node trusted more recently than this knows, without asking the disk, that it has not been recovered
+    /// since.
     pub const NOTICE: Duration = Duration::from_millis(180);
 
     /// How much of the notice is not relied on, for clocks whose rates differ by up to 2%.

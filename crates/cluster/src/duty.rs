@@ -23,9 +23,11 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// The recoveries that this member has taken on.
 #[derive(Default)]
 pub(crate) struct Duties {
+    /// The nodes that are being recovered from here.
     dead: watch::Sender<BTreeSet<NodeId>>,
+    /// Set once this member is leaving, and takes on no more.
     is_closed: Cell<bool>,
-    /// Why one has failed so often that it is tried only now and then.
+    /// The error of a recovery that has failed so often that it is now tried only rarely.
     stuck: watch::Sender<Option<Error>>,
 }
 
@@ -44,20 +46,22 @@ impl Duties {
     }
 }
 
-/// One of them.
+/// One recovery that this member has taken on. It counts as under way until this is dropped.
 pub(crate) struct Duty {
     pub node: Rc<Node>,
     dead: NodeId,
 }
 
 impl Duty {
-    /// `None` if that recovery is already under way here, or if this member is on its way out.
+    /// Takes on the recovery of `dead`. `None` if that is already under way here, or if this member is
+    /// leaving.
     pub fn take(node: &Rc<Node>, dead: NodeId) -> Option<Self> {
         let is_new =
             !node.duties.is_closed.get() && node.duties.dead.send_if_modified(|all| all.insert(dead));
         is_new.then(|| Self { node: node.clone(), dead })
     }
 
+    /// Tries until the dead node is recovered, here or elsewhere, or until this member leaves.
     pub async fn fulfil(self, silence: Silence) {
         let (Node { me, replay, duties, .. }, dead) = (&*self.node, self.dead);
         let mut pause = me.timing.beat;
@@ -68,7 +72,8 @@ impl Duty {
                 Err(error) => {
                     reached("a recovery failed and was tried again");
                     sleep(pause).await;
-                    // Only now: if this node was fenced, it has said so and stopped by this time.
+                    // This is logged only after the pause. If the cause is that this node was itself
+                    // fenced, it has said so and stopped by then.
                     tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}");
                     pause = (pause * 2).min(RETRY_PAUSE_MAX);
                     if pause == RETRY_PAUSE_MAX {

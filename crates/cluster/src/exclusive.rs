@@ -1,7 +1,8 @@
 //! Having the volume to oneself, as `fsck` and `mkfs` must.
 //!
-//! The holder's key is written in the view's head, which a node must also write to join, so the
-//! two exclude each other. The holder beats in the lobby; if it dies, the next comer fences it.
+//! The holder's key is written in the view's head, which a node must also write to join, so the two exclude
+//! each other. The holder has no slot, so it writes its heartbeat in the *lobby*. If it dies, the next
+//! process that wants the volume fences it.
 
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Writer};
@@ -96,7 +97,8 @@ impl Exclusive {
     }
 }
 
-/// Returns the dead, and whether the reservation had to be taken again.
+/// Marks the volume as taken and fences everybody else. Returns the nodes that died with it mounted, and
+/// whether the reservation had to be taken again.
 async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
     me.agreed_controls().await?;
     while me.views.roster().head.exclusive != Some(me.key) {
@@ -104,7 +106,7 @@ async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
         let number = me.views.number();
         let controls = slots::read_all(&me.disk, &me.superblock).await?;
         try_join_all(controls.into_iter().map(|(slot, control)| refuse_if_alive(me, slot, control))).await?;
-        // Nobody has joined since they were all found dead.
+        // If the view's number is the same, nobody has joined since all tenants were found dead.
         let mark = |roster: &mut Roster| {
             if roster.head.number == number && roster.head.exclusive.is_none() {
                 roster.head.exclusive = Some(me.key);
@@ -133,6 +135,7 @@ async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
     Ok((tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect(), was_lost))
 }
 
+/// Fails if `slot` has a tenant that lives.
 async fn refuse_if_alive(me: &Registrant, slot: Slot, control: Option<Control>) -> Result<()> {
     let control = control.ok_or(Error::DamagedControl(slot))?;
     let Some(tenant) = &control.tenant else { return Ok(()) };

@@ -17,9 +17,11 @@ use crate::registrant::Registrant;
 use crate::slots::{self, Reading};
 use crate::{Error, Result, Timing};
 
+/// How soon a fencer that came second looks again for the first one's record. Each pause doubles the last.
 const RECORD_POLL: Duration = Duration::from_millis(10);
-/// One node may be waiting for a whole farm's records. Every command can cost it its connection, which
-/// holds the clock that the wait is counted on; so eager polling would keep the wait from ending.
+/// The pause must grow, since one node may be waiting for the records of a whole farm. If its connection is
+/// breaking, each command can cost it another reconnection, which holds the watch clock. Eager polling
+/// would then keep the wait from ever ending.
 const RECORD_POLL_MAX: Duration = Duration::from_millis(400);
 
 /// Proof that an incarnation will never write again. No journal is replayed without one.
@@ -122,6 +124,7 @@ pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) 
     Ok((node, name))
 }
 
+/// The one tenant that `target` names.
 fn find(controls: Vec<(Slot, Option<Control>)>, target: &str) -> Result<(NodeId, String)> {
     let tenants = controls.into_iter().filter_map(|(slot, control)| {
         let control = control.filter(|control| control.tenant.is_some())?;

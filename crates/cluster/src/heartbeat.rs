@@ -18,8 +18,8 @@ use crate::{Error, Result, Stopped};
 /// Sectors this close together are cheaper to read in one command than in two.
 const GAP_SECTORS_MAX: u16 = 32;
 
-/// What a heartbeat sector was seen to hold: perhaps not the heartbeat that was looked for, and
-/// `None` if the sector was never written, cannot be read, or was being written.
+/// What a heartbeat sector was seen to hold, which may be another writer's heartbeat. `None` if the sector
+/// was never written, cannot be read, or was being written.
 pub(crate) type Pulse = Option<Heartbeat>;
 
 impl Registrant {
@@ -40,7 +40,8 @@ impl Registrant {
             }
             let next = match self.node.get() {
                 Some(_) => self.next_on_grid(started, self.timing.beat),
-                // Those who share a sector of the lobby must not always cover each other.
+                // Writers may share a sector of the lobby. A random pause keeps one from always overwriting
+                // the other.
                 None => started + self.timing.beat * (50 + random() % 50) as u32 / 100,
             };
             alarm.sleep_until(next).await;
@@ -60,7 +61,7 @@ impl Registrant {
         failpoint("cluster.heartbeat.after_write").await;
         self.clock.beat(self.disk.session());
         self.count(|stats| stats.heartbeats += 1);
-        // Nobody looks in the lobby when counting out a lease.
+        // Only a heartbeat in a slot renews the lease, since that is where the others count it out from.
         if writer.node.is_some() {
             let had_lapsed = self.lease.renew(sent);
             self.count(|stats| stats.lease_lapses += u64::from(had_lapsed));
@@ -79,7 +80,7 @@ impl Registrant {
         self.pulse_at(index, offset).await
     }
 
-    /// What the heartbeat sectors of `nodes` hold. They are sorted.
+    /// What the heartbeat sectors of `nodes` hold. `nodes` must be sorted.
     pub async fn pulses(&self, nodes: &[NodeId]) -> Result<BTreeMap<Slot, Pulse>> {
         let runs = nodes.chunk_by(|left, right| right.slot.0 - left.slot.0 <= GAP_SECTORS_MAX);
         let reads = runs.map(async |run| {
@@ -97,7 +98,7 @@ impl Registrant {
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
-    /// So that a bad sector hides no heartbeat but its own.
+    /// Reads each sector by itself, so that a bad one hides no heartbeat but its own.
     async fn pulses_one_by_one(&self, nodes: &[NodeId]) -> Result<Vec<(Slot, Pulse)>> {
         let read = async |&NodeId { slot, .. }: &NodeId| {
             Ok((slot, self.pulse_at(slot.0, self.superblock.heartbeat_offset(slot)).await?))
@@ -105,7 +106,8 @@ impl Registrant {
         try_join_all(nodes.iter().map(read)).await
     }
 
-    /// A bad sector shows no sign of life. Were it an error, its node could never be recovered.
+    /// Reads one heartbeat sector. A bad sector counts as no sign of life: if it were an error, its node
+    /// could never be recovered.
     async fn pulse_at(&self, index: u16, offset: u64) -> Result<Pulse> {
         match self.disk.read(offset, SECTOR_BYTES).await {
             Err(allmend_iscsi::Error::Medium(_)) => Ok(None),
@@ -113,6 +115,7 @@ impl Registrant {
         }
     }
 
+    /// The number and the disk offset of the sector where `writer` beats.
     fn heartbeat_place(&self, writer: Writer) -> (u16, u64) {
         match writer.node {
             Some(node) => (node.slot.0, self.superblock.heartbeat_offset(node.slot)),

@@ -64,6 +64,7 @@ pub(crate) async fn leave(me: &Registrant) -> Result<()> {
     me.unregister().await
 }
 
+/// A joining node's search for a slot.
 struct Claim<'a> {
     me: &'a Registrant,
     address: SocketAddr,
@@ -102,7 +103,8 @@ impl Claim<'_> {
         }
     }
 
-    /// The other slots have no journal yet, or not every member knows where it is.
+    /// Leaves out the slots that a growth has not opened yet. They have no journal, or not every member
+    /// knows where it is.
     fn only_open(&self, mut controls: Vec<(Slot, Control)>) -> Vec<(Slot, Control)> {
         controls.truncate(self.me.superblock.open_slots.into());
         controls
@@ -113,8 +115,8 @@ impl Claim<'_> {
         let free = controls.iter().filter(|(_, control)| control.tenant.is_none());
         let (unnamed, named): (Vec<_>, Vec<_>) = free.partition(|(_, control)| control.name.is_empty());
         for mut candidates in [unnamed, named] {
-            // The lowest first, to keep the slots in use together. If that is gone, a whole farm
-            // may be starting at once, and it would collide again on the next.
+            // The lowest is tried first, to keep the slots in use together. If another node has just taken
+            // it, a whole farm may be starting at once, so further tries are random.
             let mut index = 0;
             while !candidates.is_empty() {
                 if let Some(node) = self.claim(candidates.swap_remove(index).0).await? {
@@ -152,7 +154,8 @@ impl Claim<'_> {
         Ok(None)
     }
 
-    /// Weeds out with two reads those that are plainly beating, so as not to watch each in turn.
+    /// Leaves out the tenants that are plainly beating. Two reads of all heartbeats save watching each in
+    /// turn.
     async fn without_the_living(&self, mut tenants: Vec<(NodeId, Writer)>) -> Result<Vec<(NodeId, Writer)>> {
         if tenants.len() > 1 {
             let nodes: Vec<_> = tenants.iter().map(|(node, _)| *node).collect();

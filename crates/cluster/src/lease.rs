@@ -19,6 +19,7 @@ use crate::{Fenced, Result, Timing};
 #[derive(Default)]
 pub(crate) struct Lease {
     end: Cell<Instant>,
+    /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
     renewal: Notify,
 }
@@ -36,7 +37,7 @@ impl Lease {
         self.end.get() - Timing::LEASE
     }
 
-    /// Notes that a heartbeat `sent` then succeeded, and says whether the lease had run out.
+    /// Notes that the heartbeat that was `sent` at that time has succeeded. True if the lease had run out.
     pub fn renew(&self, sent: Instant) -> bool {
         if self.is_over.get() {
             return false;
@@ -51,8 +52,8 @@ impl Lease {
         self.end.set(Instant::ZERO);
     }
 
-    /// Waits until the lease is valid. A lapse means wait, not die: the next heartbeat that
-    /// succeeds proves that nobody has fenced this node, so all that it holds is still its own.
+    /// Waits until the lease is valid. A node whose lease has lapsed need not stop: the next heartbeat that
+    /// succeeds proves that nobody has fenced it, so all that it holds is still its own.
     pub async fn valid(&self) {
         while self.end() <= now() {
             self.renewal.notified().await;

@@ -1,7 +1,7 @@
 //! Rebuilding a damaged view from the control sectors, or a damaged control sector from the view.
 //!
-//! Each says enough of the other: a slot's generation, and whether it has a journal to replay.
-//! Without them nobody can be kept out in the usual way, so this first fences every key there is.
+//! Either says enough to rebuild the other: a slot's generation, and whether it has a journal to replay.
+//! While one is damaged nobody can be kept out in the usual way, so every registered key is fenced first.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
@@ -70,6 +70,7 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
     Ok(mended)
 }
 
+/// Reads the view and the control sectors. Each is `None` if it is damaged.
 async fn examine(
     disk: &Disk,
     superblock: &Superblock,
@@ -86,6 +87,7 @@ async fn examine(
     Ok((roster, controls))
 }
 
+/// Fences every key but `own_key`. It refuses if anybody still writes a heartbeat.
 async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
     let timing = Timing::default();
     let heartbeats = async || -> Result<_> {
@@ -111,6 +113,7 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
     Ok(())
 }
 
+/// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.
 fn control_for(entry: Entry) -> Control {
     let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
     let tenant = Tenant { key: ReservationKey(0), address, fenced: true, recoverer: None };

@@ -49,6 +49,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
 }
 
+/// Takes the reservation, which lets only registered keys write.
 pub(crate) async fn reserve(disk: &Disk) -> Result<()> {
     disk.reserve().await.map_err(|error| match error {
         allmend_iscsi::Error::Fenced => Error::ReservedByOthers,

@@ -38,12 +38,12 @@ pub(crate) async fn recover(
     silence: Silence,
     replay: &Replay,
 ) -> Result<Recovered> {
-    let mut story = Story::begin(me, dead, &silence);
+    let mut stopwatch = Stopwatch::begin(me, dead, &silence);
 
     // 1. Fence it, so that its journal and all that it wrote stand still.
     failpoint("cluster.recover.before_fence").await;
     let Some(fenced) = fence(me, dead).await? else { return dismiss(me, dead, Recovered::Elsewhere).await };
-    story.told.fence_ms = story.lap();
+    stopwatch.record.fence_ms = stopwatch.lap();
 
     // 2. Take the slot lock, by comparing against the dead incarnation's generation.
     failpoint("cluster.recover.before_lock").await;
@@ -52,14 +52,14 @@ pub(crate) async fn recover(
         Taking::Done => return dismiss(me, dead, Recovered::Elsewhere).await,
         Taking::Busy => return Ok(Recovered::NotYet),
     };
-    story.locked(&lock.name);
+    stopwatch.locked(&lock.name);
 
     // 3. Replay. Meanwhile its lease runs out, and with it its shared locks.
     let replaying = async {
         failpoint("cluster.recover.before_replay").await;
         let replayed = replay(fenced.clone()).await.map_err(|cause| Error::Replay { node: dead, cause });
         failpoint("cluster.recover.after_replay").await;
-        story.told.replay_ms = story.lap();
+        stopwatch.record.replay_ms = stopwatch.lap();
         replayed
     };
     let (replayed, expired) = tokio::join!(biased; replaying, expire(me, &fenced, silence));
@@ -67,8 +67,8 @@ pub(crate) async fn recover(
 
     // 4. Raise the generation and free the slot, in one write. Then its locks go to others.
     failpoint("cluster.recover.before_free").await;
-    lock.free_slot(story.end()).await?;
-    story.log(me);
+    lock.free_slot(stopwatch.end()).await?;
+    stopwatch.log(me);
     failpoint("cluster.recover.before_dismiss").await;
     dismiss(me, dead, Recovered::Here).await
 
@@ -76,7 +76,8 @@ pub(crate) async fn recover(
     //    works them off in ordinary transactions.
 }
 
-/// Waits out the lease, says so in the view, and returns once that has distrusted it for [`Timing::NOTICE`].
+/// Waits out the fenced node's lease, and marks the node as expired in the view. Returns once the view has
+/// distrusted it for [`Timing::NOTICE`].
 async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
     let node = fenced.node();
     // Only the node itself could clear a suspicion, so one that stands after the fence stands for good.
@@ -100,21 +101,21 @@ async fn dismiss(me: &Registrant, dead: NodeId, outcome: Recovered) -> Result<Re
 }
 
 /// Times the steps, for the log and for `allmend status`.
-struct Story {
+struct Stopwatch {
     dead: NodeId,
-    told: Recovery,
+    record: Recovery,
     lap_start: Instant,
 }
 
-impl Story {
+impl Stopwatch {
     fn begin(me: &Registrant, dead: NodeId, silence: &Silence) -> Self {
-        let told = Recovery {
+        let record = Recovery {
             generation: dead.generation,
             recoverer: me.name.clone(),
             silence_ms: milliseconds(silence.first_seen().elapsed()),
             ..Recovery::default()
         };
-        Self { dead, told, lap_start: now() }
+        Self { dead, record, lap_start: now() }
     }
 
     fn lap(&mut self) -> u32 {
@@ -122,21 +123,21 @@ impl Story {
     }
 
     fn locked(&mut self, name: &str) {
-        self.told.lock_ms = self.lap();
-        name.clone_into(&mut self.told.dead);
+        self.record.lock_ms = self.lap();
+        name.clone_into(&mut self.record.dead);
         tracing::info!("node {} ({name}) is fenced; replaying its journal", self.dead);
     }
 
     fn end(&mut self) -> &Recovery {
-        self.told.lease_ms = self.lap();
-        self.told.ended_unix_ms =
+        self.record.lease_ms = self.lap();
+        self.record.ended_unix_ms =
             wall_clock().duration_since(UNIX_EPOCH).map_or(0, |age| age.as_millis() as u64);
-        &self.told
+        &self.record
     }
 
     fn log(&self, me: &Registrant) {
         me.count(|stats| stats.recoveries += 1);
-        let Recovery { dead: name, silence_ms, fence_ms, lock_ms, replay_ms, lease_ms, .. } = &self.told;
+        let Recovery { dead: name, silence_ms, fence_ms, lock_ms, replay_ms, lease_ms, .. } = &self.record;
         tracing::info!(
             "node {} ({name}) is recovered: silence {silence_ms} ms, fence {fence_ms} ms, slot lock {lock_ms} ms, \
              replay {replay_ms} ms, rest of its lease {lease_ms} ms",

@@ -38,21 +38,23 @@ pub(crate) async fn our_keys(disk: &Disk) -> Result<Vec<ReservationKey>> {
     Ok(disk.read_keys().await?.into_iter().filter(|key| key >> 56 == KEY_TAG).map(ReservationKey).collect())
 }
 
+/// One registration with the disk, and all that rests on it.
 pub(crate) struct Registrant {
-    /// Its commands overtake bulk data, so that load alone makes nobody look dead.
+    /// The session. Commands sent through it overtake bulk data, so that load alone makes nobody look dead.
     pub disk: Disk,
     pub superblock: Superblock,
     pub name: String,
     pub key: ReservationKey,
     pub timing: Timing,
-    /// The incarnation, while it has a slot. Otherwise it beats in the lobby.
+    /// The incarnation, while it has a slot. Without one it writes its heartbeat in the *lobby*, a few
+    /// sectors that all such registrants share.
     pub node: Cell<Option<NodeId>>,
     pub clock: WatchClock,
     pub lease: Lease,
     pub views: ViewStore,
     /// The count of the last heartbeat. Locked while one is in flight.
     pub beats: Mutex<u64>,
-    /// What the heartbeats say of the network.
+    /// Which members have answered in the current survey, as the heartbeat is to report (see `partition`).
     pub reach: RefCell<Option<Reach>>,
     pub stats: RefCell<Stats>,
     stopped: watch::Sender<Option<Stopped>>,
@@ -109,13 +111,14 @@ impl Registrant {
 
     /// Gives up the key, and stops. The caller has no write in flight.
     pub async fn unregister(&self) -> Result<()> {
-        // No heartbeat may be refused and pass for having been fenced.
+        // A heartbeat that was refused after this would be taken for a sign of having been fenced.
         let _beats = self.beats.lock().await;
         let result = self.disk.unregister().await;
         self.stop(Stopped::Left);
         Ok(result?)
     }
 
+    /// How others know this registrant: by its key, and by its incarnation if it has one.
     pub fn as_writer(&self) -> Writer {
         Writer { key: self.key, node: self.node.get() }
     }

@@ -9,17 +9,19 @@ use allmend_format::view::Roster;
 
 const WATCHERS: usize = 2;
 
-/// One member's duties in one view.
+/// One member's neighbours and duties in one view.
 #[derive(Debug, Default)]
 pub(crate) struct Ring {
+    /// The number of that view.
     pub view: u64,
-    /// Those who expect to hear from it.
+    /// The members that expect to hear from it.
     pub watchers: Vec<NodeId>,
-    /// Those from whom it expects to hear.
+    /// The members from which it expects to hear.
     pub watched: Vec<NodeId>,
-    /// The suspects that are its to fence and recover. Each has one such guardian.
+    /// The suspects that it must fence and recover if they turn out to be dead. Each suspect has one such
+    /// *guardian*: the last trusted member before it on the ring.
     pub wards: Vec<NodeId>,
-    /// Whether it does the chores that one member does for all.
+    /// Whether it is the first trusted member, which does the chores that one does for all.
     pub is_first: bool,
 }
 
@@ -46,7 +48,8 @@ impl Ring {
     }
 }
 
-/// Multiplying by the golden ratio puts consecutive slots as far apart as can be.
+/// Where `node` is on the ring. Multiplying by the golden ratio puts consecutive slots as far apart as can
+/// be.
 fn position(node: NodeId) -> u32 {
     u32::from(node.slot.0).wrapping_mul(0x9e37_79b9)
 }

@@ -15,16 +15,20 @@ use crate::registrant::Registrant;
 use crate::slots::Reading;
 use crate::{Result, Timing};
 
-/// A dead node's last write may land late, so one change is not yet a sign of life.
+/// How often a heartbeat must change to show life. Once is not enough: a dead node's last write may land
+/// late.
 const BEATS_OF_THE_LIVING: u32 = 3;
 
 /// One observer's record of one heartbeat sector.
 #[derive(Clone)]
 pub(crate) struct Silence {
+    /// The key and the count of the heartbeat that was seen last.
     value: Option<(ReservationKey, u64)>,
+    /// When that value was first seen.
     first_seen: Instant,
-    /// The same moment on the watch clock, and the last time that the value was seen.
+    /// The same moment, on the watch clock.
     since: Duration,
+    /// When the value was last known to stand, on the watch clock.
     until: Duration,
 }
 
@@ -82,10 +86,10 @@ impl Port {
     }
 }
 
-/// Watches `writer` until it is plain whether it lives. Gives its silence if it does not.
+/// Watches `writer` until it is plain whether it lives. Returns its silence if it is dead.
 ///
-/// This is for those whom no member watches, and for watchers who are not members. `own_address`
-/// is where the caller listens: a node that listened there before has ended.
+/// This is for writers that no member watches, and for watchers that are not members. `own_address` is
+/// where the caller listens: a node that used to listen there must have ended.
 pub(crate) async fn find_dead(
     me: &Registrant,
     writer: Writer,
@@ -118,6 +122,7 @@ pub(crate) async fn find_dead(
     Ok(None)
 }
 
+/// Tries to connect to `address`, only to see whether anything listens there.
 async fn knock(me: &Registrant, address: SocketAddr, own_address: Option<SocketAddr>) -> Port {
     if own_address == Some(address) {
         return Port::Refuses;

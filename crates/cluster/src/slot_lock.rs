@@ -57,7 +57,7 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
             moved = moves_on(me, dead, holder) => moved.map(|()| false)?,
             silence = find_dead(me, holder, None) => silence?.is_some(),
         };
-        // One that has finished, and then left the lobby for a slot, also looks dead.
+        // A recoverer that has finished, and has moved from the lobby to a slot, also looks dead.
         if has_died && holds(me, dead, holder).await? {
             tracing::warn!("the recoverer of node {dead} has died too; taking over");
             reached("a recoverer was replaced");
@@ -73,11 +73,13 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
     }
 }
 
+/// Whether `holder` still has the slot lock of `dead`.
 async fn holds(me: &Registrant, dead: NodeId, holder: Writer) -> Result<bool> {
     let control = me.control(dead.slot, Reading::Hint).await?;
     Ok(control.tenant_if(dead).is_some_and(|tenant| tenant.recoverer == Some(holder)))
 }
 
+/// Waits until `holder` no longer has the slot lock of `dead`.
 async fn moves_on(me: &Registrant, dead: NodeId, holder: Writer) -> Result<()> {
     while holds(me, dead, holder).await? {
         me.next_tick().await;
@@ -87,13 +89,13 @@ async fn moves_on(me: &Registrant, dead: NodeId, holder: Writer) -> Result<()> {
 
 impl SlotLock<'_> {
     /// Raises the generation, frees the slot and lets go of the lock, all in one write.
-    pub async fn free_slot(self, story: &Recovery) -> Result<()> {
+    pub async fn free_slot(self, record: &Recovery) -> Result<()> {
         let free = |control: &mut Control| {
             if control.tenant_if(self.dead).is_some() {
                 control.generation += 1;
                 control.tenant = None;
                 control.recoveries = control.recoveries.saturating_add(1);
-                control.last_recovery = Some(story.clone());
+                control.last_recovery = Some(record.clone());
             }
         };
         self.me.edit_control(self.dead.slot, free).await.map(drop)

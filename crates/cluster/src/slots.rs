@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use crate::registrant::Registrant;
 use crate::{Error, Result};
 
-/// A read that overlaps a write may see a mix. What stays unreadable this often is damaged.
+/// A read that overlaps a write may see a mix of both. A sector that fails to decode this often is damaged.
 const READ_ATTEMPTS: u64 = 12;
 
 /// What a read is for.
@@ -59,7 +59,8 @@ pub(crate) async fn read_decoded<T>(
 /// Every slot's control sector, as a hint. `None` for one that is damaged.
 pub(crate) async fn read_all(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Option<Control>)>> {
     let table = disk.read(superblock.control_offset(Slot(0)), superblock.sector_table_bytes()).await?;
-    // It takes half a second to give up on a sector, and the whole table may be damaged.
+    // Sectors are read again side by side: it takes half a second to give up on one, and all may be
+    // damaged.
     let decode =
         async |(slot, sector): (Slot, &Sector)| match Control::decode(sector, superblock.volume, slot.0) {
             None => Ok((slot, read_one(disk, superblock, slot, Reading::Hint).await?)),
@@ -91,7 +92,8 @@ impl Registrant {
         Ok(all.into_iter().filter_map(|(slot, control)| Some((slot, control?))).collect())
     }
 
-    /// The same, unless one of them contradicts the view: then a write to one of the two was lost.
+    /// Like [`Self::controls`], but fails if one of them contradicts the view. A write to one of the two
+    /// has then been lost.
     pub async fn agreed_controls(&self) -> Result<Vec<(Slot, Control)>> {
         let roster = self.views.roster();
         let controls = self.controls().await?;

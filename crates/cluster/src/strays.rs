@@ -23,6 +23,7 @@ const ROUND: Duration = Duration::from_secs(2);
 /// A stray slot may have lost its key already, so every so often the slots are read regardless.
 const ROUNDS_BETWEEN_FULL_LOOKS: u64 = 15;
 
+/// Looks for strays whenever this node is the first member. Runs for as long as the node does.
 pub(crate) async fn collect_strays(node: Rc<Node>) {
     let (mut rounds, mut unknown) = (0, Vec::new());
     loop {
@@ -37,7 +38,10 @@ pub(crate) async fn collect_strays(node: Rc<Node>) {
     }
 }
 
-/// One round. Gives the keys that nothing accounts for, and takes those of the round `before`.
+/// Recovers stray slots and removes stray keys. Unless told to look `regardless`, it does nothing while
+/// there is just one key for each member and the sentinel.
+///
+/// Returns the keys that nothing accounts for. `before` is what the last round returned.
 async fn collect(
     node: &Rc<Node>,
     regardless: bool,
@@ -48,6 +52,17 @@ async fn collect(
     if !regardless && keys.len() == me.views.view().members.len() + 1 {
         return Ok(Vec::new());
     }
+    recover_stray_slots(node).await?;
+
+    // A key that is new is most likely on its way to a slot, and its place in the lobby would be watched in vain.
+    let unknown = without_the_known(me, keys).await?;
+    remove_dead_keys(me, unknown.iter().copied().filter(|key| before.contains(key)).collect()).await?;
+    Ok(unknown)
+}
+
+/// Watches each tenant that is not in the view, in a task of its own, and recovers it if it is dead.
+async fn recover_stray_slots(node: &Rc<Node>) -> Result<()> {
+    let me = &node.me;
     for (slot, control) in me.controls().await? {
         let tenant = control.node_in(slot);
         if let Some(key) = control.tenant.map(|tenant| tenant.key)
@@ -64,13 +79,16 @@ async fn collect(
         }
     }
 
-    // A key that is new is most likely on its way to a slot, and its place in the lobby would be watched in vain.
-    let unknown = without_the_known(me, keys).await?;
-    let strays: Vec<_> = unknown.iter().copied().filter(|key| before.contains(key)).collect();
+    Ok(())
+}
+
+/// Removes those of `strays` whose owners have stopped beating.
+async fn remove_dead_keys(me: &Registrant, strays: Vec<ReservationKey>) -> Result<()> {
     let fates = join_all(strays.iter().map(|key| is_dead(me, *key))).await;
     let dead: Vec<_> =
         strays.into_iter().zip(fates).filter_map(|(key, is_dead)| is_dead.then_some(key)).collect();
-    // One that has moved from the lobby to a slot meanwhile also looks dead.
+    // A node that has meanwhile moved from the lobby to a slot also looks dead, so the slots are read
+    // again.
     for key in without_the_known(me, dead).await? {
         if !planted(Bug::NoFencing) {
             tracing::info!("removing the key {key}, whose owner died while joining or leaving");
@@ -78,16 +96,18 @@ async fn collect(
             let _ = me.disk.preempt_and_abort(key.0).await?;
         }
     }
-    Ok(unknown)
+    Ok(())
 }
 
-/// Looks twice, because there is no hurry and a crowded lobby can hide a heartbeat.
+/// Whether the owner of `key` has stopped beating. It looks twice, because there is no hurry and a crowded
+/// lobby can hide a heartbeat.
 async fn is_dead(me: &Registrant, key: ReservationKey) -> bool {
     let look = async || matches!(find_dead(me, Writer { key, node: None }, None).await, Ok(Some(_)));
     look().await && look().await
 }
 
-/// Leaves out the keys that the disk accounts for. Whoever needs those fenced needs proof of it.
+/// Leaves out this node's key, the sentinel, and every key that a slot names. Those in slots must be left
+/// to a recovery, which needs the proof that only its own fence gives.
 async fn without_the_known(me: &Registrant, mut keys: Vec<ReservationKey>) -> Result<Vec<ReservationKey>> {
     if !keys.is_empty() {
         let mut known = BTreeSet::from([me.key, me.views.roster().head.sentinel]);

@@ -22,6 +22,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// Whom to tell of a view that this node wrote. The rest find it at their next heartbeat.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Audience {
+    /// This node has written nothing new.
     #[default]
     Nobody,
     /// Those to whom a connection is open. Enough for comings and goings.
@@ -30,20 +31,28 @@ pub(crate) enum Audience {
     Everyone,
 }
 
+/// This node's copy of the view, and the way to change the one on the disk.
 pub(crate) struct ViewStore {
     disk: Disk,
     superblock: Superblock,
+    /// The copy, as the disk has it.
     roster: RefCell<Rc<Roster>>,
     /// The pages as last seen, to compare against when they are next brought up to date.
     pages: RefCell<Vec<Sector>>,
+    /// The copy, as the layers above see it.
     published: watch::Sender<Rc<View>>,
-    /// The disk had no later view than the copy when a read that was sent then came to it.
+    /// When the latest read was sent that found no newer view on the disk.
     current_at: Cell<Instant>,
     installed_at: Cell<Instant>,
+    /// Held through an edit, so that this node does not race itself.
     editing: Mutex<()>,
+    /// The highest view number that has been heard of and not yet fetched.
     rumoured: Cell<u64>,
+    /// Signalled when that rises.
     rumour: Notify,
+    /// Whom to tell of the views that were written since the last telling.
     pub audience: Cell<Audience>,
+    /// How many views this node has written.
     pub writes: Cell<u64>,
 }
 
@@ -209,10 +218,12 @@ impl ViewStore {
         Ok(swap == Swap::Done)
     }
 
-    /// Brings every page up to `base`. Comparing keeps a slow writer from taking a page back in time.
+    /// Writes the changes in the head of `base` into the view's pages, so that the next head can start
+    /// afresh. Each page is compared as it is written, which keeps a slow writer from taking it back in
+    /// time. False if another writer got in between.
     async fn fold(&self, base: &Roster) -> Result<bool> {
         reached("the view's pages were brought up to date");
-        // Taken with no wait since `base` was, so none of them is newer than it.
+        // Nothing has been awaited since `base` was taken, so none of these pages is newer than it.
         let old = self.pages.borrow().clone();
         let new = base.pages(&self.superblock);
         let offsets = (self.superblock.view_area().start..).step_by(SECTOR_BYTES).skip(1);

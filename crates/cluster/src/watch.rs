@@ -30,16 +30,20 @@ use crate::{Result, Stopped};
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
 const BEATS_BEFORE_SURVEY: u32 = 4;
 
-/// With more suspects than this, their guardians divide the sweep among them, down to so many members each.
+/// A guardian with a new ward *sweeps*: it reads the heartbeats of the other members too. If there are more
+/// suspects than this, the guardians divide the members among them.
 const SWEEPERS: usize = 8;
+/// Each guardian sweeps at least this many members.
 const SWEPT_MIN: usize = 32;
 
 /// A member whose heartbeat is being read.
 struct Case {
     silence: Silence,
+    /// How many heartbeats it has written while it owed this node an acknowledgement.
     beats_unanswered: u32,
 }
 
+/// What this node has seen of the others.
 struct Watch {
     node: Rc<Node>,
     /// The members that this one watches, and since when.
@@ -47,6 +51,7 @@ struct Watch {
     cases: BTreeMap<NodeId, Case>,
 }
 
+/// Looks around at every tick, and at once on news. Runs for as long as the node does.
 pub(crate) async fn keep_watch(node: Rc<Node>) {
     let mut views = node.me.views.subscribe();
     let mut watch = Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new() };
@@ -66,7 +71,8 @@ pub(crate) async fn keep_watch(node: Rc<Node>) {
 }
 
 impl Watch {
-    /// It is idle only if a look at the next tick could find nothing, so no death is noticed later for it.
+    /// Acts on the table above, and says how soon to look again. That is [`Pace::Idle`] only if a look at
+    /// the next tick could find nothing, so idling never delays the discovery of a death.
     async fn look_around(&mut self) -> Result<Pace> {
         let timing = self.node.me.timing;
         self.mind_own_standing().await?;
@@ -93,6 +99,7 @@ impl Watch {
         Ok(if is_idle { Pace::Idle } else { Pace::Busy })
     }
 
+    /// Stops this node if it has been evicted, and clears it if it is wrongly suspected.
     async fn mind_own_standing(&self) -> Result<()> {
         let Node { me, id, is_leaving, is_isolated, .. } = &*self.node;
         match me.views.roster().state(*id) {
@@ -125,6 +132,7 @@ impl Watch {
         all
     }
 
+    /// Reads the heartbeats of the `overdue` members and of this node's wards, and updates their cases.
     async fn read_heartbeats(
         &mut self,
         roster: &Roster,
@@ -170,6 +178,7 @@ impl Watch {
         Ok(())
     }
 
+    /// Marks the `accused` as suspects in the view.
     async fn accuse(&self, accused: &[NodeId], why: &str) -> Result<()> {
         let Node { me, id, .. } = &*self.node;
         let accused: Vec<_> = accused.iter().filter(|node| me.views.roster().trusts(**node)).collect();
@@ -193,6 +202,7 @@ impl Watch {
         Ok(())
     }
 
+    /// Opens a survey if some member keeps beating on the disk but does not answer.
     async fn survey_if_cut_off(&mut self) -> Result<()> {
         let views = &self.node.me.views;
         let cut_off = self.cases.iter().find(|(_, case)| case.beats_unanswered >= BEATS_BEFORE_SURVEY);
@@ -207,6 +217,7 @@ impl Watch {
         Ok(())
     }
 
+    /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
         let silence = &self.cases[&ward].silence;
@@ -221,8 +232,9 @@ impl Watch {
     }
 }
 
-/// The trusted members that `guardian` looks at: all, unless there may be many guardians. Hundreds that
-/// each read every heartbeat would delay those heartbeats, and so make more suspects and more guardians.
+/// The trusted members whose heartbeats `guardian` reads in a sweep. That is all of them, unless there may
+/// be many guardians. If hundreds each read every heartbeat, they would delay those heartbeats, and so make
+/// more suspects and more guardians.
 fn share_of_sweep(roster: &Roster, guardian: NodeId) -> Vec<NodeId> {
     let trusted = roster.members().filter(|(_, state)| state.is_trusted());
     let mut trusted: Vec<_> = trusted.map(|(node, _)| node).collect();

@@ -34,6 +34,7 @@ const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 impl Peers {
+    /// Takes connections from peers and visitors, for as long as the node runs.
     pub(super) async fn accept(self: Rc<Self>, listener: Listener) {
         loop {
             let (mut stream, from) = listener.accept().await;
@@ -83,6 +84,7 @@ impl Peers {
         });
     }
 
+    /// Makes one attempt to call `peer`, whose address is read from its slot the first time.
     async fn connect(&self, peer: NodeId, link: &RefCell<Link>) -> Result<Stream, Failure> {
         let known = link.borrow().address;
         let address = match known {
@@ -101,6 +103,7 @@ impl Peers {
         Ok(stream)
     }
 
+    /// Tells the watch if `failure` shows that the peer's process has ended.
     fn note_failure(&self, peer: NodeId, link: &mut Link, failure: &Failure) {
         let is_refused = match failure {
             Failure::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
@@ -117,6 +120,7 @@ impl Peers {
         link.is_refused = is_refused;
     }
 
+    /// Starts to read and write a connection that `caller` made, and calls again if it breaks.
     fn adopt(self: &Rc<Self>, peer: NodeId, link: Rc<RefCell<Link>>, stream: Stream, caller: NodeId) {
         if link.borrow().is_closed {
             return;
@@ -127,7 +131,8 @@ impl Peers {
         let outlet = Rc::new(Outlet::new(writer, self.me.timing.added_latency));
         let (connection, unwanted) = link.borrow_mut().adopt(caller, &outlet);
         let peers = self.clone();
-        // Not tied to the registrant, which would cost every message a look: stopping closes the link.
+        // This task does not watch for the node to stop, which would cost a check on every message.
+        // Stopping closes the link, and that ends it.
         allmend_env::spawn(async move {
             let made = now();
             let ended = tokio::select! {
@@ -171,10 +176,12 @@ impl Peers {
         }
     }
 
+    /// Reads and delivers what `peer` sends, until the connection ends, and returns why it did.
     async fn read(self: &Rc<Self>, peer: NodeId, link: &RefCell<Link>, mut socket: ReadHalf) -> io::Error {
         let (mut input, mut cursor, mut view) = (BytesMut::new(), Cursor::default(), 0);
         loop {
-            // Through one buffer that all connections share, so that each holds only what it got.
+            // All connections read through one shared buffer, so that each keeps only the bytes that it
+            // got.
             let arrival = poll_fn(|context| {
                 let mut scratch = self.scratch.borrow_mut();
                 let mut buffer = ReadBuf::new(&mut scratch);
@@ -199,6 +206,8 @@ impl Peers {
         }
     }
 
+    /// Moves the whole frames in `input` to the link's inbox. `cursor` and `view` carry what the
+    /// connection's last [`Frame::Progress`] said from one call to the next.
     fn take_in(
         &self,
         link: &mut Link,

@@ -20,17 +20,19 @@ use super::outlet::Outlet;
 use super::sequence::Sequence;
 use crate::Gone;
 
-/// Two connections made within this time were made at once. One that goes this long without an
-/// answer is taken to be broken.
+/// Two connections that are made within this time count as made at once. A connection that goes this long
+/// without an answer is taken to be broken.
 pub(super) const STALL: Duration = Duration::from_secs(1);
 
-/// How long a message may wait for its acknowledgement to find a ride, before the kernel is asked about it.
+/// How long a message may wait for its acknowledgement to ride on traffic going the other way. After that,
+/// the kernel is asked whether the message has reached the peer's machine.
 const RIDE_WAIT: Duration = Duration::from_millis(300);
 
-/// How long it may wait if it has reached the peer's machine. It could still be lost with that connection.
+/// How long the acknowledgement is waited for if the message has got that far. It could still be lost with
+/// the connection.
 const RIDE_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// Which end made a connection.
+/// Which end made a connection: the node with the lower id, or the one with the higher.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Caller {
     Lower,
@@ -50,11 +52,13 @@ struct Connection {
 #[derive(Clone, Copy)]
 pub(super) struct ConnectionId(Caller, u64);
 
+/// The conversation with one peer, which outlasts any one connection.
 #[derive(Default)]
 pub(super) struct Link {
     pub sequence: Sequence,
     /// What has arrived and waits for this node to learn of the view that it was sent under.
     pub inbox: VecDeque<(u64, Item)>,
+    /// The calls that await their replies, by id.
     pub calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, Gone>>>,
     pub address: Option<SocketAddr>,
     pub is_dialling: bool,
@@ -63,15 +67,19 @@ pub(super) struct Link {
     pub is_closed: bool,
     /// How many connections there have been.
     pub serial: u64,
-    /// On the watch clock: since when an acknowledgement is awaited, when the peer was last
-    /// heard, and when it last said that it is beating.
+    /// Since when an acknowledgement has been awaited. This time and the next three are on the watch clock.
     pub waiting_since: Duration,
+    /// When anything last came from the peer.
     pub last_heard: Option<Duration>,
+    /// When the peer last said that it is beating.
     pub last_beat: Duration,
     /// When the first item was pushed that is not known to have reached the peer's machine.
     undelivered_since: Option<Duration>,
+    /// The connection that each end made, indexed by [`Caller`].
     connections: [Option<Connection>; 2],
+    /// Which of them is written to.
     current: Option<Caller>,
+    /// Set when this node's progress is to be written, even without an item.
     has_news: bool,
 }
 
@@ -123,7 +131,8 @@ impl Link {
         self.nudge();
     }
 
-    /// Has `item` written soon. The wait begins with the first item, and anew with the first that asks.
+    /// Has `item` written soon. The wait for an acknowledgement begins with the first item that lacks one,
+    /// and begins anew with the first that asks for one.
     pub fn push(&mut self, item: Item, now: impl Fn() -> Duration) {
         if self.sequence.is_acknowledged()
             || item.asks_for_acknowledgement() && !self.sequence.awaits_acknowledgement()

@@ -39,7 +39,8 @@ use crate::view_store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
 
-/// In a larger cluster, connecting to everyone with bad news is load enough to cause more of it.
+/// In a cluster of up to this many nodes, news of a failure is sent to everyone. In a larger one, making
+/// that many connections is enough load to cause more failures.
 const EVERYONE_MAX: usize = 128;
 
 /// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are
@@ -47,6 +48,7 @@ const EVERYONE_MAX: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Channel(pub u8);
 
+/// This node's links to the other members.
 pub(crate) struct Peers {
     me: Rc<Registrant>,
     id: NodeId,
@@ -56,12 +58,15 @@ pub(crate) struct Peers {
     loopback: RefCell<Link>,
     pub router: Router,
     ring: RefCell<Rc<Ring>>,
+    /// The id of the last call that was sent.
     last_call: Cell<u64>,
+    /// The buffer through which all connections are read.
     scratch: RefCell<Vec<u8>>,
     /// The peers that have newly refused a connection.
     refusals: RefCell<Vec<NodeId>>,
+    /// Signalled when `refusals` has grown.
     pub refusal: Notify,
-    /// A peer has asked for an acknowledgement.
+    /// Signalled when a peer has asked for an acknowledgement.
     asked: Notify,
 }
 
@@ -117,6 +122,7 @@ impl Peers {
         }
     }
 
+    /// Queues `item` for `to`, and lets `also` work on the same link. Nothing happens if that node is gone.
     fn push(self: &Rc<Self>, to: NodeId, item: Item, also: impl FnOnce(&mut Link)) {
         assert!(item.payload_bytes() <= PAYLOAD_BYTES_MAX);
         if to == self.id {
@@ -181,6 +187,7 @@ impl Peers {
         }
     }
 
+    /// Gives a message to its handler, or a call to its server and sends the reply.
     fn hand_over(self: &Rc<Self>, routed: Routed) {
         let (Routed::Message(_, Arrival { from, .. }) | Routed::Call(_, _, Arrival { from, .. })) = routed;
         if self.me.views.roster().is_over(from) {
@@ -202,6 +209,7 @@ impl Peers {
         }
     }
 
+    /// Hands over what this node has sent to itself, and what was kept until someone listened for it.
     async fn deliver_locally(self: &Rc<Self>) {
         loop {
             self.router.has_work.notified().await;

@@ -50,7 +50,7 @@ impl Route {
 pub(crate) struct Router {
     routes: RefCell<BTreeMap<Channel, Route>>,
     pub for_visitors: RefCell<BTreeMap<Channel, Server>>,
-    /// Something that was kept may now be handed over.
+    /// Signalled when something that was kept may be ready to hand over.
     pub(super) has_work: Notify,
 }
 
@@ -78,7 +78,7 @@ impl Router {
         self.routes.borrow_mut().values_mut().find_map(Route::next)
     }
 
-    /// Lets go of the listeners, which hold the cluster in turn.
+    /// Drops the listeners. They hold the cluster, which would otherwise never be freed.
     pub(super) fn clear(&self) {
         drop((self.routes.take(), self.for_visitors.take()));
     }

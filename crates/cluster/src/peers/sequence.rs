@@ -17,17 +17,19 @@ pub(super) struct Sequence {
     unacknowledged: VecDeque<Item>,
     /// How many items the peer has acknowledged: the number of the first that is kept.
     acknowledged: u64,
-    /// How many items there were with the last that asks to be acknowledged soon.
+    /// How many items had been pushed, up to and including the last that asks to be acknowledged soon.
     awaited: u64,
     /// The number of the next item to write to the current connection.
     written: u64,
+    /// How many items have come from the peer.
     received: u64,
-    /// Since the last write: whether an item has asked to be acknowledged, and the payload that came.
+    /// Whether an item has asked for an acknowledgement since the last write.
     is_asked: bool,
+    /// How much payload has come since the last write.
     unreported_bytes: usize,
 }
 
-/// How far the peer has come on one connection.
+/// The number of the next item on one incoming connection. `None` until its first [`Progress`].
 #[derive(Default)]
 pub(super) struct Cursor(Option<u64>);
 
