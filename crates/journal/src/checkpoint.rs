@@ -13,7 +13,8 @@ use crate::Result;
 use crate::state::{Phase, Shared, State, alarm};
 
 impl Shared {
-    /// Whether the ring could take the open commit, were a largest transaction added to it.
+    /// Whether the ring could still take the open commit if a transaction of the largest size were added to
+    /// it.
     pub(crate) fn ring_has_room(&self, state: &State) -> bool {
         state.open - state.tail + state.batch.bytes_after_next_max() as u64 <= self.ring.capacity_bytes()
     }
@@ -54,6 +55,7 @@ impl Shared {
         }
     }
 
+    /// Sends every dirty block home, and then moves the ring's tail past their records.
     async fn checkpoint(self: &Rc<Self>) -> Result<()> {
         failpoint("journal.checkpoint.begin").await;
         self.state.borrow_mut().unchecked_since = None;
@@ -65,6 +67,7 @@ impl Shared {
         Ok(())
     }
 
+    /// The last checkpoint, after which the head says that there is nothing to replay.
     async fn close(self: &Rc<Self>) -> Result<()> {
         let tail = self.send_all_home().await?;
         // Once this node has left, others may reuse whatever it has freed.
@@ -75,7 +78,8 @@ impl Shared {
         Ok(())
     }
 
-    /// Returns a position, past every record so far, before which no replay needs anything.
+    /// Sends every dirty block home. Returns the new tail: a position, past every record so far, before
+    /// which no replay needs anything.
     async fn send_all_home(self: &Rc<Self>) -> Result<u64> {
         self.commit_all().await?;
         let (tail, addrs) = {

@@ -28,6 +28,7 @@ const TRANSACTION_BYTES_MAX: usize =
 pub(crate) struct Batch {
     pub forgets: Vec<BlockAddr>,
     pub blocks: Vec<BlockAddr>,
+    /// Each owner that is released, with the bound before which its chains are void.
     pub releases: Vec<(Owner, u64)>,
     /// When it is to be sent. `None` while it is empty.
     due: Option<Instant>,
@@ -53,6 +54,7 @@ impl Batch {
     }
 }
 
+/// A commit that is ready to be written.
 struct Sealed {
     position: u64,
     bytes: Bytes,
@@ -60,7 +62,8 @@ struct Sealed {
 }
 
 impl Shared {
-    /// To be called after adding to the batch.
+    /// Sets the batch's deadline, and wakes the background tasks if they now have work. It must be called
+    /// after every addition to the batch.
     pub(crate) fn batch_grew(&self, state: &mut State) {
         if state.batch.is_empty() {
             let now = allmend_env::now();
@@ -79,7 +82,7 @@ impl Shared {
         }
     }
 
-    /// Has the batch sent as soon as may be.
+    /// Has the batch sent without waiting for its deadline.
     pub(crate) fn hurry(&self, state: &mut State) {
         if let Some(due) = &mut state.batch.due {
             *due = Instant::ZERO;
@@ -87,7 +90,7 @@ impl Shared {
         }
     }
 
-    /// Makes the commits `before` durable.
+    /// Waits until the commits at positions below `before` are durable, and hurries them.
     pub(crate) async fn commit(&self, before: u64) -> Result<()> {
         if before > self.state.borrow().open {
             self.hurry(&mut self.state.borrow_mut());
@@ -121,6 +124,7 @@ impl Shared {
         }
     }
 
+    /// Turns the batch into a commit, and opens the next.
     fn seal(&self) -> Sealed {
         let state = &mut *self.state.borrow_mut();
         let (position, mut commit) = (state.open, CommitBuilder::new(self.stamp));

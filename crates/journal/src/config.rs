@@ -9,11 +9,12 @@ pub struct Config {
     pub dirty_bytes_max: usize,
     /// A checkpoint starts when the ring, or the memory for dirty blocks, is this full.
     pub checkpoint_at_percent: u8,
-    /// Or when the oldest change is this old. That frees memory, and makes giving up old locks free.
+    /// A checkpoint also starts when the oldest change is this old. That frees memory, and lets locks that
+    /// have lain idle be given up without any I/O.
     pub checkpoint_after: Duration,
     /// A change that nobody waits for is committed when it is this old.
     pub commit_after: Duration,
-    /// How many commits may be on their way at once. More of them wait less, and share less.
+    /// How many commits may be on their way at once. With more, changes wait less, but fewer share a write.
     pub commits_in_flight: usize,
 }
 

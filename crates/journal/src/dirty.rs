@@ -1,6 +1,7 @@
 //! The blocks whose homes are out of date, and which parts of the ring they still need. No I/O.
 //!
-//! A commit is known by its position. A bound called `before` takes in the commits at lower positions.
+//! A commit is known by its position in the ring. A number called `before` is a *bound*: it covers the
+//! commits at lower positions. So the bound that just covers the commit at `open` is `open + 1`.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -11,21 +12,25 @@ use rustc_hash::FxHashMap;
 
 use crate::Lsn;
 
+/// A block whose newest image is not at its home.
 struct DirtyBlock {
     newest: Block,
-    /// What the current chain adds up to, and the commit with its last record. `None` until that is sealed.
+    /// The image that the current chain adds up to, and the commit that has its last record. `None` until
+    /// the chain's first record is sealed.
     logged: Option<(Block, u64)>,
-    /// The commit that begins the current chain. `None` if the last is on its way home and no change followed.
+    /// The commit that begins the current chain. `None` if the last chain is on its way home, and the block
+    /// has not changed since.
     chain_start: Option<u64>,
     /// Whether the open commit has yet to log `newest`.
     changed: bool,
+    /// Whether the block was created, and no write to its home has begun since.
     never_home: bool,
 }
 
 /// A chain that is on its way home.
 struct HomeWrite {
     chain_start: u64,
-    /// The transaction that has freed the block since.
+    /// The transaction that has freed the block since, if one has.
     forgotten: Option<Lsn>,
 }
 
@@ -34,9 +39,9 @@ struct HomeWrite {
 pub(crate) struct Holding {
     /// Its dirty blocks, and those that went to another owner while dirty.
     blocks: BTreeSet<BlockAddr>,
-    /// Takes in all its changes.
+    /// The bound that covers all its changes.
     pub changed_before: u64,
-    /// Takes in its release record, if that was logged after its last change.
+    /// The bound that covers its release record, if that was logged after its last change.
     pub released_before: Option<u64>,
 }
 
@@ -44,16 +49,18 @@ pub(crate) struct Holding {
 #[derive(Default)]
 pub(crate) struct Taken {
     pub blocks: Vec<Block>,
-    /// Takes in their records, which must be durable first.
+    /// The bound that covers their records, which must be durable before they are written.
     pub logged_before: u64,
 }
 
+/// All dirty blocks, the writes that are taking some home, and their owners.
 #[derive(Default)]
 pub(crate) struct Dirty {
     blocks: FxHashMap<BlockAddr, DirtyBlock>,
     writes: FxHashMap<BlockAddr, HomeWrite>,
     pub holdings: FxHashMap<Owner, Holding>,
-    /// Takes in the freeing of every block that was not dirty, and so may have been any owner's.
+    /// The bound that covers the freeing of every block that was not dirty. The owner of such a block is
+    /// not known, so every release waits for this.
     pub clean_forgotten_before: u64,
 }
 
@@ -112,6 +119,7 @@ impl Dirty {
         }
     }
 
+    /// Notes that transaction `lsn` frees the block at `addr`, which then need not go home.
     pub fn forget(&mut self, addr: BlockAddr, lsn: Lsn, open: u64) {
         if let Some(block) = self.blocks.remove(&addr) {
             self.touch(block.newest.owner(), open).blocks.remove(&addr);
@@ -137,15 +145,16 @@ impl Dirty {
         (block.logged, block.changed) = (Some((block.newest.clone(), open)), false);
     }
 
-    /// Whether every chain of this block that began `before` is home, or void.
+    /// Whether every chain of this block that began below `before` is home, or void.
     pub fn is_home(&self, addr: BlockAddr, before: u64) -> bool {
         let waiting = self.blocks.get(&addr).and_then(|block| block.chain_start);
         let writing = self.writes.get(&addr).map(|write| write.chain_start);
         waiting.into_iter().chain(writing).all(|start| start >= before)
     }
 
-    /// Ends the block's chain and adds its image to `taken`, if it began `before` and no write is in the way.
-    /// Later changes begin a new chain, so a block that keeps changing holds nobody up.
+    /// Ends the block's chain and adds its image to `taken`, if the chain began below `before` and no other
+    /// write to that home is under way. Later changes begin a new chain, so a block that keeps changing
+    /// holds nobody up.
     pub fn take(&mut self, addr: BlockAddr, before: u64, open: u64, taken: &mut Taken) {
         let Some(block) = self.blocks.get_mut(&addr) else { return };
         let Some(chain_start) = block.chain_start.filter(|start| *start < before) else { return };
@@ -161,7 +170,7 @@ impl Dirty {
         self.writes[&addr].forgotten.is_some()
     }
 
-    /// The chain that was taken from this block is home.
+    /// Notes that the chain which was taken from this block is home.
     pub fn finish_write(&mut self, addr: BlockAddr) {
         self.writes.remove(&addr);
         let Entry::Occupied(block) = self.blocks.entry(addr) else { return };
@@ -178,7 +187,7 @@ impl Dirty {
         self.writes.values().any(|write| write.forgotten.is_some_and(|freed| freed <= lsn))
     }
 
-    /// No replay will read what lies before `tail`.
+    /// Forgets the owners whose records all lie before `tail`, where no replay will read them.
     pub fn trim(&mut self, tail: u64) {
         self.holdings.retain(|_, holding| holding.changed_before > tail);
         if self.holdings.is_empty() {

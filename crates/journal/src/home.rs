@@ -14,8 +14,8 @@ use crate::Result;
 use crate::dirty::Taken;
 use crate::state::Shared;
 
-/// How many blocks one caller has on their way at once. It bounds how long a checkpoint keeps a block from
-/// a release, and the disk from everybody else.
+/// How many blocks one caller has on their way at once. This bounds how long a checkpoint can make a
+/// release wait, and how long it can keep the disk from other work.
 const BLOCKS_AT_ONCE: usize = 128;
 
 /// Splits blocks that are sorted by address into runs that one write can carry.
@@ -30,7 +30,8 @@ pub(crate) async fn write_run(disk: &Disk, run: &[Block]) -> Result<()> {
 }
 
 impl Shared {
-    /// Sees to it that the chains of `addrs` that began `before` are home. Those commits must be durable.
+    /// Waits until those chains of `addrs` that began below `before` are home, and writes the ones that
+    /// nobody else is writing. The commits below `before` must be durable.
     pub(crate) async fn send_home(self: &Rc<Self>, addrs: &[BlockAddr], before: u64) -> Result<()> {
         for addrs in addrs.chunks(BLOCKS_AT_ONCE) {
             self.until(&self.went_home, |state| {
@@ -46,6 +47,7 @@ impl Shared {
         Ok(())
     }
 
+    /// Writes chains home, once their records are durable.
     async fn write_taken(self: Rc<Self>, Taken { mut blocks, logged_before }: Taken) -> Result<()> {
         self.commit(logged_before).await?;
         failpoint("journal.home.before_write").await;

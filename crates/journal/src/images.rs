@@ -10,12 +10,15 @@ use allmend_format::record::{Record, Records, blank};
 use allmend_format::{Block, BlockAddr, Owner, VolumeId};
 use rustc_hash::FxHashMap;
 
+/// The records of one block so far, added up.
 struct Chain {
     image: Block,
     owner: Owner,
+    /// The position of the commit with its first record.
     start: u64,
 }
 
+/// The blocks of one pass over the ring.
 pub(crate) struct Images {
     volume: VolumeId,
     blocks_max: usize,
@@ -38,6 +41,7 @@ impl Images {
         }
     }
 
+    /// Takes in the next record, from the commit at `position`.
     pub fn apply(&mut self, position: u64, record: Record<'_>) {
         match record {
             Record::Image { addr, .. } if addr < self.first || self.rest.is_some_and(|rest| addr >= rest) => {

@@ -78,7 +78,8 @@ impl Journal {
         self.shared().state.borrow()
     }
 
-    /// Waits until a largest transaction fits. This needs nothing but the disk, so locks may be held.
+    /// Waits until a transaction of the largest size fits. This needs nothing but the disk, so locks may be
+    /// held.
     pub async fn room(&self) -> Result<Room> {
         let shared = self.shared();
         let settled = |state: &mut State| {
@@ -190,7 +191,8 @@ impl Journal {
         shared.until(&shared.made_room, |state| state.phase == Phase::Closed).await
     }
 
-    /// Returns if the node is fenced or the disk cannot be written. Every call fails from then on.
+    /// Waits until the journal fails, because the node is fenced or the disk cannot be written. Every call
+    /// fails from then on.
     pub async fn failed(&self) -> Error {
         let never = self.shared().until(&self.shared().failed, |_| false).await;
         never.expect_err("only a failure ends this wait")

@@ -22,6 +22,7 @@ const READS_AHEAD_MAX: usize = 12;
 /// The reading node has work of its own, and heartbeats to send.
 const YIELD_EVERY_BYTES: u64 = 64 << 10;
 
+/// One pass over a ring.
 pub(crate) struct Reader<'a> {
     ring: &'a Ring,
     stamp: Stamp,
@@ -29,8 +30,11 @@ pub(crate) struct Reader<'a> {
     /// The position of the buffer's first byte.
     position: u64,
     buffer: BytesMut,
+    /// The reads that are under way, in order.
     ahead: VecDeque<Task<Result<Bytes>>>,
+    /// The position up to which reads have been started.
     requested: u64,
+    /// How often the commit at `position` has been read again.
     rereads: usize,
 }
 
@@ -96,6 +100,8 @@ impl<'a> Reader<'a> {
         Ok(differs)
     }
 
+    /// Looks past the gap for a commit that says the missing one had been acknowledged. If there is none,
+    /// the gap is the end, and its position is returned.
     async fn check_beyond_gap(mut self) -> Result<u64> {
         let gap = self.position;
         let mut last_seen = gap;
@@ -132,7 +138,7 @@ impl<'a> Reader<'a> {
         Ok(true)
     }
 
-    /// The further it has got, the further it reads ahead.
+    /// Starts further reads. The longer the journal turns out to be, the more are kept under way.
     fn read_ahead(&mut self) {
         let limit = self.tail + self.ring.capacity_bytes();
         let reads_done = (self.position - self.tail) as usize / READ_BYTES;

@@ -13,7 +13,8 @@ use crate::Result;
 use crate::state::Shared;
 
 impl Shared {
-    /// Returns the bound before which the owner's chains are home, or `None` if the ring has none of them.
+    /// Commits the changes to `owner` and writes them home. Returns the bound that covers them, or `None`
+    /// if the ring has no record of that owner.
     pub(crate) async fn write_home(self: &Rc<Self>, owner: Owner) -> Result<Option<u64>> {
         let (changed_before, forgotten_before) = {
             let dirty = &self.state.borrow().dirty;
@@ -27,6 +28,7 @@ impl Shared {
         Ok(Some(before))
     }
 
+    /// Writes the blocks of `owner` home, and makes durable the record that voids their chains.
     pub(crate) async fn release(self: &Rc<Self>, owner: Owner) -> Result<()> {
         let Some(before) = self.write_home(owner).await? else {
             self.state.borrow_mut().stats.free_releases += 1;
@@ -45,8 +47,8 @@ impl Shared {
         Ok(())
     }
 
-    /// Returns the bound that takes in the record, or `None` if a checkpoint or another release has made
-    /// it needless.
+    /// Adds a release record to the batch, unless one is logged already. Returns the bound that covers the
+    /// record, or `None` if a checkpoint or another release has made it needless.
     fn log_release(&self, owner: Owner, before: u64) -> Option<u64> {
         let state = &mut *self.state.borrow_mut();
         let holding = state.dirty.holdings.get_mut(&owner)?;

@@ -43,6 +43,7 @@ pub async fn replay_offline(disk: &Disk, superblock: &Superblock, slot: Slot) ->
     replay_if(disk, superblock, slot, |_| true).await
 }
 
+/// Replays the journal of `slot`, if `is_dead` holds for the incarnation that wrote it.
 async fn replay_if(
     disk: &Disk,
     superblock: &Superblock,
@@ -78,6 +79,7 @@ async fn replay_if(
     }
 }
 
+/// What one read of the ring has found.
 struct Pass {
     head: Head,
     journal_bytes: u64,

@@ -9,12 +9,14 @@ use bytes::Bytes;
 
 use crate::{Error, Result};
 
-/// A commit up to this size overtakes file data and checkpoints, without being a burden to heartbeats.
+/// A commit up to this size is sent ahead of file data and checkpoints. A larger one would delay the
+/// heartbeats, which travel the same way.
 const URGENT_BYTES_MAX: usize = 32 << 10;
 
 /// How often to read something that fails its checksum, in case the fault lay on the way here.
 pub(crate) const READ_ATTEMPTS: usize = 16;
 
+/// Where one journal lies. A position counts bytes since the journal was opened, and never wraps itself.
 pub(crate) struct Ring {
     pub disk: Disk,
     pub volume: VolumeId,
@@ -85,7 +87,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     format_slots(disk, superblock, 0..superblock.slots).await
 }
 
-/// The same for only these slots, which nobody may have used.
+/// Gives an empty journal to each of `slots`, which nobody may have used.
 pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16>) -> Result<()> {
     let offset = superblock.journal_head_offset(Slot(slots.start));
     let heads = slots.flat_map(|slot| Head::unused(superblock.volume, Slot(slot)).encode());

@@ -54,14 +54,19 @@ pub(crate) enum Phase {
 
 #[derive(Default)]
 pub(crate) struct State {
-    /// What the head on the disk says.
+    /// Where a replay would begin, as the head on the disk says.
     pub tail: u64,
+    /// The end of the commits that the disk has acknowledged.
     pub durable: u64,
+    /// The position that the next commit will have.
     pub open: u64,
     pub batch: Batch,
     pub dirty: Dirty,
+    /// The last transaction that was appended.
     pub last_lsn: Lsn,
+    /// The last transaction in a commit that has been sent.
     pub sealed_lsn: Lsn,
+    /// The last transaction in a commit that has been acknowledged.
     pub durable_lsn: Lsn,
     /// When the oldest record was added that no checkpoint has set out to cover.
     pub unchecked_since: Option<Instant>,
@@ -71,7 +76,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// The bound that takes in every record so far.
+    /// The bound that covers every record so far (see `dirty`).
     pub fn end(&self) -> u64 {
         self.open + u64::from(!self.batch.is_empty())
     }
@@ -82,15 +87,15 @@ pub(crate) struct Shared {
     pub stamp: Stamp,
     pub config: Config,
     pub state: RefCell<State>,
-    /// For the task that commits.
+    /// Wakes the task that commits.
     pub commit_wanted: Notify,
-    /// For the task that checkpoints.
+    /// Wakes the task that checkpoints.
     pub checkpoint_wanted: Notify,
-    /// `durable` has moved.
+    /// Signalled when `durable` has moved.
     pub committed: Notify,
-    /// A home write has ended.
+    /// Signalled when a write to a home has ended.
     pub went_home: Notify,
-    /// There may be more room, or the phase has changed.
+    /// Signalled when there may be more room, or the phase has changed.
     pub made_room: Notify,
     pub failed: Notify,
 }
@@ -111,6 +116,7 @@ impl Shared {
         }
     }
 
+    /// Fails if the journal has.
     pub fn check(&self) -> Result<()> {
         self.state.borrow().failure.clone().map_or(Ok(()), Err)
     }

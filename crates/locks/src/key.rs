@@ -55,8 +55,8 @@ impl Mode {
     }
 }
 
-/// How much of a lock a node has. Each level includes those below: a holder may pin without a word.
-/// Only a grant raises a node's level.
+/// How much of a lock a node has. Each level includes those below, so a holder may pin its lock without
+/// telling anyone. Only a grant raises a node's level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Level {
     #[default]

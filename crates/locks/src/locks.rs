@@ -103,6 +103,7 @@ impl Locks {
         }
     }
 
+    /// Queues for the lock, and returns as [`Self::take`] does.
     async fn wait(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
         let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
         let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
@@ -175,7 +176,7 @@ impl Locks {
         Ok(listed)
     }
 
-    /// The thing is deleted: gives its lock up soon, together with others.
+    /// Gives the lock up soon, together with others, because what it covered has been deleted.
     pub fn forget(&self, key: Key) {
         self.node.with(|state| state.cache.forget(key));
     }

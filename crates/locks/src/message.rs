@@ -15,7 +15,7 @@ use crate::placement::{Keepers, Partition};
 pub(crate) struct Ticket(pub u64);
 
 impl Ticket {
-    /// What a key's creator holds it under.
+    /// The ticket under which a key's creator holds it.
     pub(crate) const BIRTH: Self = Self(0);
 }
 
@@ -26,8 +26,11 @@ pub(crate) struct Epoch(pub u64);
 /// How badly a lock is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Urge {
+    /// Only if nobody is using it.
     IfIdle,
+    /// Unless its holder has marked it sticky. The holder's name will then do.
     UnlessSticky,
+    /// Whatever it takes.
     Always,
 }
 
@@ -48,6 +51,7 @@ pub(crate) enum Message {
     Recheck(Partition),
 }
 
+/// What a holder, or a node that wants to be one, tells the first keeper.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
     Request(Request),
@@ -58,9 +62,10 @@ pub(crate) enum ToKeeper {
         level: Level,
         value: Option<(Epoch, Bytes)>,
     },
-    /// The answer to a recall [`Urge::IfIdle`].
+    /// Declines a recall that was made with [`Urge::IfIdle`].
     Busy,
-    /// The answer to a recall [`Urge::UnlessSticky`] from that epoch, and later its withdrawal.
+    /// With `true`, declines a recall that that epoch made with [`Urge::UnlessSticky`]. With `false`, says
+    /// that the lock is sticky no longer.
     Sticky(Epoch, bool),
 }
 
@@ -71,6 +76,7 @@ pub(crate) struct Request {
     pub urge: Urge,
 }
 
+/// What the keepers tell such a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToHolder {
     /// From the last keeper, so all of them know it. If others wait already, it carries its own recall.
@@ -81,7 +87,7 @@ pub(crate) enum ToHolder {
     Refuse(Ticket, Option<NodeId>),
     /// The request still stands.
     Waiting(Ticket, Obstacle),
-    /// The table lists this; speak up if it is too much.
+    /// The table lists this much for the node, which is to send a release if it has less.
     Audit(Ticket, Level),
 }
 
@@ -92,8 +98,10 @@ pub(crate) struct Grant {
     pub value: Option<Bytes>,
 }
 
+/// A demand to give a lock up, wholly or in part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Recall {
+    /// The most that the holder may keep.
     pub keep: Level,
     pub urge: Urge,
 }
@@ -131,10 +139,11 @@ pub(crate) enum Call {
     Report(Partition, Epoch),
     /// Who but the caller may have this key pinned?
     Pins(Key),
-    /// Do you?
+    /// Do you have this key pinned?
     HasPin(Key),
 }
 
+/// The answer to a [`Call`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Unable,

@@ -20,18 +20,22 @@ use crate::{Config, Holder, Wait, takeover};
 const MESSAGES: Channel = Channel(8);
 const CALLS: Channel = Channel(9);
 
-/// The unit of all patience: with lazy messages and with unanswered requests.
+/// How long a lazy message may wait. Requests are also repeated after so many ticks.
 const TICK: Duration = Duration::from_millis(25);
 
 /// Tidying waits this long, so that one pass serves a whole burst of changes of view.
 const CHORE_DELAY: Duration = Duration::from_secs(1);
 
+/// The state machines, and what wakes the tasks that serve them.
 pub(crate) struct Node {
     pub cluster: Cluster,
     holder: Weak<dyn Holder>,
     state: RefCell<State>,
+    /// Rung when there is something to send, surrender or take over.
     work: Bell,
+    /// Rung when something waits for the next tick.
     ticks: Bell,
+    /// Rung when a table wants sweeping or auditing.
     chores: Bell,
     /// Rung after messages, views and surrenders.
     progress: Notify,
@@ -102,6 +106,7 @@ impl Node {
         output
     }
 
+    /// Like [`Self::with`], after bringing the state up to the newest view.
     pub(crate) fn with_newest_view<T>(&self, event: impl FnOnce(&mut State) -> T) -> T {
         self.catch_up();
         self.with(event)
@@ -121,6 +126,7 @@ impl Node {
         self.state.borrow().post.placement.clone()
     }
 
+    /// Waits for a view later than `number`.
     pub(crate) async fn view_after(&self, number: u64) {
         if self.cluster.views().wait_for(|view| view.number > number).await.is_err() {
             std::future::pending().await
@@ -142,7 +148,7 @@ impl Node {
         }
     }
 
-    /// `None` once the other node is fenced or gone.
+    /// Makes a call, which may be to this node. `None` once the other node is fenced or gone.
     pub(crate) async fn call(&self, to: NodeId, call: Call) -> Option<Reply> {
         if to == self.cluster.me() {
             return Some(self.answer(to, call));
@@ -168,6 +174,7 @@ impl Node {
         }
     }
 
+    /// Sends the urgent batches, and starts the surrenders and takeovers that are due.
     async fn work(self: Rc<Self>) {
         loop {
             self.work.wait(Duration::ZERO).await;
@@ -182,6 +189,7 @@ impl Node {
         }
     }
 
+    /// Has the holder surrender one lock.
     async fn perform(self: Rc<Self>, Job { key, held, keep }: Job) {
         // Without its holder nothing can be made durable, so the lock stays until the node has gone.
         let Some(holder) = self.holder.upgrade() else { return };
@@ -216,7 +224,8 @@ impl Node {
         tracing::warn!("the {mode} lock on {} has waited {waited:.1?} for {whom}", holder.describe(key));
     }
 
-    /// Goes one partition at a time, so that no request waits for more than that.
+    /// Sweeps and audits tables, one partition at a time, so that no request waits for longer than one
+    /// takes.
     async fn tidy(self: Rc<Self>) {
         loop {
             self.chores.wait(CHORE_DELAY).await;

@@ -23,7 +23,8 @@ const SERIALS_TOGETHER: u32 = 128;
 pub(crate) struct Partition(pub u16);
 
 impl Partition {
-    /// What one node made in a row tends to be wanted together, and can then be had with one batch of messages.
+    /// The partition of `key`. Keys that one node created in a row share one: they tend to be wanted
+    /// together, and can then be had with one batch of messages.
     pub(crate) fn of(key: Key, partitions: usize) -> Self {
         let which = match key.born {
             Some(creator) => {
@@ -133,6 +134,7 @@ impl Placement {
     }
 }
 
+/// The `candidates` that rank highest for `partition`, in order.
 fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeId>) -> Keepers {
     let mut best = SmallVec::<[_; KEEPERS_MAX + 1]>::new();
     for rank in candidates.into_iter().map(|node| partition.rank(*node)) {

@@ -14,6 +14,7 @@ use crate::Stats;
 use crate::message::{self, Message};
 use crate::placement::{Partition, Placement};
 
+/// How soon a message must go.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
     Lazy,
@@ -24,8 +25,11 @@ pub(crate) struct Post {
     pub me: NodeId,
     pub placement: Rc<Placement>,
     pub stats: Stats,
+    /// What is waiting to go to each peer, encoded.
     batches: FxHashMap<NodeId, (Pace, Vec<u8>)>,
+    /// The peers whose batches are urgent.
     urgent: Vec<NodeId>,
+    /// The nodes that the cluster is to check on.
     probes: BTreeSet<NodeId>,
 }
 

@@ -27,7 +27,8 @@ impl State {
         }
     }
 
-    /// Must be called with a view at least as new as its sender's before anything is received.
+    /// Moves on to `view`. Before a message is received, this must have been called with a view at least as
+    /// new as its sender's.
     pub(crate) fn adopt(&mut self, view: &View) {
         let next = Rc::new(self.post.placement.next(view));
         let before = std::mem::replace(&mut self.post.placement, next);
@@ -35,6 +36,7 @@ impl State {
         self.cache.view_changed(&mut self.post, &before);
     }
 
+    /// Handles a batch of messages.
     pub(crate) fn receive(&mut self, from: NodeId, batch: &[u8]) {
         let Self { cache, keeper, post } = self;
         for message in message::decode_all(batch) {
@@ -68,7 +70,7 @@ impl State {
                 cache.report(post, partition, epoch).map(Reply::Table)
             }
             Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
-            Call::HasPin(key) => Some(Reply::HasPin(cache.has_entry(key))),
+            Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
         };
         reply.unwrap_or(Reply::Unable)
     }

@@ -1,9 +1,9 @@
 //! Becoming the first keeper of a partition.
 //!
-//! The view says who *should* keep a partition; one sector on the disk says who last *did*. Views can
-//! be skipped and takeovers can overlap, but the sector changes by compare-and-write, and nobody
-//! decides anything before their write has succeeded. So the epochs that ever grant form one line, and
-//! each starts from a sealed copy of the one before. Any step may be cut short or repeated.
+//! The view says who *should* keep a partition; one sector on the disk says who last *did*. Views can be
+//! skipped and takeovers can overlap, but the sector changes by compare-and-write, and nobody decides
+//! anything before their write has succeeded. So the epochs that ever grant form one line, and each starts
+//! from a sealed copy of the one before. Any step may be cut short or repeated.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -30,6 +30,7 @@ const HEAD_START: Duration = Duration::from_millis(15);
 /// The pause after an attempt that failed for a reason which may last.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// Why an attempt failed.
 enum Failure {
     /// Another takeover came between. Ours starts again from its record.
     Overtaken,
@@ -73,6 +74,8 @@ struct Takeover<'a> {
 }
 
 impl Takeover<'_> {
+    /// Gets the table from the previous keepers or else from the holders, installs it on the new keepers,
+    /// and records them on the disk.
     async fn attempt(&self) -> Result<(), Failure> {
         let Plan { partition, epoch, .. } = self.plan;
         let sector = self.read_sector().await?;
@@ -83,8 +86,8 @@ impl Takeover<'_> {
                 self.node.view_after(epoch.0).await;
                 return Err(Failure::Overtaken);
             }
-            // A view is durable before a record names it. So nobody grants under this one, and to wait
-            // for the view that would outdate it might be to wait for ever.
+            // A view is durable before any record names it, so this record is damaged or left over, and
+            // nobody grants under it. To wait for the view that outdates it might be to wait for ever.
             reached("a keepers' record named no later view that exists");
         }
 
@@ -182,6 +185,7 @@ impl Takeover<'_> {
         }
     }
 
+    /// Gives `table` to every new keeper.
     async fn install(&self, table: Bytes) -> Result<(), Failure> {
         let Plan { partition, epoch, ref keepers } = self.plan;
         self.awaiting(Awaited::All(keepers.to_vec()));
@@ -193,8 +197,10 @@ impl Takeover<'_> {
         installed.then_some(()).ok_or(Failure::Refused)
     }
 
-    /// Replaces the record that the table stems from. What we read needs no flush, because we act only
-    /// on a durable write of our own that compared against it.
+    /// Replaces `expected`, the record of the keepers from whom the table came, with this epoch's.
+    ///
+    /// The read of `expected` needed no flush: this node acts only after a durable write of its own that
+    /// compared against it.
     async fn record(&self, mut expected: Sector) -> Result<(), Failure> {
         let Plan { partition, epoch, ref keepers } = self.plan;
         let record = KeeperRecord { epoch: epoch.0, attempt: random(), keepers: keepers.to_vec() };

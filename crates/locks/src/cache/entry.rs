@@ -16,29 +16,37 @@ use bytes::Bytes;
 use crate::key::{Level, Mode};
 use crate::message::{Epoch, Grant, Obstacle, Recall, Request, Ticket, Urge};
 
+/// One lock that this node holds, has pinned or is asking for.
 #[derive(Default)]
 pub(super) struct Entry {
     pub level: Level,
     /// The grant that `level` stems from.
     pub ticket: Ticket,
+    /// The epoch of that grant.
     pub epoch: Epoch,
-    /// False for a key born here that no keeper has asked about.
+    /// False for a key that was created here, until a keeper asks about it.
     pub known_to_keepers: bool,
+    /// Whether the grant said that another node may have the key pinned.
     pub pinned_elsewhere: bool,
+    /// What came with the grant, until a guard takes it.
     pub value: Option<Bytes>,
     pub sticky: bool,
-    /// The keepers who were told of the sticky mark.
+    /// The epoch of the keepers that were told of the sticky mark.
     pub sticky_told: Option<Epoch>,
+    /// The shared guards that are out.
     pub readers: u32,
+    /// Whether an exclusive guard is out.
     pub writer: bool,
     pub pins: u32,
-    /// Identifies its place in the line for eviction, and says whether it was used since it got there.
+    /// Identifies its place in the line for eviction.
     pub place: u32,
+    /// Whether it was used since it took that place.
     pub used: bool,
-    /// Absent for nearly all of the many locks that a node caches.
+    /// What is going on with it. For nearly all of the many locks that a node caches, nothing is.
     pub traffic: Option<Box<Traffic>>,
 }
 
+/// Who waits for a lock here, and whether it is on its way in or out.
 #[derive(Default)]
 pub(super) struct Traffic {
     pub waiters: VecDeque<Waiter>,
@@ -50,12 +58,14 @@ pub(super) struct Traffic {
 pub(super) struct Waiter {
     pub want: Want,
     pub since: Instant,
+    /// Whether its wait has been logged as a long one.
     pub reported: bool,
-    /// It came before the lock was asked back.
+    /// Whether it came before the lock was asked back, and so is served before the lock goes.
     pub early: bool,
     pub promise: Rc<Promise>,
 }
 
+/// What a caller asks for.
 #[derive(Clone, Copy)]
 pub(crate) struct Want {
     pub mode: Mode,
@@ -64,11 +74,14 @@ pub(crate) struct Want {
     pub patient: bool,
 }
 
+/// How a wait ends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Outcome {
-    /// A guard is already counted for the caller.
+    /// The caller has the lock, and its guard has been counted already.
     Admitted,
+    /// The lock was not to be had on the caller's terms.
     Refused,
+    /// That node has the lock, and has marked it sticky.
     Sticky(NodeId),
 }
 
@@ -89,9 +102,10 @@ impl Promise {
 /// The one request that is open for this key.
 pub(super) struct Asking {
     pub request: Request,
+    /// How many ticks it has been open for.
     pub ticks: u32,
     pub obstacle: Obstacle,
-    /// A keeper has spoken of it as granted, though the grant has not come.
+    /// Whether a keeper has spoken of it as granted, though the grant has not come.
     pub listed: bool,
     /// A recall that overtook the grant.
     pub recall: Option<(Epoch, Recall)>,
@@ -99,22 +113,24 @@ pub(super) struct Asking {
     pub grant: Option<(Epoch, Grant)>,
 }
 
-/// The lock is on its way out.
+/// A lock's way out of this node.
 pub(super) struct Giving {
     pub recall: Recall,
-    /// The keepers who asked, if any did.
+    /// The epoch of the keepers that asked for it, if any did.
     pub asked_by: Option<Epoch>,
+    /// Whether this node also wants to be rid of it.
     pub evicted: bool,
     pub step: Step,
 }
 
+/// How far the giving up of a lock has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
     /// Nothing is done yet. Those who have the lock may still mark it sticky.
     Deciding,
     /// Waiting for guards above this level to be dropped.
     Draining(Level),
-    /// The holder is going down to this level.
+    /// The [`Holder`](crate::Holder) is making its changes durable, to go down to this level.
     Surrendering(Level),
 }
 
@@ -139,6 +155,7 @@ impl Entry {
         self.writer || self.readers > 0
     }
 
+    /// Whether what the node has, and is not giving up, is enough for a caller that wants `mode`.
     fn covers(&self, mode: Mode, early: bool) -> bool {
         let limit = self.giving().map_or(self.level, |giving| match giving.step {
             Step::Deciding | Step::Draining(_) if early => self.level,
@@ -148,10 +165,12 @@ impl Entry {
         limit.covers(mode)
     }
 
+    /// Whether the guards that are out allow one more in `mode`.
     pub(super) fn has_room_for(&self, mode: Mode) -> bool {
         !self.writer && (mode == Mode::Shared || self.readers == 0)
     }
 
+    /// The first waiter that the lock covers: its place in the queue, and the mode that it wants.
     fn next_covered(&self) -> Option<(usize, Mode)> {
         let mut waiters = self.waiters().enumerate();
         let (place, waiter) = waiters.find(|(_, waiter)| self.covers(waiter.want.mode, waiter.early))?;
@@ -200,7 +219,7 @@ impl Entry {
             .for_each(|waiter| waiter.early = true);
     }
 
-    /// Whether nothing above `keep` is in use, or promised.
+    /// Whether nothing above `keep` is in use, or promised to a waiter.
     pub(super) fn is_drained_to(&self, keep: Level) -> bool {
         let promised =
             |waiter: &Waiter| !keep.covers(waiter.want.mode) && self.covers(waiter.want.mode, waiter.early);

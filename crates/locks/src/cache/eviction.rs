@@ -1,6 +1,8 @@
-//! Which locks to give up when too many are cached: those at the front of a line, where a lock that
-//! has been used since it joined goes to the back instead. A hit thus costs one flag, and a walk over
-//! a million files does not push out what is used again and again.
+//! Which locks to give up when too many are cached.
+//!
+//! Locks stand in a line, and are evicted from its front. One that has been used since it joined goes to
+//! the back instead. A hit thus costs one flag, and a walk over a million files does not push out what is
+//! used again and again.
 
 use std::collections::VecDeque;
 
@@ -17,11 +19,14 @@ pub(super) struct Line {
     /// Every cached lock, and some that have since been given up.
     places: VecDeque<(Key, u32)>,
     last_place: u32,
+    /// How many locks are cached.
     pub cached: usize,
+    /// How many of them are being evicted.
     pub evicting: usize,
 }
 
 impl Line {
+    /// Puts a newly cached lock at the back, and returns the number of its place.
     pub(super) fn join(&mut self, key: Key) -> u32 {
         self.cached += 1;
         self.last_place = self.last_place.wrapping_add(1);
@@ -45,10 +50,13 @@ impl Cache {
                 self.step_line(post, true);
             }
         } else if line.places.len() > 2 * line.cached + BATCH_MAX {
+            // The line is mostly stale places, so clear a few.
             (0..4).for_each(|_| self.step_line(post, false));
         }
     }
 
+    /// Looks at the lock at the front. A stale place is dropped. An idle lock is given up if the caller is
+    /// `evicting`, and any other goes to the back.
     fn step_line(&mut self, post: &mut Post, evicting: bool) {
         let Some((key, place)) = self.books.line.places.pop_front() else { return };
         let Some(entry) = self.entry(key).filter(|entry| entry.place == place && entry.level > Level::Pinned)
@@ -72,7 +80,7 @@ impl Cache {
         });
     }
 
-    /// Keeps a few batches on their way out, used or not. Returns whether none is left.
+    /// Evicts locks whether they are used or not, a few batches at a time. True once none is left.
     pub(crate) fn evict_all(&mut self, post: &mut Post) -> bool {
         while self.books.line.evicting < 4 * BATCH_MAX
             && let Some((key, _)) = self.books.line.places.pop_front()

@@ -9,6 +9,7 @@ use crate::{Hot, Key};
 const KEYS_MAX: usize = 512;
 const SHOWN: usize = 10;
 
+/// Handoffs by key. When the table is full, all counts are halved and the zeros dropped.
 #[derive(Default)]
 pub(super) struct Heat(FxHashMap<Key, u64>);
 

@@ -26,6 +26,7 @@ pub(super) struct Lock<'a> {
 }
 
 impl Lock<'_> {
+    /// The lock's traffic, which is started if there was none.
     pub(super) fn traffic(&mut self) -> &mut Traffic {
         self.entry.traffic.get_or_insert_with(|| {
             self.books.busy.insert(self.key);
@@ -33,6 +34,7 @@ impl Lock<'_> {
         })
     }
 
+    /// Sends `news` to the first keeper.
     pub(super) fn tell(&mut self, pace: Pace, news: ToKeeper) {
         self.post.send_to_keeper(self.partition, pace, Message::ToKeeper(self.key, news));
     }
@@ -57,6 +59,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Handles a message from the keepers of `epoch`.
     pub(super) fn receive(&mut self, epoch: Epoch, news: ToHolder) {
         self.entry.known_to_keepers = true;
         match news {
@@ -77,6 +80,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Keeps a grant that answers the open request. Any other is handed back.
     fn granted(&mut self, epoch: Epoch, ticket: Ticket, grant: Grant, recall: Option<Recall>) {
         match self.entry.asking_for(ticket) {
             Some(asking) if asking.request.mode == grant.mode => {
@@ -90,6 +94,8 @@ impl Lock<'_> {
         }
     }
 
+    /// Handles a recall of what was granted under `ticket`. If that grant has not come yet, the recall is
+    /// kept for it.
     fn recalled(&mut self, epoch: Epoch, ticket: Ticket, recall: Recall) {
         if let Some(asking) = self.entry.asking_for(ticket) {
             asking.listed = true;
@@ -116,6 +122,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Ends the open request, and the wait of those callers whose terms cannot be met.
     fn refused(&mut self, ticket: Ticket, sticky_holder: Option<NodeId>) {
         if self.entry.asking_for(ticket).is_none_or(|asking| asking.grant.is_some()) {
             return;
@@ -152,6 +159,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Lowers the level once the holder has surrendered, and tells the keeper, who passes `value` on.
     pub(super) fn surrendered(&mut self, value: Option<Bytes>) {
         let Some(giving @ Giving { step: Step::Surrendering(keep), .. }) = self.traffic().giving.take()
         else {
@@ -177,7 +185,7 @@ impl Lock<'_> {
         }
     }
 
-    /// Does all that the state of the lock now allows. Follows every event.
+    /// Does all that the state of the lock now allows. It is called after every event.
     pub(super) fn advance(&mut self) {
         if self.entry.traffic.is_none() {
             return;
@@ -196,6 +204,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Raises the level by a grant that has come, unless a surrender is still under way.
     fn accept_grant(&mut self) {
         if self.entry.giving().is_some_and(|giving| matches!(giving.step, Step::Surrendering(_))) {
             return;
@@ -263,6 +272,7 @@ impl Lock<'_> {
         self.tell(Pace::Urgent, ToKeeper::Request(request));
     }
 
+    /// What the first waiter wants, `among` those that need more than the node has.
     fn first_needy(&self, among: impl Fn(&Want) -> bool) -> Option<Want> {
         self.entry
             .waiters()
@@ -271,6 +281,7 @@ impl Lock<'_> {
             .find(|want| !self.entry.level.covers(want.mode))
     }
 
+    /// Repeats the open request, if it has not been granted.
     pub(super) fn ask_again(&mut self) {
         if let Some(&Asking { request, grant: None, .. }) = self.entry.asking() {
             self.tell(Pace::Urgent, ToKeeper::Request(request));
@@ -282,7 +293,7 @@ impl Lock<'_> {
             Mode::Shared => self.entry.readers -= 1,
             Mode::Exclusive => self.entry.writer = false,
         }
-        // A writer may have made the value stale, and otherwise nobody wanted it.
+        // The value is only for the first guards. A writer among them may have made it stale.
         if !self.entry.has_guards() {
             self.entry.value = None;
         }

@@ -43,11 +43,13 @@ pub(crate) struct Job {
     pub keep: Option<Mode>,
 }
 
+/// Every lock that this node holds, has pinned or is asking for.
 pub(crate) struct Cache {
     /// One for each partition, so that neither a report nor a table's growth touches all entries.
     shards: Vec<Shard>,
     books: Books,
     cached_max: usize,
+    /// The keys of deleted things, whose locks are to be given up together.
     forgotten: Vec<Key>,
     ticks: u32,
 }
@@ -55,7 +57,8 @@ pub(crate) struct Cache {
 #[derive(Default)]
 struct Shard {
     entries: FxHashMap<Key, Entry>,
-    /// Grants from before this epoch are refused: they are not in what we reported to it.
+    /// Grants from before this epoch are refused, because they are missing from what this node reported to
+    /// it.
     floor: Epoch,
 }
 
@@ -65,7 +68,9 @@ struct Books {
     last_ticket: Ticket,
     /// The keys with traffic.
     busy: FxHashSet<Key>,
+    /// The partitions to whose keepers this node has sent a release.
     released_in: BTreeSet<Partition>,
+    /// The surrenders that are ready to be carried out.
     jobs: Vec<Job>,
     line: Line,
     heat: Heat,
@@ -82,10 +87,12 @@ impl Cache {
         self.shards[partition.index()].entries.get_mut(&key)
     }
 
+    /// The entry of a key for which a guard or a pin is out.
     fn guarded(&mut self, key: Key) -> &mut Entry {
         self.entry(key).expect("a guard or a pin keeps its entry")
     }
 
+    /// Lets `event` work on one lock, and then does whatever that has made possible.
     fn update<T>(&mut self, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock) -> T) -> T {
         let partition = Partition::of(key, self.shards.len());
         let entries = &mut self.shards[partition.index()].entries;
@@ -118,6 +125,7 @@ impl Cache {
         self.make_room(post);
     }
 
+    /// Queues a caller, and returns where its outcome will be left.
     pub(crate) fn enqueue(&mut self, post: &mut Post, key: Key, want: Want, now: Instant) -> Rc<Promise> {
         let promise = Rc::new(Promise::default());
         post.stats.waits += 1;
@@ -132,7 +140,8 @@ impl Cache {
         promise
     }
 
-    /// The caller has stopped waiting. A request made for it runs on, and the lock is then cached.
+    /// Takes a caller that has stopped waiting off the queue. A request that was made for it runs on, and
+    /// the lock is then cached.
     pub(crate) fn cancel(&mut self, post: &mut Post, key: Key, promise: &Rc<Promise>) {
         self.update(post, key, |lock| {
             lock.traffic().waiters.retain(|waiter| !Rc::ptr_eq(&waiter.promise, promise))
@@ -171,7 +180,7 @@ impl Cache {
     }
 
     /// Whether the node has anything of the lock, if only a pin.
-    pub(crate) fn has_entry(&mut self, key: Key) -> bool {
+    pub(crate) fn holds_or_pins(&mut self, key: Key) -> bool {
         self.entry(key).is_some_and(|entry| entry.level > Level::Nothing)
     }
 
@@ -191,7 +200,7 @@ impl Cache {
         });
     }
 
-    /// The epoch of the grant, unless that said that nobody else has the key pinned.
+    /// The epoch of the grant, if another node may have the key pinned. `None` if none has.
     pub(crate) fn pinned_as_of(&mut self, key: Key) -> Option<Epoch> {
         let entry = self.guarded(key);
         entry.pinned_elsewhere.then_some(entry.epoch)
@@ -210,7 +219,8 @@ impl Cache {
         let partition = post.placement.partition_of(key);
         if is_grant && epoch < self.shards[partition.index()].floor {
             reached("a grant from before a rebuild was refused");
-            // That rebuild may have lost to the very epoch that we now refuse, which must then be renewed.
+            // The takeover that rebuilt may have failed, and left the refused epoch in charge. Its keeper
+            // must then start a new one.
             return post.send_to_keeper(partition, Pace::Urgent, Message::Outdated(partition, epoch));
         }
         self.update(post, key, |lock| lock.receive(epoch, news));
@@ -231,7 +241,8 @@ impl Cache {
         self.update(post, key, |lock| lock.surrendered(value));
     }
 
-    /// All that this node holds in a partition, and ever will from keepers before `epoch`.
+    /// An encoded table of all that this node holds in `partition`, for keepers that are rebuilding it.
+    /// From now on the node accepts no grant from before `epoch`, so the report stays true.
     pub(crate) fn report(&mut self, post: &Post, partition: Partition, epoch: Epoch) -> Option<Bytes> {
         let shard = self.shards.get_mut(partition.index())?;
         shard.floor = shard.floor.max(epoch);
@@ -244,7 +255,7 @@ impl Cache {
         Some(Table::encode(shard.entries.iter().filter(|(_, entry)| entry.known_to_keepers).map(row)))
     }
 
-    /// Whoever we told may not have been first keeper any more.
+    /// Repeats the open requests, and has new first keepers check for releases that went to the old ones.
     pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
         for key in self.busy_keys() {
             self.update(post, key, |lock| lock.ask_again());
@@ -260,7 +271,8 @@ impl Cache {
         !self.books.busy.is_empty() || !self.forgotten.is_empty()
     }
 
-    /// Returns the waits that have newly grown long, one for each lock.
+    /// Repeats requests that are overdue, and gives up forgotten locks. Returns the waits that have newly
+    /// grown long, one for each lock.
     pub(crate) fn tick(&mut self, post: &mut Post, now: Instant) -> Vec<Wait> {
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(FORGET_TICKS) {
@@ -294,6 +306,7 @@ impl Cache {
         self.books.heat.take_hottest()
     }
 
+    /// Fills in the gauges of `stats`.
     pub(crate) fn gauge(&self, stats: &mut Stats) {
         stats.cached = self.books.line.cached;
         stats.entries = self.shards.iter().map(|shard| shard.entries.len()).sum();

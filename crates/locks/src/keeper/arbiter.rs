@@ -25,12 +25,14 @@ use crate::post::Post;
 /// How often a request lets a later one go first.
 const PASSED_MAX: u8 = 8;
 
+/// What the first keeper of one partition knows beyond the table.
 pub(crate) struct Arbiter {
     pub epoch: Epoch,
     queues: FxHashMap<Key, Queue>,
     values: Values,
 }
 
+/// The requests for one key.
 #[derive(Default)]
 struct Queue {
     /// At most one for each node.
@@ -40,9 +42,11 @@ struct Queue {
 }
 
 impl Queue {
-    /// A request that insists goes ahead of those that would be content with a sticky holder. It may
-    /// well become one, and then they are all answered at once; behind them, it would keep each of
-    /// them from sticking, and the queue would never drain.
+    /// Queues `waiter`. A request that insists on the lock goes ahead of those that would be content with a
+    /// sticky holder.
+    ///
+    /// Its node may well become such a holder, and then they are all answered at once. If it waited behind
+    /// them, its recall would keep each of them from sticking, and the queue would never drain.
     fn join(&mut self, waiter: Waiter) {
         let yields = |other: &&mut Waiter| {
             waiter.request.urge == Urge::Always
@@ -57,13 +61,15 @@ impl Queue {
 struct Waiter {
     node: NodeId,
     request: Request,
+    /// Whether a suspected or dead node is in its way.
     stalled: bool,
     /// How many later requests have gone ahead of it.
     passed: u8,
 }
 
 impl Waiter {
-    /// A dead node's shared locks end with its lease; its exclusive ones only with its replay.
+    /// Whether `holding` is in its way. A dead node's shared locks end with its lease, but its exclusive
+    /// ones only with its replay.
     fn is_blocked_by(&self, holding: &Holding, placement: &Placement) -> bool {
         holding.node != self.node
             && holding.level > self.request.mode.tolerates()
@@ -107,8 +113,8 @@ impl Arbiter {
         });
     }
 
-    /// Drops the requests of silent nodes, for a grant to a dead one would be lost until its replay.
-    /// Those that are alive ask again, as everyone does in a new view.
+    /// Drops the requests of silent nodes, since a lock granted to a dead one would be lost until its
+    /// replay. Those that are alive ask again, as everyone does in a new view.
     pub(crate) fn view_changed(&mut self, replica: &mut Replica, post: &mut Post) {
         for key in self.queues.keys().copied().collect::<Vec<_>>() {
             self.decide(replica, post, key, |lock| {
@@ -117,6 +123,7 @@ impl Arbiter {
         }
     }
 
+    /// Lets `event` work on one key, and then sends whatever grants, refusals and recalls follow from it.
     fn decide(&mut self, replica: &mut Replica, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock)) {
         let queue = self.queues.remove(&key).unwrap_or_default();
         let mut lock = Lock { key, queue, values: &mut self.values, replica, post };
@@ -154,6 +161,7 @@ impl Lock<'_> {
         self.replica.table.holdings(self.key)
     }
 
+    /// Queues a request, or answers one that is repeated.
     fn request(&mut self, node: NodeId, request: Request) {
         if let Some(holding) = self.replica.table.holding(self.key, node)
             && holding.ticket >= request.ticket
@@ -164,6 +172,8 @@ impl Lock<'_> {
             }
             return;
         }
+        // A key that the table does not list may still be with its creator, who took it without telling
+        // anyone.
         if self.holdings().is_empty()
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
             && self.post.placement.is_member(creator)
@@ -185,7 +195,8 @@ impl Lock<'_> {
         }
     }
 
-    /// A requester has grown impatient. This is the keeper's only clock.
+    /// Handles a request that came again: says what it waits for, and has the recalls sent again. The
+    /// keeper has no timer of its own, and relies on these repeats.
     fn repeated(&mut self, place: usize) {
         let waiter = &self.queue.waiters[place];
         let placement = self.post.placement.clone();
@@ -206,6 +217,7 @@ impl Lock<'_> {
         }
     }
 
+    /// Lowers what the table lists for `node`, unless the release is older than that.
     fn release(&mut self, node: NodeId, ticket: Ticket, level: Level, value: Option<(Epoch, Bytes)>) {
         let Some(holding) = self.replica.table.holding(self.key, node) else { return };
         if holding.ticket > ticket || holding.level <= level {
@@ -219,12 +231,14 @@ impl Lock<'_> {
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
     }
 
+    /// Forgets that these holders were recalled, so that they are recalled again if there is still need.
     fn forget_recall(&mut self, of: impl Fn(NodeId) -> bool) {
         let holdings = self.replica.table.holdings_mut(self.key);
         holdings.iter_mut().filter(|holding| of(holding.node)).for_each(|holding| holding.recalled = None);
     }
 
-    /// Does all that the queue and the table now call for. One grant always blocks the next.
+    /// Does all that the queue and the table now call for. It grants at most once, since a grant always
+    /// blocks the waiters that are left.
     fn settle(&mut self) {
         self.mark_stalled();
         if let Some((mode, grantees)) = self.take_grantees() {
@@ -239,6 +253,7 @@ impl Lock<'_> {
         self.recall();
     }
 
+    /// Works out which waiters have a silent node in their way, and tells those for whom that has changed.
     fn mark_stalled(&mut self) {
         if self.queue.waiters.is_empty() {
             return;
@@ -257,11 +272,12 @@ impl Lock<'_> {
         }
     }
 
-    /// Whose turn it is.
+    /// The place of the waiter whose turn it is: the first that is not stalled.
     fn next_place(&self) -> Option<usize> {
         self.queue.waiters.iter().position(|waiter| !waiter.stalled)
     }
 
+    /// Takes the next waiter off the queue if nothing blocks it. With a reader go all other readers.
     fn take_grantees(&mut self) -> Option<(Mode, Vec<Grantee>)> {
         let place = self.next_place()?;
         let next = &self.queue.waiters[place];
@@ -285,6 +301,7 @@ impl Lock<'_> {
         Some((mode, grantees))
     }
 
+    /// Enters a grant in the table, and sends it along the chain of keepers.
     fn grant(&mut self, mode: Mode, value: Option<Bytes>, mut grantees: Vec<Grantee>) {
         // A grant that others wait behind brings its recall along, which saves a message.
         let recall =
@@ -343,7 +360,8 @@ impl Lock<'_> {
         Some(Recall { keep: next.mode.tolerates(), urge })
     }
 
-    /// A stalled writer disturbs only the suspects: the other readers carry on until it can have its turn.
+    /// Asks the holders that are in the way to give the lock up. A stalled writer disturbs only the
+    /// suspects: the other readers carry on until it can have its turn.
     fn recall(&mut self) {
         if self.queue.waiters.is_empty() {
             return;

@@ -27,14 +27,18 @@ use crate::{Key, Stats};
 /// How many takeovers run at once while nobody is waiting for them.
 const UNHURRIED_TAKEOVERS_MAX: usize = 16;
 
+/// This node's part in keeping each partition.
 pub(crate) struct Keeper {
     shares: Vec<Share>,
-    /// Takeovers to begin when there is room, and those that a request is waiting for.
+    /// The takeovers to begin when there is room.
     due: VecDeque<Partition>,
+    /// The takeovers to begin at once, because a request is waiting for them.
     hurried: Vec<Partition>,
+    /// How many takeovers are running.
     takeovers: usize,
-    /// Partitions whose tables may list too much: what gone nodes held, or what was released unheard.
+    /// The partitions whose tables may still list nodes that are gone.
     to_sweep: BTreeSet<Partition>,
+    /// The partitions whose tables may list locks whose releases were lost.
     to_audit: BTreeSet<Partition>,
 }
 
@@ -46,11 +50,13 @@ struct Share {
     takeover_running: bool,
 }
 
+/// Whether this node is a partition's first keeper.
 #[derive(Default)]
 enum Role {
     #[default]
     NotFirst,
     TakingOver {
+        /// The messages that have come meanwhile, to be handled once the takeover is over.
         backlog: Vec<(NodeId, Message)>,
         awaited: Awaited,
     },
@@ -64,6 +70,7 @@ pub(crate) enum Awaited {
 }
 
 impl Awaited {
+    /// What to tell a request that waits for the takeover. It also has the awaited nodes checked on.
     fn obstacle(&self, post: &mut Post) -> Obstacle {
         let (Self::Any(nodes) | Self::All(nodes)) = self;
         nodes.iter().for_each(|node| post.probe(*node));
@@ -88,6 +95,7 @@ impl Share {
         self.replicas.iter_mut().find(|replica| replica.epoch == epoch)
     }
 
+    /// The arbiter and its copy, if this node is first keeper and that copy is not sealed.
     fn deciding(&mut self) -> Option<(&mut Arbiter, &mut Replica)> {
         let Role::First(arbiter) = &mut self.role else { return None };
         let replica =
@@ -129,7 +137,8 @@ impl Keeper {
         }
     }
 
-    /// Brings the copies and the role into line with the view. Every change of role but one is made here.
+    /// Brings the copies and the role into line with the view. Every change of role is made here, except
+    /// the end of a takeover in [`Self::recorded`].
     fn review(&mut self, post: &mut Post, partition: Partition) {
         let share = &mut self.shares[partition.index()];
         for replica in &mut share.replicas {
@@ -193,6 +202,7 @@ impl Keeper {
         }
     }
 
+    /// Drops the copies from before the epoch that the disk has `recorded`.
     pub(crate) fn retire(&mut self, post: &mut Post, partition: Partition, recorded: Epoch) {
         let Some(share) = self.shares.get_mut(partition.index()) else { return };
         share.replicas.retain(|replica| replica.epoch >= recorded);
@@ -210,6 +220,7 @@ impl Keeper {
         Some(table)
     }
 
+    /// Seals every copy from before `epoch`.
     pub(crate) fn seal_before(&mut self, post: &mut Post, partition: Partition, epoch: Epoch) {
         let Some(share) = self.shares.get_mut(partition.index()) else { return };
         share.seal(|other| other < epoch);
@@ -227,6 +238,8 @@ impl Keeper {
         Some(())
     }
 
+    /// The nodes other than `from` that may have `key` pinned, and the epoch that says so. `None` unless
+    /// this node is deciding.
     pub(crate) fn pins(&mut self, post: &Post, from: NodeId, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
         let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
         Some((replica.epoch, arbiter::pinners(replica.table.holdings(key), from, &post.placement).collect()))
@@ -236,7 +249,8 @@ impl Keeper {
         !self.hurried.is_empty() || !self.due.is_empty() && self.takeovers < UNHURRIED_TAKEOVERS_MAX
     }
 
-    /// A partition to run a takeover for: to call [`plan`](Self::plan) on until that returns nothing.
+    /// The next partition to take over. The caller must go on calling [`plan`](Self::plan) for it until
+    /// that returns `None`.
     pub(crate) fn begin_takeover(&mut self) -> Option<Partition> {
         while self.has_takeovers_to_begin() {
             let partition = self.hurried.pop().or_else(|| self.due.pop_front())?;
@@ -251,6 +265,7 @@ impl Keeper {
         None
     }
 
+    /// The next attempt at a takeover, by the current view. `None` once it is over, or no longer wanted.
     pub(crate) fn plan(&mut self, post: &Post, partition: Partition) -> Option<Plan> {
         let share = &mut self.shares[partition.index()];
         if !matches!(share.role, Role::TakingOver { .. }) {
@@ -262,6 +277,7 @@ impl Keeper {
         Some(Plan { partition, epoch: Epoch(post.placement.view_number), keepers })
     }
 
+    /// Notes whose answers the takeover now waits for.
     pub(crate) fn awaiting(&mut self, partition: Partition, nodes: Awaited) {
         if let Role::TakingOver { awaited, .. } = &mut self.shares[partition.index()].role {
             *awaited = nodes;
@@ -284,6 +300,7 @@ impl Keeper {
         !self.to_sweep.is_empty() || !self.to_audit.is_empty()
     }
 
+    /// The partitions to sweep, and those to audit.
     pub(crate) fn take_chores(&mut self) -> (BTreeSet<Partition>, BTreeSet<Partition>) {
         (std::mem::take(&mut self.to_sweep), std::mem::take(&mut self.to_audit))
     }

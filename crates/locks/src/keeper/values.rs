@@ -1,4 +1,5 @@
-//! What exclusive holders sent along, of keys not granted exclusively since.
+//! The values that exclusive holders sent along with their releases. Each is kept until its key is next
+//! granted exclusively.
 //!
 //! Each spares every later reader a read from the disk. Those asked for least recently make room.
 
@@ -8,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::Key;
 
-/// For each partition.
+/// How much is kept for each partition.
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
