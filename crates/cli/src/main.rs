@@ -84,7 +84,8 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .with_writer(std::io::stderr)
         .init();
-    // Before any parser sees it, since they repeat what they refuse, and that may end up in a log.
+    // This comes before any parser sees the arguments. A parser repeats what it refuses, and the secret
+    // might end up in a log.
     if std::env::args_os().any(|argument| connect::has_login(&argument.to_string_lossy())) {
         let advice = "a URL must not hold a user or a secret; put USER:SECRET in a file, and give it with --chap-file\n";
         refuse(&clap::Error::raw(clap::error::ErrorKind::InvalidValue, advice));
@@ -98,7 +99,8 @@ fn main() -> ExitCode {
     })
 }
 
-/// Exits over a bad command line. To those who run `fsck`, the usual code would mean "reboot".
+/// Exits over a bad command line. `fsck` gets a code of its own, since the usual 2 means "reboot" to its
+/// callers.
 fn refuse(error: &clap::Error) -> ! {
     if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|command| command == "fsck") {
         let _ = error.print();

@@ -91,6 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Clears a dead mount from `dir`, and checks what can be checked before the cluster is joined.
 fn prepare(dir: &Path) -> Result<()> {
     if allmend_fuse::clear_dead(dir).context("a dead mount is in the way; remove it with `umount -l`")? {
         tracing::info!("cleared a dead mount from {}", dir.display());
@@ -105,7 +106,8 @@ fn prepare(dir: &Path) -> Result<()> {
     if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
         bail!("a running mount is there already; unmount it, or choose another directory");
     }
-    // Found now, these spare the cluster a node that joins only to leave.
+    // The mount would fail on these later. Finding them now spares the cluster a node that joins only to
+    // leave.
     ensure!(
         geteuid().is_root() || rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
         "you may not write to it; choose a directory of your own, or use sudo"

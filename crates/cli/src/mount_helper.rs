@@ -132,7 +132,7 @@ impl Args {
         if !self.fake {
             remount::remount(&self.dir, flags)?;
         }
-        // They cannot be refused, since `mount` adds those in /etc/fstab by itself.
+        // Options for the node cannot be an error here, since `mount` adds those in /etc/fstab by itself.
         if !for_node.is_empty() {
             eprintln!("{NAME}: a remount does not change {}; for that, unmount first", for_node.join(", "));
         }
@@ -152,6 +152,7 @@ impl Args {
         Ok((flags, log))
     }
 
+    /// What one of `mount`'s options means for the node. `None` if it is to be ignored.
     fn translate(&self, option: &str) -> Result<Option<Setting>> {
         let cli = Cli::command();
         let known = cli.find_subcommand("mount").expect("it is one of ours");
@@ -174,9 +175,11 @@ fn is_named(flag: &clap::Arg, name: &str) -> bool {
     flag.get_long() == Some(name) || flag.get_all_aliases().is_some_and(|aliases| aliases.contains(&name))
 }
 
-/// Under systemd, a node that was mounted by hand would be ended with the login or the service that ran `mount`,
-/// while jobs still use it. This runs it in a unit of its own, which is stopped after the mount and before the
-/// network. `None` without systemd, or if it is systemd that is mounting, which sees to all that.
+/// The command that runs `node` in a systemd unit of its own, which is stopped after the mount and before
+/// the network. Without that, a node that was mounted by hand would be ended with the login or the service
+/// that ran `mount`, while jobs still use it.
+///
+/// `None` if there is no systemd, or if it is systemd that is mounting, which sees to all that itself.
 fn in_own_scope(node: &Command, dir: &Path) -> Option<Command> {
     let is_ours_to_ask = rustix::process::geteuid().is_root()
         && fs::read_to_string("/proc/1/comm").ok()? == "systemd\n"
@@ -198,6 +201,8 @@ fn in_own_scope(node: &Command, dir: &Path) -> Option<Command> {
     Some(command)
 }
 
+/// Starts the node with its output in `log`, and waits until it is ready. If it exits first, the error is
+/// what it logged.
 fn start(mut command: Command, log: &Path) -> Result<()> {
     let open = || {
         log.parent().map_or(Ok(()), fs::create_dir_all)?;

@@ -53,10 +53,16 @@ fn describe(status: &Status) -> Vec<String> {
         lines.push("`allmend fsck` or `allmend mkfs` has the volume to itself.".to_owned());
     }
 
-    let has_story = |slot: &&SlotStatus| slot.state != SlotState::Free || slot.generation > 1;
-    lines.extend(table(
+    lines.extend(slots_table(slots));
+    lines.extend(recoveries_table(slots));
+    lines
+}
+
+fn slots_table(slots: &[SlotStatus]) -> Vec<String> {
+    let was_ever_used = |slot: &&SlotStatus| slot.state != SlotState::Free || slot.generation > 1;
+    table(
         ["SLOT", "NAME", "STATE", "GENERATION", "ADDRESS", "RECOVERIES"],
-        slots.iter().filter(has_story).map(|slot| {
+        slots.iter().filter(was_ever_used).map(|slot| {
             let recoverer = slot.recoverer.as_ref().map_or(String::new(), |by| format!(" (by {by})"));
             [
                 slot.slot.to_string(),
@@ -67,12 +73,15 @@ fn describe(status: &Status) -> Vec<String> {
                 slot.recoveries.to_string(),
             ]
         }),
-    ));
+    )
+}
 
+/// The last recovery of each slot, newest first.
+fn recoveries_table(slots: &[SlotStatus]) -> Vec<String> {
     let mut recoveries: Vec<_> =
         slots.iter().filter_map(|slot| Some((slot.slot, slot.last_recovery.as_ref()?))).collect();
     recoveries.sort_by_key(|(_, recovery)| std::cmp::Reverse(recovery.ended_unix_ms));
-    lines.extend(table(
+    table(
         ["RECOVERED AT", "WHO DIED", "REPLAYED BY", "SILENCE", "FENCE", "SLOT LOCK", "REPLAY", "LEASE"],
         recoveries.into_iter().take(RECOVERIES_SHOWN).map(|(slot, it)| {
             // The disk may hold any number, and only years of four digits can be printed.
@@ -89,8 +98,7 @@ fn describe(status: &Status) -> Vec<String> {
                 ms(it.lease_ms),
             ]
         }),
-    ));
-    lines
+    )
 }
 
 /// A blank line and aligned columns, or nothing if there are no rows.

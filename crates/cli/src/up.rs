@@ -78,6 +78,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
+/// The disk and the nodes that this command has started.
 struct Farm {
     args: Args,
     dir: PathBuf,
@@ -189,13 +190,14 @@ impl Farm {
 fn allmend<const N: usize>(arguments: [&str; N]) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(arguments);
-    // A node is known to be up by its log, however little else is wanted there.
+    // A node's log is how it is known to be up, so that line must pass whatever the filter.
     if let Ok(filter) = std::env::var(LOG_FILTER) {
         command.env(LOG_FILTER, format!("{filter},allmend::mount=info"));
     }
     Ok(command)
 }
 
+/// One `allmend` process, with its log and its pid file.
 struct Process {
     name: String,
     child: Child,
@@ -262,7 +264,7 @@ impl Drop for Process {
     }
 }
 
-/// If this process is killed outright, so are its children: the next run recovers, as after a power cut.
+/// Has the child killed if this process is. The next run then recovers, as after a power cut.
 #[allow(unsafe_code)]
 fn end_with_us(command: &mut Command) {
     // SAFETY: the closure makes one system call and touches no memory.

@@ -51,6 +51,13 @@ pub struct SlotStatus {
     pub last_recovery: Option<Recovery>,
 }
 
+impl SlotStatus {
+    /// The incarnation that has the slot, or that will have it next.
+    pub fn node(&self) -> NodeId {
+        NodeId { slot: self.slot, generation: self.generation }
+    }
+}
+
 /// How the tenant of a slot stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -41,10 +41,17 @@ pub enum Standing {
     Expired,
 }
 
+impl Standing {
+    /// Whether the member is suspected or dead.
+    pub fn is_silent(self) -> bool {
+        matches!(self, Self::Suspect | Self::Expired)
+    }
+}
+
 impl View {
     /// Whether some member is suspected or dead, so that a wait for a lock may last until its recovery.
     pub fn has_silent_member(&self) -> bool {
-        self.members.iter().any(|member| matches!(member.standing, Standing::Suspect | Standing::Expired))
+        self.members.iter().any(|member| member.standing.is_silent())
     }
 
     /// How `node` stands, if it is a member.

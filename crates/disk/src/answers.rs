@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crate::connection::QUEUE_DEPTH;
 use crate::scsi::{Done, Failure, Outcome};
 
+/// The sending side of one connection. Its three numbers are those of RFC 7143.
 pub(crate) struct Answers {
     pub outbox: Outbox,
     limits: Limits,
@@ -29,7 +30,7 @@ impl Answers {
         Answers { outbox, limits, stat_sn, exp_cmd_sn: header.exp_cmd_sn(), max_cmd_sn: header.max_cmd_sn() }
     }
 
-    /// Counts a request. One that is out of turn is to be ignored.
+    /// Counts a request, and says whether to act on it. One that is out of turn is to be ignored.
     pub fn accepts(&mut self, request: Header) -> bool {
         if request.is_immediate() {
             return true;
@@ -83,6 +84,7 @@ impl Answers {
         missing.start + bytes
     }
 
+    /// Sends a command's data, if it has any, and its status.
     pub fn conclude(&mut self, command: Header, outcome: Outcome) {
         let (status, sense) = match outcome {
             Ok(done) => return self.succeed(command, done),

@@ -35,6 +35,7 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// With this much unsent, the connection takes on no more work.
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a connection that is ending may take to send its last answer.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Both ends of a connection.
@@ -54,13 +55,17 @@ struct Transfer {
     data_sn: u32,
 }
 
+/// A connection that has logged in.
 struct Connection {
     /// None in a discovery session.
     session: Option<Rc<Session>>,
     portal: SocketAddr,
     answers: Answers,
+    /// The commands whose data is still coming, by task tag.
     transfers: FxHashMap<u32, Transfer>,
+    /// The commands that are being carried out.
     running: FuturesUnordered<Abortable<LocalBoxFuture<'static, (Header, Outcome)>>>,
+    /// The means to abort each of those, by task tag.
     aborts: FxHashMap<u32, AbortHandle>,
     logged_out: bool,
 }
@@ -119,6 +124,7 @@ pub(crate) async fn serve(
 }
 
 impl Connection {
+    /// Receives, carries out and answers commands, until a logout or an error.
     async fn run(
         &mut self,
         inbox: &mut Inbox,
@@ -126,7 +132,7 @@ impl Connection {
         writer: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
         loop {
-            // All that can be done without waiting, so that the answers leave together.
+            // First do all that needs no waiting, so that the answers leave together.
             while self.has_room() && !self.logged_out {
                 if let Some(Some(finished)) = self.running.next().now_or_never() {
                     self.finish(finished)?;
@@ -316,7 +322,8 @@ impl Connection {
         self.running.clear();
     }
 
-    /// The initiator is gone. What it had half sent may tear, and what it had sent may still land.
+    /// Sees out what an initiator has left behind. A write that it had half sent may tear, and one that it
+    /// had sent whole may still land.
     async fn wind_up(mut self, partial: Option<Pdu>) {
         let Some(session) = self.session else { return };
         for transfer in self.transfers.values() {

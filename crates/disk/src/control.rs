@@ -98,13 +98,15 @@ impl Control {
     }
 }
 
-/// A socket's path may have only 107 bytes, so it is reached through an open directory.
+/// Calls `open` with a short path to the socket in `dir`. A socket's path may have only 107 bytes, so it
+/// goes through an open descriptor of the directory.
 fn at_socket<T>(dir: &Path, open: impl FnOnce(String) -> io::Result<T>) -> io::Result<T> {
     let directory = File::open(dir)?;
     open(format!("/proc/self/fd/{}/{SOCKET}", directory.as_raw_fd()))
 }
 
-/// The caller holds the directory's lock, so a socket that is there is a dead predecessor's.
+/// Makes the socket. The caller holds the directory's lock, so one that is there already is a dead
+/// predecessor's.
 pub(crate) fn listen(dir: &Path) -> io::Result<UnixListener> {
     let _ = fs::remove_file(dir.join(SOCKET));
     let listener = at_socket(dir, UnixListener::bind)?;
@@ -112,6 +114,7 @@ pub(crate) fn listen(dir: &Path) -> io::Result<UnixListener> {
     Ok(listener)
 }
 
+/// Answers one operator's requests, until it hangs up or the disk stops.
 pub(crate) fn serve(target: &Weak<Target>, mut stream: &UnixStream) {
     for line in BufReader::new(stream).lines() {
         let (Ok(line), Some(target)) = (line, target.upgrade()) else { return };

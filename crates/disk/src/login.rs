@@ -16,7 +16,8 @@ use crate::reservations::Port;
 
 const NAME_BYTES_MAX: usize = 223;
 
-/// A login that has succeeded, but for its last answer: that must wait until the old session is over.
+/// A login that has succeeded. Its last answer is not sent yet, since that must wait until the port's old
+/// session is over.
 pub(crate) struct Admitted {
     /// None for a discovery session.
     pub port: Option<Port>,
@@ -30,6 +31,7 @@ struct Refusal(u16, &'static str);
 const MALFORMED: Refusal = Refusal(0x0200, "a malformed login");
 const NOT_AUTHENTICATED: Refusal = Refusal(0x0201, "a login without the right CHAP user and secret");
 
+/// How far CHAP has come.
 enum Authentication {
     Required,
     Chosen,
@@ -40,12 +42,14 @@ enum Authentication {
 struct Login<'a> {
     chap: Option<&'a Chap>,
     authentication: Authentication,
-    /// Known from the first request on.
+    /// Who is logging in, known from the first request on. The inner `None` is a discovery session.
     identity: Option<Option<Port>>,
     limits: Limits,
+    /// Whether this end has said how large a segment it accepts.
     declared_limit: bool,
 }
 
+/// Takes a new connection through its login.
 pub(crate) async fn admit(
     chap: Option<&Chap>,
     inbox: &mut Inbox,

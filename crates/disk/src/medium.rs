@@ -14,13 +14,14 @@ use crate::store::{CHUNK_BYTES, Store, pieces, within};
 use crate::{SECTOR, held};
 
 const SHARDS: u64 = 509;
-/// Past this a shard's cache is written out, which bounds the whole at 256 MiB and one write a shard.
+/// A shard's cache is written out once it has more sectors than this. That bounds all caches together at
+/// 256 MiB, plus one write for each shard.
 const SHARD_SECTORS_MAX: usize = 1024;
 
 /// Sectors newer than the store, by offset.
 type Cache = BTreeMap<u64, Box<[u8; SECTOR_BYTES]>>;
 
-/// Aligned, so that two shards' locks never share a cache line.
+/// The cache and the lock of some chunks. It is aligned so that two shards' locks never share a cache line.
 #[derive(Default)]
 #[repr(align(64))]
 struct Shard(RwLock<Cache>);

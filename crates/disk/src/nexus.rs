@@ -17,14 +17,18 @@ use crate::held;
 use crate::reservations::{Access, Port};
 use crate::scsi::Failure;
 
+/// The relation of one initiator port to the target (SCSI's *I_T nexus*). It outlasts the port's sessions.
 pub(crate) struct Nexus {
     pub port: Port,
     pub tally: Tally,
     /// The key that it has, or last had.
     pub key: AtomicU64,
     gate: Mutex<()>,
+    /// The [`Access`] that the reservation leaves it.
     access: AtomicU8,
+    /// Counts its logins.
     session: AtomicU64,
+    /// Counts the times that its commands were all aborted.
     aborts: AtomicU64,
     /// The sense code of a unit attention that waits to be reported, or zero.
     attention: AtomicU16,
@@ -81,6 +85,7 @@ impl Nexus {
         Ticket { session, aborts: self.aborts.load(SeqCst) }
     }
 
+    /// Fails if the command that has `ticket` was aborted, or if the port lacks the `needed` access.
     pub fn check(&self, ticket: Ticket, needed: Access) -> Result<(), Failure> {
         if ticket != self.ticket(self.session.load(SeqCst)) {
             Err(Failure::Aborted)
@@ -112,6 +117,7 @@ impl Nexus {
         self.drain();
     }
 
+    /// Waits for a change that is landing just now.
     fn drain(&self) {
         drop(held(self.gate.lock()));
     }

@@ -157,7 +157,8 @@ impl Reservations {
         if key == 0 && !takes_reservation {
             return Err(Sense::INVALID_PARAMETER.into());
         }
-        // Who takes the reservation keeps its own registration; who does not can preempt itself.
+        // A port that takes the reservation keeps its own registration. One that does not can preempt
+        // itself.
         let is_victim = |other: &Port, other_key: &mut u64| {
             (key == 0 || *other_key == key) && !(takes_reservation && other == port)
         };

@@ -24,7 +24,8 @@ use crate::target::Target;
 use crate::{Faults, Report, control};
 
 const CONNECTIONS_MAX: u64 = 8192;
-/// A connection's socket and its event loop, and one to spare for the store.
+/// The descriptors to allow for each connection: its socket, those of its event loop, and one to spare for
+/// the store.
 const DESCRIPTORS_EACH: u64 = 6;
 const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(15);
@@ -34,7 +35,7 @@ const KEEPALIVE: Duration = Duration::from_secs(15);
 pub struct Settings {
     /// Where the disk's contents are kept.
     pub dir: PathBuf,
-    /// The size of a new disk. An existing one must match it, if it is given.
+    /// The size of a new disk. An existing disk that is smaller is enlarged to it.
     pub size_bytes: Option<u64>,
     /// Where to listen. Port 0 picks a free one.
     pub listen: SocketAddr,
@@ -193,7 +194,7 @@ fn admit(
     let addresses = Addresses { local: stream.local_addr()?, peer };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (target, counted, mut stop) = (target.clone(), stop.subscribe(), stop.subscribe());
-    // In a task of its own, since each poll takes a lock that all the threads share.
+    // The wait for `stop` has a task of its own, since each poll of it takes a lock that all threads share.
     let stopped = runtime.spawn(async move { stop.changed().await });
     let serve = move || {
         runtime.block_on(async {

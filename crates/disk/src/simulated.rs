@@ -134,6 +134,7 @@ impl SimDisk {
         self.0.life.borrow().target.clone()
     }
 
+    /// Replaces the target with a new one on the same store, which loses all that was only in memory.
     fn forget(&self) {
         let (report, faults) = (self.report(), self.faults());
         let mut life = self.0.life.borrow_mut();

@@ -22,6 +22,7 @@ use crate::store::Store;
 /// Past this many, ports that are not connected are forgotten, save for their registrations.
 const PORTS_MAX: usize = 16384;
 
+/// One disk, as its initiators see it.
 pub(crate) struct Target {
     pub medium: Medium,
     pub chap: Option<Chap>,
@@ -40,6 +41,7 @@ pub(crate) struct Target {
 struct Ports {
     reservations: Arc<Reservations>,
     nexuses: BTreeMap<Port, Arc<Nexus>>,
+    /// The counters of the ports that have been forgotten.
     forgotten: Counters,
 }
 
@@ -67,6 +69,7 @@ impl Target {
         })
     }
 
+    /// The nexus of `port`, which is made at its first login.
     pub fn nexus(&self, port: Port) -> Arc<Nexus> {
         let Ports { reservations, nexuses, forgotten } = &mut *held(self.ports.lock());
         if nexuses.len() >= PORTS_MAX {
@@ -88,7 +91,8 @@ impl Target {
         held(self.ports.lock()).reservations.clone()
     }
 
-    /// The change is durable before anyone can see it, and in force before this returns.
+    /// Carries out a PERSISTENT RESERVE OUT. The change is durable before anyone can see it, and in force
+    /// before this returns.
     pub fn change_reservations(&self, by: &Nexus, ticket: Ticket, change: &Change) -> Result<(), Failure> {
         let _changing = held(self.changing.lock());
         by.check(ticket, Access::Nothing)?;
@@ -106,7 +110,8 @@ impl Target {
             let is_other = nexus.port != by.port;
             if preempted.contains(&nexus.port) {
                 nexus.tally.preempted.add(1);
-                // Access first: a command that arrived between the two would otherwise escape both.
+                // Access is taken away before the abort. A command that arrived between the two would
+                // otherwise escape both.
                 nexus.set_access(new.access(&nexus.port));
                 if is_other {
                     nexus.raise_attention(Sense::REGISTRATIONS_PREEMPTED);

@@ -142,7 +142,8 @@ impl Superblock {
         self.after(self.slots, self.groups)
     }
 
-    /// Slots and groups follow the root inode, each kind in its order. This is the block after so many of each.
+    /// The first block past so many slots and so many groups. They follow the root inode, and each kind
+    /// lies in its own order, however the two are interleaved.
     fn after(&self, slots: u16, groups: u32) -> BlockAddr {
         let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.ledger_pages) - 1;
         self.root().block()

@@ -11,8 +11,9 @@ pub(crate) const ANNEXES_MAX: usize = 32;
 /// Slots that were added together. Their journals lie between two groups.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Annex {
-    /// It reaches to the next annex's first slot, or to the last of all.
+    /// Its first slot. It reaches to the next annex's first slot, or to the last slot of all.
     pub first_slot: u16,
+    /// How many groups lie before it on the disk.
     pub groups_before: u32,
 }
 

@@ -171,7 +171,8 @@ impl FileId {
         self.serial.get()
     }
 
-    /// Whether it is a directory's, as an even serial says. The order of locks goes by the id alone.
+    /// Whether this is the id of a directory, which has an even serial. The order of locks needs to know
+    /// that from the id alone.
     pub fn is_directory(self) -> bool {
         self.serial().is_multiple_of(2)
     }
@@ -224,7 +225,8 @@ impl<'de> Deserialize<'de> for FileId {
 pub struct Owner(pub [u8; 16]);
 
 impl Owner {
-    /// No file's inode is at block 0, which leaves those ids for the other owners.
+    /// The owner for a group or a ledger. It has the form of a file's id with its inode at block 0, which
+    /// no file has.
     fn special(class: u8, number: u32) -> Self {
         Self((u128::from(class) << 96 | u128::from(number) << 64).to_le_bytes())
     }

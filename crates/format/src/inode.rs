@@ -105,6 +105,11 @@ impl FileKind {
             .find(|kind| kind.mode_bits() == mode & !PERMISSION_BITS)
     }
 
+    /// The kind that has this number, as a directory entry stores it.
+    pub fn from_number(number: u8) -> Option<Self> {
+        Self::from_mode(u32::from(number) << 12)
+    }
+
     /// The kind's part of a mode.
     pub fn mode_bits(self) -> u32 {
         (self as u32) << 12

@@ -58,7 +58,8 @@ impl Mapping {
         self.index + self.extent.blocks
     }
 
-    /// The last block's number, so that the first key at or above a block's number finds its mapping.
+    /// The item's key, which is the number of its last block. So the first key at or above a block's number
+    /// finds that block's mapping.
     pub fn key(self) -> u64 {
         self.end() - 1
     }
@@ -131,7 +132,7 @@ impl<'a> DirEntry<'a> {
         let parse = || {
             let (file, rest) = FileId::read_from_prefix(value).ok()?;
             let (kind, name) = rest.split_first()?;
-            let kind = FileKind::from_mode(u32::from(*kind) << 12)?;
+            let kind = FileKind::from_number(*kind)?;
             Self::is_name(name).then_some(Self { file, kind, name })
         };
         parse().ok_or(Damage::Malformed("it holds an impossible directory entry"))

@@ -228,7 +228,7 @@ impl Block {
         NodeMut(&mut self.body_mut()[start..])
     }
 
-    /// Where in the block its node has no offsets any more and no items yet.
+    /// The unused bytes of the block, between its node's offsets and its node's items.
     pub fn node_gap(&self) -> Range<usize> {
         let node = self.node();
         BLOCK_BYTES - node.0.len() + offset_at(node.len())

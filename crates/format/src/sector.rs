@@ -40,7 +40,8 @@ pub trait InSector: Serialize + DeserializeOwned {
         if sum != checksum(checked).to_le_bytes() {
             return None;
         }
-        // A compare-and-write expects the value's encoding, so it could never replace other bytes.
+        // Only the exact encoding is accepted. A compare-and-write compares against the value's encoding,
+        // so it could never replace a sector that held other bytes.
         postcard::from_bytes(body)
             .ok()
             .filter(|value: &Self| value.is_sound() && value.encode(volume, index) == *sector)

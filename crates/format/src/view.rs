@@ -31,8 +31,10 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Whether `control`, read later than this entry, cannot be its slot's. The view follows the control
-    /// sector: it lists only who has claimed the slot, and drops them only once it is free.
+    /// Whether `control`, which was read later than this entry, disagrees with it.
+    ///
+    /// The view follows the control sector: it lists a node only once that has claimed the slot, and drops
+    /// it only once the slot is free. So a disagreement means that a write was lost.
     pub fn contradicts(self, control: &Control) -> bool {
         let lacks_its_tenant = self.state != State::Absent && control.tenant.is_none();
         self.generation > control.generation || (self.generation == control.generation && lacks_its_tenant)

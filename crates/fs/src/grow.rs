@@ -11,7 +11,7 @@
 
 use allmend_cluster::{SlotState, Visit};
 use allmend_env::{failpoint, timeout};
-use allmend_format::{GroupId, GrowthError, NodeId, Slot, Superblock};
+use allmend_format::{GroupId, GrowthError, Slot, Superblock};
 use allmend_iscsi::Disk;
 use allmend_locks::Mode;
 use futures::FutureExt;
@@ -110,8 +110,7 @@ pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, Volum
     let superblock = read_superblock(disk).await?;
     let status = allmend_cluster::status(disk, &superblock).await?;
     for slot in status.slots.iter().filter(|slot| slot.state == SlotState::Active) {
-        let (node, Some(address)) = (NodeId { slot: slot.slot, generation: slot.generation }, slot.address)
-        else {
+        let (node, Some(address)) = (slot.node(), slot.address) else {
             continue;
         };
         let Ok(Ok(mut visit)) = timeout(CONNECT_PATIENCE, Visit::open(&superblock, node, address)).await

@@ -102,7 +102,8 @@ impl Session {
                 biased;
                 () = &mut requests => {}
                 () = quit => {
-                    // Emptying the kernel's caches can outlast a lease.
+                    // The detach runs on another thread, since emptying the kernel's caches can outlast a
+                    // lease.
                     let mountpoint = mountpoint.clone();
                     let _ = tokio::task::spawn_blocking(move || mountpoint.detach()).await;
                 }
@@ -129,7 +130,8 @@ impl Session {
         };
         requests.abort();
         if matches!(ending, Ending::Stopped(_)) {
-            // Still mounted, it gives jobs errors; unmounted, they would fill the directory beneath.
+            // The dead mount is left in place, so that jobs get errors. If it were removed, they would go
+            // on writing into the directory beneath.
             std::mem::forget(mountpoint);
         }
         ending
@@ -171,6 +173,7 @@ async fn agree(device: &Device, buffer: &mut [u8], options: &Options) -> io::Res
     Ok(features)
 }
 
+/// Reads requests and starts to answer each, until the file system is unmounted.
 async fn answer_requests(calls: Rc<Calls>, mut buffer: Vec<u8>) {
     let mut turn_end = now() + TURN;
     loop {
@@ -185,7 +188,8 @@ async fn answer_requests(calls: Rc<Calls>, mut buffer: Vec<u8>) {
         };
         let Some(request) = request.expect("a mounted device can be read") else { break };
         let mut answer = Box::pin(calls.clone().answer(request));
-        // A task is always polled once more, which leaves its own waker where this one was.
+        // A waker that does nothing will do here: if the future has to wait, its task polls it again at
+        // once, and leaves its own.
         if answer.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             spawn(answer);
         }

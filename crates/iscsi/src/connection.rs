@@ -27,12 +27,14 @@ const PING_AFTER_TICKS: u64 = 2;
 const SILENT_TICKS_MAX: u64 = 10;
 /// A target that answers pings but sits on a command this long has lost it.
 const COMMAND_TICKS_MAX: u64 = 60;
+/// The most ordinary commands to have in flight.
 const DEPTH_MAX: usize = 120;
 /// Places in the target's queue that only urgent commands may take.
 const URGENT_PLACES: usize = 4;
 /// Tags of commands stay below this one.
 const HOUSEKEEPING_TAG: u32 = 1 << 31;
 
+/// A command that has been sent and not yet answered.
 struct Flight {
     command: Command,
     sent: Instant,
@@ -45,6 +47,7 @@ pub(crate) struct Connection<'a> {
     session: &'a Rc<Session>,
     limits: Limits,
     outbox: Outbox,
+    /// The commands in flight, by task tag.
     flights: FxHashMap<u32, Flight>,
     /// How many commands the target seems able to hold.
     depth: usize,
@@ -52,6 +55,7 @@ pub(crate) struct Connection<'a> {
     max_cmd_sn: u32,
     exp_stat_sn: u32,
     tick: u64,
+    /// The last tick at which the target was heard, or owed nothing.
     heard_tick: u64,
 }
 
@@ -202,6 +206,7 @@ impl Connection<'_> {
         if header.has(flag::STATUS) { self.complete(header, Sense::NONE, None) } else { Ok(()) }
     }
 
+    /// Sends the part of a write's data that the target is `ready` for.
     fn give_data(&mut self, ready: Header) -> io::Result<()> {
         let flight = self.flights.get(&ready.task_tag()).ok_or_else(unknown_task)?;
         let data = &flight.command.request.data_out;
@@ -235,7 +240,8 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Tells a slow target from a lost one.
+    /// Runs at each tick, to tell a slow target from a lost one: pings it if it is quiet, and gives up if
+    /// it stays so.
     fn watch(&mut self) -> io::Result<()> {
         self.tick += 1;
         self.depth = (self.depth * 2).min(DEPTH_MAX);

@@ -123,8 +123,8 @@ impl Disk {
         Disk { shared: self.shared.clone(), urgent: true }
     }
 
-    /// Rises whenever the disk may have lost its cache. If it is the same before a read and after the
-    /// flush that follows, what was read is durable.
+    /// A number that rises whenever the disk may have lost its cache. If it is the same before a read and
+    /// after the flush that follows, what was read is durable.
     pub fn session(&self) -> u64 {
         self.shared.session.0.epoch.get()
     }
@@ -244,11 +244,13 @@ impl Disk {
         }
     }
 
+    /// The bit that makes a write durable, if the disk takes it.
     fn force(&self) -> u8 {
         if self.shared.unit.durability == Durability::Fua { FUA } else { 0 }
     }
 
-    /// Makes durable a change that was acknowledged since `session`. False if it may have been lost first.
+    /// Flushes, if the disk needs that to make an acknowledged change durable. False if the change may have
+    /// been lost first, because the disk has left the `session` in which it was sent.
     async fn settle(&self, session: u64) -> Result<bool> {
         if self.shared.unit.durability != Durability::Flush {
             return Ok(true);

@@ -17,7 +17,8 @@ use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
 use crate::{Options, Url, probe};
 
-/// TCP would wait ever longer between its own attempts, and so be late when the disk comes back.
+/// A connection is tried afresh after this long. TCP would wait ever longer between its own attempts, and
+/// so be late when the disk comes back.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_ATTEMPTS: usize = 5;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -144,7 +145,7 @@ impl Portal {
     }
 }
 
-/// LIO refuses a login that offers no secret by closing the connection, without a status.
+/// Adds advice to a hang-up during authentication. That is how LIO refuses a login that offers no secret.
 fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
     if error.kind() != io::ErrorKind::UnexpectedEof || login_stage != stage::SECURITY {
         return error;
@@ -155,6 +156,7 @@ fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
     )
 }
 
+/// What a login `status` other than success means: a redirection, or an error with advice.
 fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
     let reason = match status {
         0x0100..=0x01ff => {
@@ -253,6 +255,7 @@ impl Link {
         answer.map_err(|_| io::Error::other("the target accepts a login but answers no command"))?
     }
 
+    /// Asks a discovery session for the name of the portal's one target.
     async fn only_target(mut self) -> io::Result<String> {
         let request = Header::new(opcode::TEXT_REQUEST).with_task_tag(1).with_transfer_tag(NO_TAG);
         let (_, answer) =

@@ -23,17 +23,18 @@ pub(crate) struct Unit {
     pub unmap_bytes_max: u64,
     pub compares_and_writes: bool,
     pub durability: Durability,
-    /// It does not tell sessions of one name apart when it checks a write.
+    /// Whether it fails to tell sessions of one name apart when it checks a write, as LIO does.
     pub fences_by_name: bool,
 }
 
 /// What it takes to make a write durable.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Durability {
+    /// The write must have FUA set.
     Fua,
-    /// It has no volatile cache. LIO then rejects FUA.
+    /// Nothing, since the disk has no volatile cache. LIO then rejects FUA.
     Nothing,
-    /// It has a cache and no FUA.
+    /// The write must be followed by a flush, since the disk has a cache and no FUA.
     Flush,
 }
 
@@ -114,6 +115,7 @@ async fn durability(session: &Session, lun: u64) -> Result<Durability> {
     })
 }
 
+/// The LUN of the target's one disk.
 async fn only_disk(session: &Session) -> Result<u64> {
     const LIST_BYTES: usize = 4096;
     let cdb = Cdb::new(op::REPORT_LUNS, 0).with(6, 4, LIST_BYTES as u64);

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use crate::Result;
 use crate::wire::scsi::Cdb;
 
+/// A lane's window grows while its commands take less than this, and shrinks when they take more.
 const DELAY_TARGET: Duration = Duration::from_millis(15);
 const WINDOW_BYTES_MIN: usize = 1 << 20;
 const WINDOW_BYTES_MAX: usize = 8 << 20;
@@ -64,7 +65,7 @@ impl Command {
     }
 }
 
-/// Commands of one lane never wait for another lane's window.
+/// A class of commands. Those of one lane never wait for another lane's window.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Urgent,
@@ -83,6 +84,7 @@ impl Lane {
     }
 }
 
+/// One lane's waiting commands, and how much it may have in flight.
 #[derive(Default)]
 struct Window {
     waiting: VecDeque<Command>,
@@ -129,7 +131,8 @@ impl Queue {
         })
     }
 
-    /// A popped command is no longer in flight.
+    /// Notes that a popped command is no longer in flight, and adjusts its lane's window by how long it
+    /// `took`.
     pub fn landed(&mut self, command: &Command, took: Duration) {
         let (window, bytes) = (&mut self.lanes[command.lane as usize], command.request.bytes());
         window.in_flight_bytes -= bytes;

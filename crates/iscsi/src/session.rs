@@ -49,6 +49,7 @@ pub struct Stats {
     pub reconnects: u64,
 }
 
+/// What the handles on a disk share with its connection.
 #[derive(Default)]
 pub(crate) struct Session {
     pub queue: RefCell<Queue>,
@@ -87,6 +88,7 @@ impl Session {
         self.work.notify_one();
     }
 
+    /// Puts a command back at the front of the queue.
     pub fn reissue(&self, command: Command) {
         if !self.closed.get() {
             self.stats.borrow_mut().retries += 1;
@@ -145,7 +147,8 @@ impl Session {
         }
     }
 
-    /// Another disk at the same address has no fence against us, and must not get our writes.
+    /// Logs in, and makes sure that it is still the same disk. Another one at the same address has no fence
+    /// against us, and must not get our writes.
     async fn log_in_again(&self, portal: &Portal) -> io::Result<Link> {
         let mut link = portal.log_in().await?;
         match self.identity.get() {
@@ -156,6 +159,7 @@ impl Session {
         }
     }
 
+    /// Tries to log in until that succeeds. `None` if the session is closed first.
     async fn reconnect(&self, portal: &Portal) -> Option<Link> {
         let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
         loop {

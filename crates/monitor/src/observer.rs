@@ -58,7 +58,7 @@ impl Observer {
         let superblock = &self.superblock;
         let taken = self.status.slots.iter().filter(|slot| slot.state != SlotState::Free);
         let answers = join_all(taken.map(|slot| {
-            let node = NodeId { slot: slot.slot, generation: slot.generation };
+            let node = slot.node();
             let (visit, earlier) = before.remove(&node).unzip();
             async move {
                 let answer = timeout(NODE_PATIENCE, ask(superblock, node, slot, visit)).await;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_cluster::{Channel, Standing};
+use allmend_cluster::Channel;
 use allmend_env::net::Listener;
 use allmend_env::{Instant, now};
 use allmend_fs::{Fs, Lock};
@@ -104,7 +104,6 @@ impl Reporter {
 
     fn stats(&self, fs: &Fs) -> Value {
         let (waits, view) = (fs.locks().waits(), fs.cluster().view());
-        let is_doubted = |standing| matches!(standing, Standing::Suspect | Standing::Expired);
         let mut stats = (self.stats)();
         stats["node"] = json!({
             "volume": fs.cluster().superblock().volume.to_string(),
@@ -112,7 +111,7 @@ impl Reporter {
             "mounted_seconds": self.mounted.elapsed().as_secs_f64(),
             "lease_seconds": fs.cluster().lease_end().saturating_duration_since(now()).as_secs_f64(),
             "members": view.members.len(),
-            "doubted_members": view.members.iter().filter(|member| is_doubted(member.standing)).count(),
+            "doubted_members": view.members.iter().filter(|member| member.standing.is_silent()).count(),
             "waiting": waits.len(),
             "longest_wait_seconds": waits.first().map_or(0.0, |wait| wait.waited.as_secs_f64()),
         });

@@ -43,8 +43,8 @@ const READ_BYTES: usize = 64 << 10;
 /// that many connections is enough load to cause more failures.
 const EVERYONE_MAX: usize = 128;
 
-/// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are
-/// the lock manager's, and the rest are the file system's.
+/// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are the lock
+/// manager's, 16 to 63 the file system's, and the rest are for monitoring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Channel(pub u8);
 

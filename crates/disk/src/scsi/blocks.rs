@@ -20,7 +20,8 @@ use crate::store::{CHUNK_BYTES, pieces};
 
 pub(super) const UNMAP_SECTORS_MAX: u64 = 1 << 20;
 pub(super) const UNMAP_RANGES_MAX: u64 = 256;
-/// Even with no delay to hide in, this share of writes is split, around one turn of the event loop.
+/// This share of the writes that meet no delay is split all the same, with one turn of the event loop
+/// between the halves.
 const SPLIT_RATE: f64 = 1.0 / 64.0;
 const TORN_READ_GAP_US: u64 = 1000;
 
@@ -232,7 +233,7 @@ impl Task {
         Ok(())
     }
 
-    /// Lands runs of a write's data. With the cache on, some of their sectors get no further.
+    /// Lands runs of a write's data. With the cache on, some of their sectors reach only the cache.
     fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), Failure> {
         let write =
             |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);

@@ -37,6 +37,7 @@ pub(crate) struct Done {
 }
 
 impl Done {
+    /// For a command that took `wanted_bytes` of data, and returns none.
     fn took(wanted_bytes: usize) -> Done {
         Done { data: Bytes::new(), wanted_bytes }
     }
@@ -48,6 +49,7 @@ impl Done {
     }
 }
 
+/// Why a command failed.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Failure {
     /// With the offset of the byte at fault, if there is one.
@@ -111,6 +113,7 @@ impl Session {
         Task { session: self.clone(), faults: self.faults(), ticket, lun: command.lun(), cdb: command.cdb() }
     }
 
+    /// Decides whether the connection is to break instead of answering a command.
     pub fn loses_answer(&self) -> bool {
         let lost = self.dice.chance(self.faults().lost_answer_rate);
         self.nexus.tally.lost_answers.add(lost.into());

@@ -21,7 +21,8 @@ use crate::{SECTOR, held};
 
 const FILE_BYTES_MAX: u64 = 8 << 40;
 const CAPACITY_BYTES_MAX: u64 = 16 << 50;
-/// Primes, so that no regular stride falls on one file. A real disk gets few, to share their syncs.
+/// How many files a new disk gets. Both numbers are primes, so that no regular stride falls on one file. On
+/// a real disk there are few, so that more writes share each sync.
 const STRIPES_IN_MEMORY: u64 = 251;
 const STRIPES_ON_DISK: u64 = 13;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -139,7 +140,7 @@ impl Layout {
     }
 }
 
-/// Two servers on one store would each keep a fence of their own.
+/// Locks the directory. Two servers on one store would each keep a fence of their own.
 fn lock(dir: &Path) -> io::Result<File> {
     let directory = File::open(dir)?;
     // A predecessor that was killed a moment ago may still be on its way out.

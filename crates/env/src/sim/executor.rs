@@ -19,7 +19,8 @@ const TURN_MAX_NS: u64 = 4_000;
 pub(super) type BoxedFuture = Pin<Box<dyn Future<Output = ()>>>;
 
 thread_local! {
-    /// Apart from the world, because wakers are called while that is borrowed.
+    /// The tasks that were woken. They are kept outside the world, because wakers are called while that is
+    /// borrowed.
     static WOKEN: RefCell<Vec<TaskId>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -29,9 +30,9 @@ pub(super) struct TaskId {
     index: usize,
 }
 
-struct Alarm(TaskId, Run);
+struct TaskWaker(TaskId, Run);
 
-impl Wake for Alarm {
+impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
@@ -80,7 +81,7 @@ impl Tasks {
         ids.into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
-    /// Those whose hosts are still paused get parked again.
+    /// Makes every parked task ready. Those whose hosts are still paused will be parked again.
     pub(super) fn unpark(&mut self) {
         self.ready.append(&mut self.parked);
     }
@@ -98,6 +99,7 @@ impl Tasks {
     }
 }
 
+/// A task that has been chosen to run next.
 struct Turn {
     id: TaskId,
     body: Option<(BoxedFuture, Waker)>,
@@ -115,9 +117,10 @@ impl World {
         let id = TaskId { serial, index };
         tasks.entries[index] = Some(Entry { id, host, body: None, queued: true, aborted: false });
         tasks.ready.push(id);
-        (id, Arc::new(Alarm(id, Run::current())).into())
+        (id, Arc::new(TaskWaker(id, Run::current())).into())
     }
 
+    /// Picks a ready task at random, first moving time on if there is none.
     fn next_turn(&mut self) -> Turn {
         loop {
             self.tasks.queue_woken();
@@ -159,6 +162,7 @@ impl World {
     }
 }
 
+/// Runs every task until `main` is done.
 pub(super) fn run<F: Future>(main: F) -> F::Output {
     let mut main = pin!(main);
     let (main_id, main_waker) = with(|world| world.add_task(Host::MAIN));

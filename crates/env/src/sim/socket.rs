@@ -38,7 +38,8 @@ impl World {
         }
     }
 
-    /// Of several machines with one address, the listener answers, or else the newest.
+    /// The machine that `addr` leads to. If several have that address, it is the one that listens there, or
+    /// else the newest.
     fn host_at(&self, addr: SocketAddr) -> Option<Host> {
         let newest = || self.machines.iter().rposition(|machine| machine.ip == addr.ip()).map(Host::at);
         self.wires.ports.get(&addr).map(|port| port.host).or_else(newest)

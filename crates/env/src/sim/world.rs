@@ -20,7 +20,7 @@ const WALL_CLOCK_START: Duration = Duration::from_secs(1_800_000_000);
 
 thread_local! {
     static WORLD: RefCell<Option<Box<World>>> = const { RefCell::new(None) };
-    /// Identifies this thread's simulation among those that it has run; even while there is none.
+    /// Rises when a simulation begins on this thread and when it ends, so it is odd while one runs.
     static RUN: Cell<u64> = const { Cell::new(0) };
 }
 

@@ -115,7 +115,7 @@ fn unpack(mut batch: &[u8]) -> impl Iterator<Item = Listed<'_>> {
         let (packed, rest) = Packed::ref_from_prefix(batch).ok()?;
         let name;
         (name, batch) = rest.split_at_checked(packed.name_bytes.into())?;
-        let kind = FileKind::from_mode(u32::from(packed.kind) << 12)?;
+        let kind = FileKind::from_number(packed.kind)?;
         Some(Listed { name, file: packed.file, kind, next: packed.next.get() })
     })
 }

@@ -13,26 +13,30 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, timeout};
 
-/// Some kernels take a whole tick over a look. Those that can be done without get this share of the time.
+/// On some kernels a look into `/proc` takes a whole tick. After a slow one, glances are left out for this
+/// many times as long as it took.
 const GLANCE_SHARE: u32 = 20;
+/// A look that takes longer than this is slow.
 const GLANCE_SLOW: Duration = Duration::from_micros(500);
 
+/// How long to wait for a read of a caller's memory.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 
 const POLL: Duration = Duration::from_millis(1);
 
+/// What a caller's system call does, as far as the kernel's caches are concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
     Rename,
-    /// One with `RENAME_NOREPLACE`.
+    /// A rename with `RENAME_NOREPLACE`.
     RenameToVacant,
     Remove,
     Link,
     /// Any other that may lock a directory to change a name. Like those above, it starts again once on `ESTALE`.
     OpenOrMake,
-    /// One that walks a path, locks no directory on the way, and does not return attributes.
+    /// A call that walks a path, locks no directory on the way, and does not return attributes.
     Walk,
-    /// One that works on an open directory and looks nothing up.
+    /// A call that works on an open directory and looks nothing up.
     UseDescriptor,
     Unknown,
 }
@@ -98,16 +102,20 @@ pub struct Invocation {
     arguments: [u64; 5],
 }
 
+/// What a look into `/proc` shows of a thread.
 enum Sight {
     Asleep(Invocation),
     /// It has sent its request, and not got as far as sleeping.
     Running,
+    /// This node may not see what it is doing.
     Hidden,
 }
 
+/// Looks at the threads that send requests.
 pub struct Callers {
     /// Whether `/proc` numbers threads as the kernel's requests do.
     are_visible: bool,
+    /// Until when glances are left out, because the last was slow.
     next_glance: Cell<Instant>,
 }
 
@@ -153,7 +161,8 @@ impl Callers {
             };
             Some([last_component(old)?, last_component(new)?])
         };
-        // The paths may lie in a mapping of one of our own files, whose page may wait for this very caller.
+        // The read is done on another thread, with a time limit. The paths may lie in a mapping of one of
+        // our own files, and its page may be waiting for this very caller.
         timeout(MEMORY_PATIENCE, tokio::task::spawn_blocking(read)).await.ok()?.ok()?
     }
 

@@ -23,12 +23,15 @@ use super::timeouts::Timeouts;
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
 
+/// What a request is answered with, unless that is an error.
 pub enum Reply {
     /// The request takes no reply, or has had it.
     None,
     Empty,
+    /// A short structure and its length, which spares an allocation.
     Small([u8; 24], usize),
     Data(Bytes),
+    /// Attributes, and until when the kernel may cache them.
     Attributes(Attr, Instant),
     Entry(Entry),
     Created(Entry, OpenOut),
@@ -58,6 +61,7 @@ impl Entry {
     }
 }
 
+/// An open `/dev/fuse`.
 pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
     timeouts: Timeouts,

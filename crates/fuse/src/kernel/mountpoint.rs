@@ -18,7 +18,7 @@ use rustix::process::{getegid, geteuid};
 
 use crate::Options;
 
-/// Dropping it detaches the mount.
+/// A directory with this node's connection mounted on it. Dropping it detaches the mount.
 pub struct Mountpoint {
     path: PathBuf,
     connection: u32,

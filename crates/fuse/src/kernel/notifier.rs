@@ -19,11 +19,15 @@ use zerocopy::IntoBytes;
 use super::abi::{self, Inode, InvalidateEntryOut, InvalidateInodeOut, PruneOut, StoreOut};
 use super::device::notify;
 
+/// Up to this many threads are started as soon as a job finds none idle.
 const THREADS_FREELY: usize = 4;
+/// Further threads are started only once the queue has stood still for this long.
 const STUCK: Duration = Duration::from_millis(2);
+/// A thread that has been idle for this long exits.
 const IDLE_MAX: Duration = Duration::from_secs(5);
 const STACK_BYTES: usize = 128 << 10;
 
+/// Sends notifications through a pool of threads.
 pub struct Notifier(Arc<Pool>);
 
 struct Pool {

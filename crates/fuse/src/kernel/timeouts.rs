@@ -19,6 +19,7 @@ use std::{io, mem, ptr};
 use allmend_env::{Instant, now};
 use rustix::time::{ClockId, clock_getres};
 
+/// The length of a window. Every timeout is up to this much shorter than it could be.
 const WINDOW: Duration = Duration::from_millis(25);
 
 /// What the signal handler may touch.
@@ -83,6 +84,7 @@ impl Timeouts {
         until.saturating_duration_since(self.window_end.get() + self.rounding)
     }
 
+    /// Stores the reply's `words` where the end of the window will zero them, and returns that place.
     fn publish<const N: usize>(&self, words: impl Fn() -> [u64; N]) -> libc::iovec {
         loop {
             for (slot, word) in self.shared.words.iter().zip(words()) {
@@ -125,6 +127,7 @@ impl Drop for Timeouts {
     }
 }
 
+/// Two 32-bit fields, as the one word that they make in memory.
 fn pair(first: u32, second: u32) -> u64 {
     zerocopy::transmute!([first, second])
 }

@@ -14,7 +14,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Pid, Signal, WaitOptions};
 
-/// Dropping it aborts the connection too.
+/// The second process. Dropping it aborts the connection too.
 pub struct Watchdog {
     abort: OwnedFd,
     process: Pid,
@@ -60,7 +60,8 @@ fn open_abort_file(connection: u32) -> io::Result<OwnedFd> {
     Ok(rustix::fs::openat(root, path, flags, Mode::empty())?)
 }
 
-/// Closes `ready` once it has closed everything else but `abort`.
+/// The watchdog's whole life. It closes every descriptor but `abort`, with `ready` last, waits for its
+/// parent to die, and aborts the connection.
 fn watch(parent: libc::pid_t, abort: libc::c_int, ready: libc::c_int) -> ! {
     // SAFETY: plain system calls on memory of this frame, in a process that owns its descriptors.
     unsafe {
