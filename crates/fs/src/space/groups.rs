@@ -1,37 +1,29 @@
-//! Trading space between this node's pool and the allocation groups.
+//! Finding the allocation groups with which to trade space, in either direction.
 //!
-//! A group's lock is held for one trade, by a task that holds no inode and waits for no other lock
-//! meanwhile. Each trade is one transaction over the group and the ledger, so the blocks are in
-//! exactly one of the two whenever the node dies.
+//! A group's lock is held only while this node trades with it (`trade`), by a task that holds no inode and
+//! waits for no other lock meanwhile. A group that is corrupt is passed over.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use allmend_cluster::{Standing, View};
-use allmend_env::failpoint;
 use allmend_format::group::BITMAP_BLOCKS;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, Extent, GroupId};
-use allmend_journal::Change;
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Extent, GroupId};
 use allmend_locks::{Guard, Mode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Claim;
+use super::trade::{Group, TRADE_EXTENTS};
 use crate::{Error, Fs, Lock, Result};
 
 /// How many headers are read at a time in the search for a group with room.
 const SCAN_GROUPS: u32 = 64;
-
-/// How many extents change hands in one transaction. Each may touch a bitmap and three ledger pages.
-const TRADE_EXTENTS: usize = 20;
 
 /// With how many groups a node trades side by side.
 const TRADES_AT_ONCE: usize = 16;
 
 /// How many of a group's bitmaps may turn out to have no piece that is long enough.
 const BITMAP_TRIES_MAX: usize = 4;
-
-const OFFERED_TWICE: Damage = Damage::Malformed("it offers blocks that are in a pool");
 
 /// What to do about a lock that is in use, or held by a node that may be dead.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,13 +32,6 @@ pub(super) enum Busy {
     Wait,
     /// Wait, but only while every member is well.
     WaitForLiving,
-}
-
-/// A group that this node may change.
-struct Group {
-    id: GroupId,
-    header: Block,
-    _guard: Guard,
 }
 
 impl Fs {
@@ -229,106 +214,6 @@ impl Fs {
             .filter(|index| free_in(index) >= blocks && !barren.contains(index))
             .min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
     }
-
-    /// Takes about `blocks` from bitmap number `index`, and says how many.
-    async fn borrow_once(
-        &self,
-        group: &mut Group,
-        index: usize,
-        piece_blocks: u64,
-        blocks: u64,
-    ) -> Result<u64> {
-        let space = self.superblock.bitmap_space(group.id, index);
-        let mut bitmap = self.read_bitmap(group, index).await?;
-        let free = bitmap.bit_runs(0..space.blocks, false);
-        let free = free.map(|bits| Extent::between(space.start + bits.start, space.start + bits.end));
-        let extents = pick(free, piece_blocks, blocks);
-        let blocks = extents.iter().map(|extent| extent.blocks).sum();
-        if blocks == 0 {
-            return Ok(0);
-        }
-
-        failpoint("fs.borrow.before_commit").await;
-        let room = self.journal.room().await?;
-        let mut ledger = self.ledger.borrow_mut();
-        // Many waiters together can want more small pieces than the ledger has cells for. The rest must
-        // wait until the first have used theirs.
-        if ledger.extents() > ledger.capacity() / 8 * 5 {
-            return Ok(0);
-        }
-        if extents.iter().any(|extent| ledger.overlaps(*extent)) {
-            return Err(Error::corrupt(bitmap.addr(), OFFERED_TWICE));
-        }
-        for extent in extents {
-            bitmap.set_bits(bits(space, extent), true);
-            group.header.group_mut().taken[index] += extent.blocks as u16;
-            ledger.add(extent);
-            self.pool.add(extent);
-        }
-        tracing::trace!("borrowed {blocks} blocks from group {}", group.id.0);
-        let mut changes = vec![rewritten(&mut group.header), rewritten(&mut bitmap)];
-        ledger.drain_changes(&mut changes);
-        self.journal.append(room, changes);
-        self.counters.trades.update(|count| count + 1);
-        Ok(blocks)
-    }
-
-    /// Returns `pieces`, each given with the number of its bitmap, in one transaction. Says how many blocks
-    /// went.
-    async fn give_back_once(&self, group: &mut Group, pieces: &[(usize, Extent)]) -> Result<u64> {
-        let mut header = group.header.clone();
-        let mut bitmaps = BTreeMap::new();
-        let mut claims = Vec::new();
-        for &(index, piece) in pieces {
-            let Some(claim) = self.pool.claim_spare(piece) else { continue };
-            let (space, extent) = (self.superblock.bitmap_space(group.id, index), claim.extent());
-            let taken = &mut header.group_mut().taken[index];
-            // A bitmap that comes back whole is neither read nor written: its count says it all.
-            if extent != space || u64::from(taken.get()) != space.blocks {
-                let mut bitmap = match bitmaps.remove(&index) {
-                    Some(bitmap) => bitmap,
-                    None => self.read_bitmap(group, index).await?,
-                };
-                if bitmap.bit_runs(bits(space, extent), false).next().is_some() {
-                    return Err(Error::corrupt(bitmap.addr(), OFFERED_TWICE));
-                }
-                bitmap.set_bits(bits(space, extent), false);
-                bitmaps.insert(index, bitmap);
-            }
-            *taken -= extent.blocks as u16;
-            claims.push(claim);
-        }
-        if claims.is_empty() {
-            return Ok(0);
-        }
-
-        failpoint("fs.give_back.before_commit").await;
-        let room = self.journal.room().await?;
-        let mut ledger = self.ledger.borrow_mut();
-        let blocks = claims.iter().map(|claim| claim.extent().blocks).sum();
-        claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
-        tracing::trace!("gave {blocks} blocks back to group {}", group.id.0);
-        group.header = header;
-        let mut changes: Vec<_> = bitmaps.values_mut().chain([&mut group.header]).map(rewritten).collect();
-        ledger.drain_changes(&mut changes);
-        self.journal.append(room, changes);
-        self.counters.trades.update(|count| count + 1);
-        Ok(blocks)
-    }
-
-    async fn read_bitmap(&self, group: &Group, index: usize) -> Result<Block> {
-        let (addr, owner) = (self.superblock.bitmap(group.id, index), group.id.into());
-        let taken = u64::from(group.header.group().taken[index].get());
-        if taken == 0 {
-            return Ok(Block::new(BlockKind::Bitmap, self.superblock.volume, addr, owner));
-        }
-        let bitmap = self.read_block(addr, BlockKind::Bitmap, owner).await?;
-        let all = 0..self.superblock.bitmap_space(group.id, index).blocks;
-        if bitmap.bit_runs(all, true).map(|run| run.end - run.start).sum::<u64>() != taken {
-            return Err(Error::corrupt(addr, Damage::Malformed("it disagrees with its group's header")));
-        }
-        Ok(bitmap)
-    }
 }
 
 /// Whether some member may be holding locks that it will be slow to give up.
@@ -345,32 +230,7 @@ async fn side_by_side(trades: impl Iterator<Item = impl Future<Output = Result<u
     stream::iter(trades).buffer_unordered(TRADES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
 }
 
-/// The longest of `free`, up to about `blocks`. No piece under `piece_blocks` is taken, or left by a cut.
-fn pick(free: impl Iterator<Item = Extent>, piece_blocks: u64, mut blocks: u64) -> Vec<Extent> {
-    let mut free: Vec<_> = free.filter(|piece| piece.blocks >= piece_blocks).collect();
-    free.sort_by_key(|piece| Reverse(piece.blocks));
-    let picked = free.into_iter().take(TRADE_EXTENTS).map_while(|piece| {
-        let part = (blocks > 0).then(|| blocks.max(piece_blocks))?;
-        let taken =
-            if part <= piece.blocks - piece_blocks { Extent { blocks: part, ..piece } } else { piece };
-        blocks = blocks.saturating_sub(taken.blocks);
-        Some(taken)
-    });
-    picked.collect()
-}
-
 /// Rounds how empty something is, so that a node stays where it is until elsewhere is much better.
 fn eighths(free: u64, of: u64) -> u64 {
     (free * 8).div_ceil(of)
-}
-
-/// The bits that stand for `extent` in the bitmap that covers `space`.
-fn bits(space: Extent, extent: Extent) -> Range<u64> {
-    extent.start.0 - space.start.0..extent.end().0 - space.start.0
-}
-
-/// Gives `block` its next version, and returns the change that writes it.
-fn rewritten(block: &mut Block) -> Change {
-    block.set_version(block.version().wrapping_add(1));
-    Change::Write(block.clone())
 }

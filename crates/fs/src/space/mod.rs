@@ -17,6 +17,7 @@ mod ration;
 mod runs;
 mod shortage;
 mod tend;
+mod trade;
 mod usage;
 mod waiters;
 

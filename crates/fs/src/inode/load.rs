@@ -1,0 +1,137 @@
+//! Locking a file and finding its inode: in the table, in what came with the lock, or on the disk.
+//!
+//! Whatever has been deleted, wholly or in part, is `Stale`. A name that was left in doubt is settled on
+//! the way, except by the calls that say otherwise.
+
+use std::time::Duration;
+
+use allmend_env::{self as env, Instant};
+use allmend_format::{Block, BlockKind, Damage, FileId};
+use allmend_locks::{Guard, Mode};
+
+use super::{Exclusive, Inode, Shared, age};
+use crate::{Error, Fs, Lock, Result};
+
+/// A file that another node changed less than this long ago is called contended.
+const CONTENDED: Duration = Duration::from_secs(3);
+
+impl Fs {
+    /// Locks `file` for reading. If a name of its is in doubt, that is settled first.
+    pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
+        loop {
+            let locked =
+                self.load_shared(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
+            if !locked.is_in_doubt() {
+                return Ok(locked);
+            }
+            drop(locked);
+            Box::pin(self.exclusive(file)).await?;
+        }
+    }
+
+    /// Loads `file` for a reader that has its lock already. A name of its may be in doubt.
+    pub(crate) async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let mut locked = self.load(file, guard).await?;
+        if locked.has_unwritten() {
+            locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
+        }
+        Ok(locked)
+    }
+
+    /// [`Fs::shared`], if that needs no waiting.
+    pub(crate) fn shared_at_once(&self, file: FileId) -> Option<Shared> {
+        let inode = self
+            .inodes
+            .borrow()
+            .get(&file)
+            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())?
+            .clone();
+        Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
+    }
+
+    /// Locks `file` for changing. If a name of its is in doubt, that is settled first.
+    pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
+        self.load_settled(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
+    }
+
+    /// [`Fs::exclusive`], for a caller that has the lock already.
+    pub(crate) async fn load_settled(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        let locked = self.load_exclusive(file, guard).await?;
+        self.settle_doubt(&locked).await?;
+        Ok(locked)
+    }
+
+    /// Like [`Fs::load_settled`], but a name may be left in doubt. The caller must see that settled before
+    /// it relies on the file's links.
+    pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
+        self.load(file, guard).await.map(Exclusive)
+    }
+
+    /// Like [`Fs::load_exclusive`], but also loads a file that is half deleted. Only the sweep may see one.
+    pub(crate) async fn load_orphan(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
+        self.find_inode(file, guard).await.map(Exclusive)
+    }
+
+    /// Takes up the lock of a file that this node has just created, which it holds by birth.
+    pub(crate) fn newborn(&self, file: FileId) -> Exclusive {
+        let inode = self.inodes.borrow()[&file].clone();
+
+        Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
+    }
+
+    async fn load(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let locked = self.find_inode(file, guard).await?;
+        if locked.is_half_deleted() { Err(Error::Stale) } else { Ok(locked) }
+    }
+
+    /// Finds the inode in the table, in what came with the lock, or on the disk.
+    async fn find_inode(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let value = guard.take_value();
+        if let Some(inode) = self.inodes.borrow().get(&file) {
+            return Ok(Shared::new(inode.clone(), guard));
+        }
+        let (block, trail) = match value.and_then(|value| self.unpack(file, &value)) {
+            Some(unpacked) => unpacked,
+            None => {
+                let block = Box::pin(self.read_inode(file)).await?;
+                (block.clone(), self.trail(block))
+            }
+        };
+
+        let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
+            Some(left) => env::now() + left,
+            None => Instant::ZERO,
+        };
+        // A directory that has just changed may be about to get more than the one entry.
+        if contended_until == Instant::ZERO && guard.mode() == Mode::Shared {
+            self.follow(trail);
+        }
+        let mut inodes = self.inodes.borrow_mut();
+        let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
+        Ok(Shared::new(inode, guard))
+    }
+
+    /// Reads the inode of `file` from the disk.
+    ///
+    /// An id outlives its file, whose block may hold anything by now. So a block that is not this file's
+    /// inode is called corrupt only when the file is known to exist. Otherwise the id is stale.
+    async fn read_inode(&self, file: FileId) -> Result<Block> {
+        match self.probe_block(file.block(), BlockKind::Inode, file.into()).await? {
+            Ok(block) => Ok(block),
+            Err(damage) if file == self.root() || self.is_open(file) => {
+                Err(Error::corrupt(file.block(), damage))
+            }
+            Err(_) => Err(Error::Stale),
+        }
+    }
+
+    /// Says what is wrong with the inode of a file that still has a name but could not be read.
+    pub(crate) async fn diagnose(&self, file: FileId) -> Error {
+        match self.probe_block(file.block(), BlockKind::Inode, file.into()).await {
+            Ok(found) => Error::corrupt(file.block(), found.err().unwrap_or(Damage::Checksum)),
+            Err(error) => error,
+        }
+    }
+}
