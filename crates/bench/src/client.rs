@@ -47,6 +47,7 @@ impl Worker {
     }
 }
 
+/// One step's way to one node's mount.
 pub struct Client<'a> {
     pub site: &'a Site,
     pub mount: Arc<Mount>,
@@ -80,6 +81,7 @@ impl<'a> Client<'a> {
         self.site.nodes.get(usize::from(writer.node)).is_some_and(|node| node.crashed(writer.mount))
     }
 
+    /// Counts a wrong answer about `path`, which ends the step.
     pub fn wrong(&self, path: &str, what: std::fmt::Arguments) -> Abandoned {
         self.site.recorder.count(|counts| counts.wrong_answers += 1);
         self.site.recorder.example(format!("node {}: wrong answer: {path} {what}", self.me().node));
@@ -250,7 +252,8 @@ impl<'a> Client<'a> {
     }
 }
 
-/// Dropping a descriptor discards the error, and close is where a write is confirmed.
+/// Closes `file` and returns the error, which dropping it would discard. A close is where a write is
+/// confirmed.
 #[allow(unsafe_code)]
 fn close(file: OwnedFd) -> Result<(), Errno> {
     // SAFETY: we own the descriptor, and give it up here whatever the result.

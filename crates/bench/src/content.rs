@@ -17,7 +17,8 @@ fn words(key: u64, offset: u64) -> impl FnMut() -> u64 {
     }
 }
 
-/// `offset` and the length are whole words.
+/// Fills `bytes` with the contents of `key` from `offset` on. The offset and the length must be whole
+/// words.
 pub fn fill(key: u64, offset: u64, bytes: &mut [u8]) {
     let mut next = words(key, offset);
     for word in bytes.as_chunks_mut().0 {
@@ -25,6 +26,7 @@ pub fn fill(key: u64, offset: u64, bytes: &mut [u8]) {
     }
 }
 
+/// Whether `bytes` are what [`fill`] would give.
 pub fn matches(key: u64, offset: u64, bytes: &[u8]) -> bool {
     let mut next = words(key, offset);
     let (whole, rest) = bytes.as_chunks();

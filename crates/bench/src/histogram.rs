@@ -70,7 +70,7 @@ impl Histogram {
         self.counts.values().sum()
     }
 
-    /// Rounded up, never down.
+    /// The wait that this share of the calls did not exceed. It is rounded up, never down.
     pub fn quantile_us(&self, quantile: f64) -> u32 {
         let rank = (self.count() as f64 * quantile).ceil() as u64;
         let mut seen = 0;

@@ -18,6 +18,7 @@ pub const FIRST_VERSION: Version = 1;
 /// Sizes repeat after this many versions at most.
 pub const SIZE_CYCLE: Version = 32;
 
+/// What a call showed of a name.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Seen {
     Absent,
@@ -26,9 +27,12 @@ pub enum Seen {
     Version(Version),
 }
 
+/// The versions of one name.
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
+    /// The last version that a writer has begun to make.
     pub started: Version,
+    /// The last version whose writer's calls have all returned.
     pub completed: Version,
     /// No crash may take the name back beyond this.
     pub safe: Version,
@@ -86,7 +90,7 @@ impl Entry {
         }
     }
 
-    /// Notes that `reader` saw `version`, which a node may only show once it is safe.
+    /// Notes that `reader` saw `version`. A node may show another's version only once it is safe.
     pub fn shown(&mut self, version: Version, reader: Incarnation) {
         if reader != self.completed_by && reader != self.started_by {
             self.safe = self.safe.max(version);
@@ -94,6 +98,7 @@ impl Entry {
     }
 }
 
+/// The entries of one directory's names, by their numbers.
 pub struct Ledger {
     pub entries: Vec<Entry>,
     /// Counts the starts and ends of changes, so a listing can tell which names stood still.

@@ -2,7 +2,7 @@
 //! calls, times each one and checks each answer. `docs/bench.md` defines what it reports.
 //!
 //! A [`workload`] turns ticket numbers into steps. The `pool` runs each step when it is due,
-//! through a `client` that times its calls. A `ledger` says which answers are right. [`run`]
+//! through a `client` that times its calls. A `ledger` says which answers are right. [`run()`]
 //! returns a [`Record`]; the records of several machines merge, and a [`Report`] sums one up.
 
 mod call;

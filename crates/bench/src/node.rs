@@ -63,6 +63,7 @@ impl Mount {
     }
 }
 
+/// How and when a mount ended, and what it had touched.
 struct Ending {
     cause: String,
     at: f64,
@@ -159,7 +160,7 @@ impl Node {
         self.state.lock().endings.get(usize::from(mount)).is_some_and(|ending| ending.cause != LEAVE)
     }
 
-    /// The same, but asks a mount that seems alive.
+    /// Like [`Self::known_crashed`], but first asks a mount that seems alive.
     pub fn crashed(self: &Arc<Node>, mount: u16) -> bool {
         if let Some(current) = self.mount().filter(|current| current.incarnation.mount == mount) {
             self.is_dead(&current);
@@ -172,7 +173,7 @@ impl Node {
         self.state.lock().current.as_ref().map_or(0, |mount| Arc::strong_count(mount) - 1)
     }
 
-    /// With times in seconds after `start`, and the node numbered from `first_node`.
+    /// This node's outages, with times in seconds after `start` and nodes numbered from `first_node`.
     pub fn outages(&self, start: f64, first_node: usize) -> Vec<Outage> {
         let outage = |ending: &Ending| Outage {
             node: first_node + usize::from(self.index),

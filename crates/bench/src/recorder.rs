@@ -74,7 +74,7 @@ impl Recorder {
         now.checked_duration_since(*self.start.get()?)
     }
 
-    /// `draw` is a random number, which decides whether a short wait is kept as a sample.
+    /// Records one call. `draw` is a random number, which decides whether a short wait is kept as a sample.
     pub fn observe(&self, worker: usize, draw: u64, observation: Observation) {
         let Observation { call, directory, healthy, began, ended, wait } = observation;
         let Some(elapsed) = self.elapsed(ended) else { return };
@@ -97,6 +97,7 @@ impl Recorder {
         }
     }
 
+    /// Counts the bytes of a read or a write.
     pub fn moved(&self, worker: usize, call: Call, bytes: usize, now: Instant) {
         if self.elapsed(now).is_some_and(|elapsed| elapsed < self.length) {
             let shard = &self.shards[worker % SHARDS];

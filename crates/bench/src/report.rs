@@ -172,6 +172,7 @@ impl Report {
         self.counts.wrong_answers + self.counts.errors + self.counts.hung_calls == 0
     }
 
+    /// Counts a sample towards the fault that it follows, as touched or untouched.
     fn place(&mut self, Sample(end_ms, wait_us, directory): Sample, outages: &[Outage]) {
         let (end_s, wait_ms) = (f64::from(end_ms) / 1e3, milliseconds(wait_us));
         let follows = |at_s: f64| at_s <= end_s && end_s - wait_ms / 1e3 < at_s + AFTERMATH_S;
@@ -192,7 +193,7 @@ impl Report {
     }
 }
 
-/// `outages` are in order of time.
+/// Joins the outages that came together into faults. They must be in order of time.
 fn group(outages: &[Outage]) -> Vec<Fault> {
     let fault = |outages: &[Outage]| Fault {
         cause: outages[0].cause.clone(),

@@ -12,7 +12,7 @@ use crate::finding::Findings;
 use crate::volume::{Fault, Fetched, RUN_BLOCKS_MAX, Volume, expect};
 use crate::{Problem, Result, Subject};
 
-/// Each reads up to 8 MiB at once.
+/// How many groups are read side by side. Each may take up to 8 MiB.
 const GROUPS_IN_FLIGHT: usize = 16;
 
 /// A group as the disk has it.
@@ -114,7 +114,7 @@ impl Comparison {
         }
     }
 
-    /// Returns how many blocks of `space` the bitmap has as taken.
+    /// Notes where one bitmap and the claims differ. Returns how many blocks of `space` it has as taken.
     fn add_bitmap(&mut self, bitmap: &Block, space: Extent, claimed: &[Extent]) -> u64 {
         let runs = |extent: Extent, taken| {
             let bits = extent.start.0 - space.start.0..extent.end().0 - space.start.0;

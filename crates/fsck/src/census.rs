@@ -125,6 +125,7 @@ impl Census {
         Ok(())
     }
 
+    /// The files that are known and unread, in the order of their addresses.
     fn next_wave(&mut self, volume: &Volume) -> Vec<(BlockAddr, FileNumber)> {
         let mut wave = Vec::with_capacity(self.files.len() - self.unread);
         for number in (self.unread..self.files.len()).map(|index| FileNumber(index as u32)) {
@@ -140,6 +141,7 @@ impl Census {
         wave
     }
 
+    /// Enters the attributes of a file that was just read. Returns its inode, if that is sound.
     fn record_inode(&mut self, number: FileNumber, fetched: Fetched) -> Option<Block> {
         let is_root = number == FileNumber::ROOT;
         let inode = expect(fetched, BlockKind::Inode, self[number].id).and_then(|block| {
@@ -187,6 +189,7 @@ fn hash_in(key: u64) -> u32 {
     (key >> 8) as u32
 }
 
+/// Enters one file in the census, with all that its tree holds.
 async fn examine(
     volume: &Volume,
     census: &RefCell<&mut Census>,

@@ -1,4 +1,4 @@
-//! Who says that which blocks are theirs, and where two of them say it of the same.
+//! Which files and pools claim which blocks, and where two of them claim the same.
 //!
 //! Claims are extents in a sorted list, not bits in a map, so a terabyte file costs a few bytes.
 
@@ -44,7 +44,7 @@ impl Claim {
 pub(crate) struct Contested {
     pub file: FileNumber,
     pub extent: Extent,
-    /// The rival is a file's data too, so the bytes may be either's.
+    /// Whether the rival is a file's data too. The bytes may then be either's, so both keep a copy.
     pub worth_copying: bool,
 }
 

@@ -55,13 +55,15 @@ pub(crate) struct Contents<'a, Keep> {
     layout: Layout,
     keep: Keep,
     findings: Findings,
+    /// The blocks counted so far: data and tree nodes.
     blocks: u64,
-    /// Entries, or inline bytes.
+    /// The entries, or the inline bytes, counted so far.
     size: u64,
     /// The lowest block of the file that the next mapping may have.
     mapped_end: u64,
     /// Written blocks cover the file up to here without a gap.
     solid_end: u64,
+    /// The end of the last written mapping.
     written_end: u64,
     /// The last hash of a name, and the names seen under it.
     bucket: (u64, Vec<Vec<u8>>),
@@ -114,7 +116,8 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         self.findings
     }
 
-    /// The directory may be long gone, so only its id is judged.
+    /// Whether this file could have a name in doubt in `directory`. That may be long gone, so only its id
+    /// is judged.
     fn could_have_a_name_in(&self, directory: FileId) -> bool {
         let is_an_id = directory.creator().is_some() || directory == FileId::offline(directory.block());
         let has_a_place = directory == self.superblock.root()
@@ -126,6 +129,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
             && directory != self.file()
     }
 
+    /// Checks that the written blocks cover the size, and go no further, unless a flag allows it.
     fn check_coverage(&mut self, inode: &Inode) {
         let size = inode.size.get();
         let (size_blocks, gap) = (size.div_ceil(BLOCK_BYTES as u64), self.solid_end);
@@ -188,6 +192,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         Some(Item::Bytes(key, value))
     }
 
+    /// Notes `name`, and says whether it is new among the names that share its `hash`.
     fn is_first_use(&mut self, hash: u64, name: &[u8]) -> bool {
         let (last_hash, names) = &mut self.bucket;
         if std::mem::replace(last_hash, hash) != hash {

@@ -81,7 +81,7 @@ async fn close_stray(volume: &Volume, slot: Slot, repair: bool, findings: &mut F
     Ok(())
 }
 
-/// `None` if the fault lies not with what the journal holds.
+/// Says what is wrong with a journal. `None` if `error` has some other cause than what the journal holds.
 fn describe_damage(error: &JournalError) -> Option<String> {
     let what = match error {
         JournalError::DamagedHead(_) => "its journal's head is damaged".to_owned(),

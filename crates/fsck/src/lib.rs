@@ -1,10 +1,10 @@
 //! Checks and repairs a volume that nobody has mounted.
 //!
-//! It shares only `allmend-format` with the file system, so a mistake there is not repeated here. It
-//! empties the journals (`journals`) and takes a `survey`: the `ledgers`, a `census` of all files and
-//! their `contents`, the `namespace`, and everyone's `claims` against the `bitmaps`. A `repair` works
-//! from the survey. Whatever the disk holds, none of this panics or goes on for ever, and its memory
-//! is in proportion to the metadata that is really there.
+//! It shares no code with `allmend-fs`, so a mistake there is not repeated here. It empties the journals
+//! (`journals`) and takes a `survey`: the `ledgers`, a `census` of all files and their `contents`, the
+//! `namespace`, and everyone's `claims` against the `bitmaps`. A `repair` works from the survey. Whatever
+//! the disk holds, none of this panics or goes on for ever, and its memory is in proportion to the metadata
+//! that is really there.
 
 mod bitmaps;
 mod census;
@@ -140,6 +140,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     Ok(report)
 }
 
+/// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
     if options.repair {
         repair::restore_torn(volume).await?;

@@ -15,8 +15,10 @@ use crate::volume::Fault;
 
 /// What the names say that each file should be.
 pub(crate) struct Namespace {
+    /// How many links each file should have.
     links: Vec<u32>,
-    /// A directory that names the file. For a directory, the one.
+    /// For each file, some directory that names it. For a directory, the one that is accepted as its
+    /// parent.
     holders: Vec<Option<FileNumber>>,
     /// The files without a name that are not meant to be deleted.
     pub lost: Vec<FileNumber>,
@@ -73,6 +75,7 @@ impl Namespace {
         self.links[file.index()] = self.links[file.index()].saturating_add(links);
     }
 
+    /// Accepts or refuses each of `names`, which are the names of directories.
     fn grow_forest(&mut self, census: &mut Census, mut names: Vec<Name>) {
         names.sort_by_key(|name| census.parents[&name.file] != census[name.directory].id);
         let mut tops = Tops((0..census.len() as u32).collect());
@@ -92,6 +95,7 @@ impl Namespace {
         }
     }
 
+    /// Holds one file's link count, parent and listing against what the names say.
     fn check_file(&mut self, census: &mut Census, number: FileNumber) {
         let file = &census[number];
         let (Some(kind), links, trimming, listed) = (file.kind, file.links, file.trimming, file.listed)

@@ -67,7 +67,8 @@ impl Usage {
 
 /// Enrols the inodes that lie in `unexplained`, and says whether there were any.
 ///
-/// There is no table of inodes. But a live one has left its group, and a deleted one is overwritten.
+/// There is no table of inodes to search. But the block of a live inode is marked as taken, so a lost one
+/// must be among these, and a deleted one has been overwritten, so it is not mistaken for one.
 async fn enrol_lost(
     volume: &Volume,
     census: &mut Census,

@@ -79,18 +79,21 @@ impl FromStr for Kind {
     }
 }
 
+/// One shape of load: what to set up, what each step does, and what to check afterwards.
 pub(crate) trait Workload: Send + Sync + 'static {
     type Action;
 
-    /// When flat out.
+    /// How many threads each node gets in a run without a rate.
     const THREADS_PER_NODE: usize = 4;
 
-    /// This driver's jobs.
+    /// How many jobs this driver runs.
     fn jobs(&self) -> usize;
 
+    /// How many directories there are. They are numbered from zero.
     fn directories(&self) -> usize;
 
-    /// On average; it turns a rate of operations into a schedule of steps.
+    /// How many operations a step makes on average. This turns a rate of operations into a schedule of
+    /// steps.
     fn operations_per_step(&self) -> f64;
 
     /// Directories to make before the setup, parents first.
@@ -112,6 +115,7 @@ pub(crate) trait Workload: Send + Sync + 'static {
     fn audit(&self, client: &mut Client, unit: usize);
 }
 
+/// Whose step it is.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
     /// Numbered over all drivers.

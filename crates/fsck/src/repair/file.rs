@@ -30,7 +30,8 @@ pub(super) struct NewEntry {
     pub name: Vec<u8>,
 }
 
-/// Returns the new inode of `number`, whose tree is on the disk by then, unless there is no room.
+/// Rebuilds file `number`, with `additions` to its entries. Writes its new tree, and returns its new inode
+/// for the caller to write. `None` if there is no room for the tree.
 pub(super) async fn rebuild(
     volume: &Volume,
     survey: &Survey,
@@ -111,6 +112,8 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// The kind of `file`, if this directory may keep a name for it: it exists and, if it is a directory,
+    /// belongs here and has no name yet.
     fn kind_if_rightly_named(&mut self, file: FileId) -> Option<FileKind> {
         let child = self.survey.census.find(file)?;
         self.survey.census[child].kind.filter(|kind| {
@@ -167,7 +170,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// What cannot be read, or finds no room, becomes a hole.
+    /// Maps a copy of `from`. What cannot be read, or finds no room, becomes a hole.
     async fn copy(&mut self, from: Mapping, allocator: &mut Allocator<'_>) -> Result<()> {
         let (disk, mut done) = (&self.volume.disk, 0);
         while done < from.extent.blocks
@@ -185,6 +188,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    /// Makes the inode's size, flags, links and parent agree with its items and its names.
     fn set_counts(&mut self, inode: &mut Inode) {
         let (census, namespace) = (&self.survey.census, &self.survey.namespace);
         let layout = Layout::of(inode);

@@ -1,7 +1,7 @@
 //! Mending, in rounds: walk the volume, put right what the walk shows, and walk again.
 //!
-//! A round keeps no promise for the next, so an interrupted repair is just a volume with less damage.
-//! Within a round the order makes sure that it never has worse damage:
+//! No round relies on the one before it, so an interrupted repair just leaves a volume with less damage.
+//! Within a round, this order makes sure that the damage is never worse than it was:
 //!
 //! 1. New tree nodes and copies of data go to blocks that no file has.
 //! 2. Ledgers and groups are rewritten to cover all files' blocks, both old and new.

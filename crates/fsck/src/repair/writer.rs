@@ -79,7 +79,7 @@ pub(crate) async fn restore_torn(volume: &Volume) -> Result<()> {
     fill_scratch(volume, Vec::new()).await
 }
 
-/// Pads with zeros, so that no image of an earlier batch is left.
+/// Writes `images` to the scratch area, padded with zeros so that no image of an earlier batch is left.
 async fn fill_scratch(volume: &Volume, mut images: Vec<u8>) -> Result<()> {
     images.resize(BATCH_BLOCKS_MAX * BLOCK_BYTES, 0);
     Ok(volume.disk.write(scratch_offset(volume), images.into()).await?)
