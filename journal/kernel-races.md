@@ -40,14 +40,36 @@ mode was never true during the call: 5 runs of 12 failed so.
 - A stale size from `stat` was put down to a race between threads, then to a window in newer kernels. That window is real, and is in
   [semantics](../docs/semantics.md). But the failure was no race at all: while a `truncate` grows a file the kernel caps `stat` at its own size, every time.
   The test of a waiting truncate had only shrunk.
-- `link` failing with `ENOENT` looked like one more discarded reply. We blamed our own made-up link count of 1, which the kernel counted down to 0, and mended that. It came
-  back once in 49 runs, so the first thought was probably right as well, and a new count of links is now news.
+- `link` failing with `ENOENT` was put down to our own made-up link count of 1, and then to a discarded reply. Both mends were made by reading, and
+  after both it still came in 3 runs of 92. `ESTALE` after a long wait was put down to the time that a request spends with us, and also came back.
 
-Three mends rest on reading and on the failed seeds passing, with no test that forces them: that link count, a second `ESTALE` for a caller that had had
-its one, and entries moved by an exchange of directories that lost a race.
+Every guess made by reading alone was incomplete, and every test that held a step settled its case. The last two follow.
 
-## Not ended
+## The count of links
 
-`link` still says `ENOENT` now and then (3 runs of 92), after both mends above. And `ESTALE` still reaches a caller that has waited for seconds (3 of 12 runs on
-48 nodes), though the time that a request waits no longer counts against its retry. Every guess made by reading alone has been incomplete, and every test that
-holds a step has settled its case. `calls/retries.rs` now infers where a system call stands from five separate signs; one record for each call should replace them.
+Hold an `unlink` in the node, and start a `link` of the same file by another name. Let a second node remove the first name and put it back, with a `stat` in
+between. The kernel has now been told the truth, 1, takes one off when the `unlink` returns, and refuses the `link` without asking. No reply was lost, so no care over
+replies could have helped, and the test fails every time.
+
+| option | |
+|---|---|
+| Tell a large count in every reply to a lookup | A `stat` overwrites it, and must. |
+| Correct the count after the `unlink` | No notification sets it, and the `link` is next in line for the inode's lock. |
+| Answer the `unlink` with `ESTALE`, and give its retry a stand-in | The request does not say which inode the kernel has, and every `rm` of a link would walk its path twice. |
+| Give every `link` a stand-in | That replaces the source's entry, so a plain `ln a b` would mark open files "(deleted)". |
+| **Let one name, the first, use the real inode for `link` and `unlink`, and give the others stand-ins** | Chosen. If the kernel counts to zero, that name is gone, and `ENOENT` is true for it. |
+
+The price is that a file's other names are never cached: each use costs a lookup and a look in `/proc`. Counts of links need no longer be news, so that code went.
+
+## The second `ESTALE`
+
+A thread counted as retrying for two seconds, not counting the time of its requests. But in a partition it waits in the *kernel*, for a directory that another thread
+has locked. The record lapsed, and the thread was sent back again. Now the time does not run while `/proc` shows it blocked, and it is counted in looks, so that
+a pause of the node does not use it up.
+
+Writing out a call's stages as one type, in place of five separate signs, showed two more ways, and each test failed at once:
+
+- A moved directory may be told twice, because the kernel asks twice when the name had an entry. If the path *begins* with that directory, the retry looks the same.
+  What differs is that the kernel forgets the first answer only in the harmless case, so the second telling now waits for that `FORGET`.
+- A retry holds the files that it finds, but not directories. One that goes a second time is now `ENOENT`.
+

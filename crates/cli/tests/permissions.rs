@@ -134,3 +134,35 @@ fn a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another() 
     drop((root, log));
     farm.finish();
 }
+
+#[test]
+fn a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one() {
+    use rustix::fs::{Timespec, Timestamps, XattrFlags, fchmod, fremovexattr, fsetxattr, futimens};
+    const ACL: &str = "system.posix_acl_access";
+    // Version 2, and then everything for the owner, the group and all others.
+    let acl =
+        [[2, 0, 0, 0], [1, 0, 7, 0], [255; 4], [4, 0, 7, 0], [255; 4], [32, 0, 7, 0], [255; 4]].concat();
+    let epoch = Timespec::default();
+    let changes: [&(dyn Fn(&File) -> rustix::io::Result<()> + Sync); 4] = [
+        &|file| fchmod(file, 0o777.into()),
+        &|file| futimens(file, &Timestamps { last_access: epoch, last_modification: epoch }),
+        &|file| fsetxattr(file, ACL, &acl, XattrFlags::empty()),
+        &|file| fremovexattr(file, ACL),
+    ];
+    let farm = Farm::new(2);
+    for (number, change) in changes.iter().enumerate() {
+        farm.shell(&format!("touch 0/{number}; chown 7000 0/{number}"));
+        let file = File::open(farm.path(1, number.to_string())).unwrap();
+        let as_owner = || {
+            in_parallel(1, |_| {
+                rustix::thread::set_thread_uid(Uid::from_raw(7000)).and_then(|()| change(&file))
+            })[0]
+        };
+        assert_eq!(as_owner(), Ok(()), "change {number}");
+        farm.shell(&format!("chown 7001 0/{number}"));
+        assert_eq!(as_owner(), Err(rustix::io::Errno::PERM), "change {number}");
+    }
+    let caps = "--inh-caps +fowner --ambient-caps +fowner";
+    farm.shell(&format!("setpriv --reuid 7000 {caps} chmod 600 1/0"));
+    farm.finish();
+}

@@ -13,7 +13,7 @@ use super::retries::START_AGAIN;
 use super::{Answer, Calls, errno};
 use crate::cache::count;
 use crate::cache::nodes::Node;
-use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
+use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, InHeader, SetattrIn, StatfsOut, set};
 use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -110,7 +110,7 @@ impl Calls {
 
     /// The kernel lets an owner change attributes without asking who the owner is. If all that it
     /// has is a guess, this waits for the truth and has the call start again.
-    pub(super) async fn require_true_owner(&self, node: &Node) -> Result<(), Errno> {
+    pub(super) async fn refuse_guessed_owner(&self, node: &Node) -> Result<(), Errno> {
         if node.access.get().is_some() || node.guesses.get() == 0 {
             return Ok(());
         }
@@ -118,12 +118,28 @@ impl Calls {
         Err(START_AGAIN)
     }
 
+    /// The kernel has let the caller do what only an owner may, but by the owner that it last heard of.
+    pub(super) async fn require_owners_rights(&self, node: &Node, request: &Request) -> Result<(), Errno> {
+        let InHeader { uid, thread, .. } = request.header;
+        let has_rights = uid == 0
+            || self.fs.getattr(node.file).await.map_err(errno)?.uid == uid
+            || self.callers.may_act_for_owners(thread);
+        if has_rights { Ok(()) } else { Err(Errno::PERM) }
+    }
+
     pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {
         let asked: SetattrIn = request.take()?;
         let _resizing = (asked.valid & set::SIZE != 0).then(|| node.size.resizing());
         failpoint("fuse.setattr.begin").await;
-        self.require_true_owner(node).await?;
+        self.refuse_guessed_owner(node).await?;
         let has = |field| asked.valid & field != 0;
+        let is_chosen = |time, to_now| has(time) && !has(to_now);
+        if has(set::MODE | set::UID | set::GID)
+            || is_chosen(set::ATIME, set::ATIME_NOW)
+            || is_chosen(set::MTIME, set::MTIME_NOW)
+        {
+            self.require_owners_rights(node, request).await?;
+        }
         let time = |field, to_now, seconds, nanos| {
             has(field).then(|| if has(to_now) { wall_clock().into() } else { Time::new(seconds, nanos) })
         };

@@ -122,7 +122,7 @@ impl Calls {
     pub(super) async fn link(&self, parent: &Rc<Node>, request: &mut Request) -> Answer {
         let node = self.node(Inode(request.take()?))?;
         let name = request.take_name()?;
-        self.require_true_owner(&node).await?;
+        self.refuse_guessed_owner(&node).await?;
         let made = self.fs.link(node.file, parent.file, &name).await.map_err(errno)?;
         Ok(Reply::Entry(self.cache.tell_made(parent, name, &made).1))
     }

@@ -58,7 +58,10 @@ impl Calls {
         if !NAMESPACES.iter().any(|prefix| name.starts_with(prefix)) {
             return Err(Errno::OPNOTSUPP);
         }
-        self.require_true_owner(node).await?;
+        self.refuse_guessed_owner(node).await?;
+        if name.starts_with(ACL_PREFIX) {
+            self.require_owners_rights(node, request).await?;
+        }
         if more_flags & SETXATTR_KILL_SGID != 0 {
             // First, so that no crash leaves the new ACL together with the bit.
             self.clear_set_group_id(node).await.map_err(errno)?;
@@ -78,7 +81,10 @@ impl Calls {
 
     pub(super) async fn removexattr(&self, node: &Node, request: &mut Request) -> Answer {
         let name = request.take_name()?;
-        self.require_true_owner(node).await?;
+        self.refuse_guessed_owner(node).await?;
+        if name.starts_with(ACL_PREFIX) {
+            self.require_owners_rights(node, request).await?;
+        }
         self.fs.removexattr(node.file, &name).await.map_err(errno)?;
         Ok(Reply::Empty)
     }

@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, timeout};
+use rustix::thread::CapabilitySet;
 
 /// On some kernels a look into `/proc` takes a whole tick. After a slow one, glances are left out for this
 /// many times as long as it took.
@@ -175,6 +176,17 @@ impl Callers {
                 Sight::Hidden => return None,
             }
         }
+    }
+
+    /// Whether `thread` has a capability that overrides a file's owner. If that cannot be told, it may have.
+    pub fn may_act_for_owners(&self, thread: u32) -> bool {
+        let read = || {
+            let status = std::fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
+            let bits = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
+            u64::from_str_radix(bits.trim(), 16).ok().map(CapabilitySet::from_bits_retain)
+        };
+        let effective = self.are_visible.then(read).flatten();
+        effective.is_none_or(|effective| effective.intersects(CapabilitySet::FOWNER | CapabilitySet::CHOWN))
     }
 
     fn look(&self, thread: u32) -> Sight {
