@@ -138,12 +138,13 @@ fn a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another() 
 #[test]
 fn a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one() {
     use rustix::fs::{Timespec, Timestamps, XattrFlags, fchmod, fremovexattr, fsetxattr, futimens};
+    type Change<'a> = dyn Fn(&File) -> rustix::io::Result<()> + Sync + 'a;
     const ACL: &str = "system.posix_acl_access";
     // Version 2, and then everything for the owner, the group and all others.
     let acl =
         [[2, 0, 0, 0], [1, 0, 7, 0], [255; 4], [4, 0, 7, 0], [255; 4], [32, 0, 7, 0], [255; 4]].concat();
     let epoch = Timespec::default();
-    let changes: [&(dyn Fn(&File) -> rustix::io::Result<()> + Sync); 4] = [
+    let changes: [&Change; 4] = [
         &|file| fchmod(file, 0o777.into()),
         &|file| futimens(file, &Timestamps { last_access: epoch, last_modification: epoch }),
         &|file| fsetxattr(file, ACL, &acl, XattrFlags::empty()),
