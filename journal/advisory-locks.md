@@ -18,7 +18,7 @@ The price is that shared locks take the turn exclusively too, and ask every node
 
 ## Fairness
 
-I planned to make a holder stand back after waking a waiter. It needs no code: the waiter asked last, so it has the turn cached, and
+We planned to make a holder stand back after waking a waiter. It needs no code: the waiter asked last, so it has the turn cached, and
 the holder that locks again at once has to fetch it first. `a_holder_that_locks_again_at_once_…` shows it.
 
 ## Closes

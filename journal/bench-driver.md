@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first number we are judged on is the longest wait for files that a dead node never touched. A driver can
+The figure that matters most is the longest wait for files that a dead node never touched. A driver can
 falsify it both ways. If jobs share threads, a job stuck on a dead node's file delays others, and the file
 system is blamed. If waits count from when a call was made, a freeze is charged to one call a thread and
 vanishes from the percentiles. The driver also shares its cores with 64 nodes.

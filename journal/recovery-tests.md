@@ -33,4 +33,4 @@ above 70:
 
 What remains is the round itself, up to 0.8 s there, and that newcomers take returned space ahead of those in the queue.
 Letting the queue poll the groups was not tried: a waiter that wants much would keep taking what another's round had
-brought in.
+brought in. These rounds were later replaced; see [full-volume](full-volume.md).

@@ -15,7 +15,7 @@ A second of that load was 105,000 FUSE calls, 125,000 messages in 157,000 socket
 Almost each wakes a sleeping process, which then runs with cold caches. Waking others is over a quarter of the nodes'
 CPU; no other function reaches 3% of it.
 
-My first guess was that the tail came from queueing for CPUs. It mostly does not: at a quarter of the rate, with two
+Our first guess was that the tail came from queueing for CPUs. It mostly does not: at a quarter of the rate, with two
 thirds of the machine idle, the p99 was still 7.8 ms. The tail is the first visit of a node to a deep path. Each
 component that is new to it costs a FUSE call and a lock, which is six wake-ups in a row, at about 100 us each here
 (a failed lookup, two wake-ups after the driver's own, takes 230 us). A path has up to nine components.
