@@ -13,7 +13,8 @@ const EDITS_MAX: usize = 32;
 /// What lies before this in a metadata block only says which block it is.
 const HEADER_BYTES: usize = 56;
 
-/// The upper half of an edit's action that turns it on the control sector of a slot that is yet to be added.
+/// An edit whose action has this as its upper four bits damages the control sector of a spare slot, which
+/// is one that `allmend grow` could add.
 const SPARE: u8 = 0xe;
 
 /// A structure with a checksum of its own.
@@ -125,7 +126,7 @@ fn spare_control(specimen: &Specimen, number: u8) -> Place {
     Place { offset: superblock.control_offset(slot), seal: Seal::SectorEnd }
 }
 
-/// `None` for a file's data.
+/// How the sectors of the block at `addr` are checksummed, or `None` if the block holds a file's data.
 fn seal_of_sectors(superblock: &Superblock, addr: BlockAddr) -> Option<Seal> {
     if superblock.group_of(addr.into()).is_some() {
         None
@@ -138,7 +139,7 @@ fn seal_of_sectors(superblock: &Superblock, addr: BlockAddr) -> Option<Seal> {
     }
 }
 
-/// The place of a byte that is in use or near one, with eight more after it.
+/// Picks the offset of a byte that is in use or near one that is, and has at least eight more after it.
 fn aim(bytes: &[u8], seal: Seal, choice: u16) -> usize {
     let first = if seal == Seal::Block && choice < 0xf000 { HEADER_BYTES } else { 0 };
     // Long names and inline bytes would otherwise take most of the edits.

@@ -30,7 +30,8 @@ pub(crate) fn corrupt_a_session(input: &[u8]) {
         let script = Rc::new(Script { edits: input.as_chunks().0.to_vec(), pdus: Cell::new(0) });
         proxy.spawn(serve(listener, (behind, 3260).into(), script));
 
-        // The session may be ruined, and a write may have landed anywhere. Nothing may be beyond use.
+        // This session may be ruined, and a write may have landed anywhere, but the target must stay
+        // usable.
         let _ = timeout(PATIENCE, use_everything(&url)).await;
         proxy.kill();
         let disk = Disk::connect(&target.url(), Options::default()).await.expect("the target still serves");

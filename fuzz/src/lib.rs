@@ -8,7 +8,7 @@ mod damage;
 mod iscsi;
 mod volume;
 
-/// Takes an input.
+/// A fuzz target, which is called once for each input.
 pub type Target = fn(&[u8]);
 
 /// Every target, by name.

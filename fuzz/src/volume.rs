@@ -19,7 +19,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(300);
 /// and give up on a slot only if `fsck` finds that very slot damaged. It may not panic or hang.
 pub(crate) fn mount(input: &[u8]) {
     let Some(Err(excuse)) = with_damage(input, use_volume) else { return };
-    // On a new copy, so that the mount cannot have made its own excuse.
+    // This is checked on a new copy, so that damage done by the mount itself cannot excuse it.
     with_damage(input, async |specimen| confirm(specimen, &excuse).await);
 }
 
@@ -80,7 +80,7 @@ pub(crate) fn repair(input: &[u8]) {
 
         let fs = specimen.mount().await.unwrap_or_else(|error| panic!("{error}\nafter: {report}"));
         for error in exercise(&fs).await {
-            // A file may be left with the largest size, or with an access control list that is none.
+            // A repair may leave a file with the largest size, or with a malformed access control list.
             assert!(matches!(error, Error::TooLarge | Error::Invalid), "{error}\nafter: {report}");
         }
         fs.unmount().await.unwrap_or_else(|error| panic!("{error}\nafter: {report}"));

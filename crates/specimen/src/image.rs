@@ -14,7 +14,7 @@ use crate::{DISK_BYTES, Tree, blank_disk, connect, mount, read_tree};
 pub struct Image {
     /// The geometry.
     pub superblock: Superblock,
-    /// The blocks that are not all zeros, but for those of closed journals.
+    /// The blocks that are not all zeros. Journals are left out, unless the image is of a crash.
     pub blocks: BTreeMap<BlockAddr, Vec<u8>>,
     /// What a mount should find.
     pub tree: Tree,
@@ -22,13 +22,14 @@ pub struct Image {
 }
 
 impl Image {
-    /// After a clean unmount.
+    /// The volume after a clean unmount.
     pub fn unmounted() -> &'static Self {
         static IMAGE: LazyLock<Image> = LazyLock::new(|| Sim::new(1).block_on(Image::make(false)));
         &IMAGE
     }
 
-    /// After its only node has died, with records in its journal, space in its pool and an orphan.
+    /// The volume after its only node has died, with records in its journal, space in its pool and an
+    /// orphan.
     pub fn crashed() -> &'static Self {
         static IMAGE: LazyLock<Image> = LazyLock::new(|| Sim::new(1).block_on(Image::make(true)));
         &IMAGE

@@ -23,9 +23,9 @@ const DISK_BYTES: u64 = 256 << 20;
 /// One copy of an [`Image`].
 #[derive(Clone)]
 pub struct Specimen {
-    /// Where it lies.
+    /// The disk that holds the copy.
     pub disk: SimDisk,
-    /// What it began as.
+    /// The image that it was copied from.
     pub image: &'static Image,
 }
 

@@ -24,7 +24,7 @@ pub(crate) async fn populate(fs: &Fs) -> Result<()> {
     let (_, reserved) = write_file(fs, frames, "reserved", 2 * BLOCK_BYTES).await?;
     fs.allocate(&reserved, Allocate::Reserve { keep_size: true }, 0, 6 * BLOCK).await?;
 
-    // Too many extents, and too many names, for an inode's own block.
+    // `patchy` has too many extents, and `wide` too many names, to fit in an inode's own block.
     let (_, patchy) = write_file(fs, frames, "patchy", 0).await?;
     for index in 0..180 {
         fs.allocate(&patchy, Allocate::Reserve { keep_size: false }, 2 * index * BLOCK, BLOCK).await?;
@@ -44,7 +44,7 @@ pub(crate) async fn populate(fs: &Fs) -> Result<()> {
     fs.sync().await
 }
 
-/// Returns the handle that keeps an unlinked file alive.
+/// Makes changes that only a recovery can finish. Returns the handle that keeps an unlinked file alive.
 pub(crate) async fn leave_work_undone(fs: &Fs) -> Result<Handle> {
     let late = make(fs, fs.root(), "late", FileKind::Directory, b"").await?;
     write_file(fs, late, "draft", 2 * BLOCK_BYTES).await?;
