@@ -66,7 +66,7 @@ pub enum Object {
 }
 
 /// How a client reached what it read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Via {
     Open,
     Descriptor,
@@ -74,7 +74,7 @@ pub enum Via {
 }
 
 /// What a rename does to a target that exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Onto {
     Replace,
     Refuse,
@@ -82,7 +82,7 @@ pub enum Onto {
 }
 
 /// A call that prepares or follows those that are checked against a model.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Chore {
     Open,
     Create,
@@ -105,7 +105,7 @@ pub enum Chore {
 }
 
 /// What a client asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Call {
     Set(Stamp),
     Get(Via),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 macro_rules! promises {
     ($($name:ident: $text:literal,)*) => {
         /// Something that the file system says it will always do.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum Promise {
             $(#[doc = $text] $name,)*
         }

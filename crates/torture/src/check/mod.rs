@@ -1,6 +1,9 @@
 //! Judges a recorded run. It reads only the record, so a kept run can be judged again.
 
 mod call;
+#[cfg(test)]
+mod exhaustive;
+mod frontier;
 mod model;
 mod note;
 mod object;
@@ -10,6 +13,7 @@ mod recovery;
 mod soundness;
 #[cfg(test)]
 mod tests;
+mod world;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

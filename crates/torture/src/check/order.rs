@@ -1,209 +1,149 @@
 //! Looks for one order of an object's calls that explains every answer: linearizability, with crashes.
 //!
-//! The search walks the history once and carries every *world* that is still possible. A change takes effect
-//! as late as it can and a read is satisfied as early as it can, so there are few worlds and the cost is
-//! linear in the history. Crashes add two freedoms, and no others:
+//! The search walks the history and carries the worlds that are still possible. There are usually few, but when
+//! all nodes die together, dozens of failed changes may each have happened, in any order. Hardly any did, so
+//! the walk carries only the worlds that need the least luck, and where they all end it goes back for more.
 //!
-//! - A change that failed may take effect at any time until its node is recovered, or never.
-//! - A change that a crash may undo can go to a *shadow* that only its own node sees. Until that node is
-//!   struck, other nodes' answers must fit both with and without it: they may neither miss it nor see it.
+//! That guess decides how soon the verdict comes, and never what it is. A history is *explained* only by a world
+//! that has taken every step by the rules, and *contradicted* only by a walk that has left no world out.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use super::RECOVERY_LIMIT;
+use super::frontier::{Effort, Frontier};
 use super::model::State;
-use super::{RECOVERY_LIMIT, may_be_lost};
-use crate::history::{Answer, BLANK, Call, Object, Op};
-use crate::timeline::{LifeId, Micros, Timeline};
+use super::world::{Event, Rules, World};
+use crate::history::{Answer, Call, Op, SHORT, Stamp};
+use crate::timeline::{Micros, Timeline};
 
-/// The search gives up, and the run fails, beyond this many worlds. The load keeps far below it by limiting
-/// how many changes race on one object.
-const WORLD_LIMIT: usize = 200_000;
+/// How many worlds are carried at first, and at each return to a place where they all ended. Beyond the last
+/// the search gives up, and the run fails.
+const WIDTHS: [usize; 4] = [100, 2000, 20_000, 200_000];
 
 /// What the search found.
 pub enum Outcome {
     Explained,
     /// No order explains the call at this index. The object could have been in these states.
     Contradiction(usize, Vec<State>),
-    /// Too many orders were possible when the call at this index returned.
+    /// No order was found that explains the call at this index, but too many were possible to try them all.
     Undecided(usize),
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct World {
-    /// The object without the changes that will be lost.
-    state: State,
-    /// The object as each node that will lose changes sees it, sorted by node.
-    shadows: Vec<(LifeId, State)>,
-    /// The calls that have begun and have not yet taken effect.
-    owed: Vec<usize>,
-}
-
-struct Search<'a> {
-    ops: &'a [&'a Op],
-    timeline: &'a Timeline,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Event {
-    Begins(usize),
-    Ends(usize),
-    /// Nobody can see this node's shadow any more.
-    Fades(LifeId),
 }
 
 /// Checks the calls on one object. Reads that failed must have been left out.
 pub fn search(ops: &[&Op], timeline: &Timeline) -> Outcome {
-    match walk(&Vec::from_iter(&blur_unread_appends(ops)), timeline) {
+    search_within(ops, timeline, &WIDTHS)
+}
+
+/// The same, with at least two `widths` in place of the usual ones.
+pub fn search_within(ops: &[&Op], timeline: &Timeline, widths: &[usize]) -> Outcome {
+    if ops.is_empty() {
+        return Outcome::Explained;
+    }
+    match Walk::new(&Vec::from_iter(&blur_unread_stamps(ops)), timeline).decide(widths) {
         // The true stamps make a clearer explanation, if they can be afforded.
-        blurred @ Outcome::Contradiction(..) => match walk(ops, timeline) {
-            Outcome::Undecided(_) => blurred,
-            clear => clear,
-        },
+        blurred @ Outcome::Contradiction(..) => Walk::new(ops, timeline)
+            .in_full(Effort { width: widths[1], is_generous: false })
+            .filter(|clear| matches!(clear, Outcome::Contradiction(..)))
+            .unwrap_or(blurred),
         outcome => outcome,
     }
 }
 
-/// Gives one stamp to all the appends that no read returned. Their order cannot matter, so this changes no
-/// verdict and saves many worlds.
-fn blur_unread_appends(ops: &[&Op]) -> Vec<Op> {
-    let pieces =
-        ops.iter().filter_map(|op| if let Answer::Pieces(pieces) = &op.answer { Some(pieces) } else { None });
-    let read: FxHashSet<_> = pieces.flatten().collect();
-    let blur = |op: &&Op| match op.call {
-        Call::Append(stamp) if !read.contains(&stamp) => Op { call: Call::Append(BLANK), ..(*op).clone() },
-        _ => (*op).clone(),
+/// Gives one stamp to all the changes whose stamps no read returned, or two where a gate shows which are odd.
+/// No answer tells those changes apart, so this keeps every order and makes twins of many.
+fn blur_unread_stamps(ops: &[&Op]) -> Vec<Op> {
+    let mut read = FxHashSet::<Stamp>::default();
+    for op in ops {
+        match &op.answer {
+            Answer::Pieces(pieces) => read.extend(pieces),
+            Answer::Value(stamp) => read.extend([stamp]),
+            _ => {}
+        }
+    }
+    let unread = |odd| (2..SHORT).find(|stamp| stamp % 2 == odd && !read.contains(stamp));
+    let blurs = [0, 1].map(|odd| unread(odd).expect("a history has fewer reads than there are stamps"));
+    let blur = |op: &&Op| {
+        let mut op = (*op).clone();
+        match &mut op.call {
+            Call::Set(stamp) if !read.contains(stamp) => *stamp = blurs[*stamp as usize % 2],
+            Call::Append(stamp) | Call::Create { stamp, .. } | Call::Publish { stamp, .. }
+                if !read.contains(stamp) =>
+            {
+                *stamp = blurs[0]
+            }
+            _ => {}
+        }
+        op
     };
     ops.iter().map(blur).collect()
 }
 
-fn walk(ops: &[&Op], timeline: &Timeline) -> Outcome {
-    let Some(first) = ops.first() else { return Outcome::Explained };
-    let search = Search { ops, timeline };
-    let mut worlds = vec![World { state: State::initial(first.object), shadows: vec![], owed: vec![] }];
-    for (_, event) in search.events() {
-        match event {
-            Event::Begins(index) => {
-                for world in &mut worlds {
-                    if ops[index].changes() || !search.fits(world, ops[index]) {
-                        world.owed.push(index);
-                    }
-                }
-            }
-            Event::Ends(index) if worlds.iter().any(|world| world.owed.contains(&index)) => {
-                match search.settle(&worlds, index) {
-                    None => return Outcome::Undecided(index),
-                    Some(next) if next.is_empty() => {
-                        let states = worlds.iter().map(|world| world.view(ops[index].life).clone());
-                        return Outcome::Contradiction(index, Vec::from_iter(FxHashSet::from_iter(states)));
-                    }
-                    Some(next) => worlds = next,
-                }
-            }
-            Event::Ends(_) => {}
-            Event::Fades(life) => {
-                for world in &mut worlds {
-                    world.shadows.retain(|(owner, _)| *owner != life);
-                    search.satisfy_reads(world);
-                }
-            }
-        }
-    }
-    Outcome::Explained
+struct Walk<'a> {
+    rules: Rules<'a>,
+    events: Vec<(Micros, Event)>,
+    start: Frontier,
 }
 
-impl World {
-    fn view(&self, life: LifeId) -> &State {
-        self.shadows.iter().find(|(owner, _)| *owner == life).map_or(&self.state, |(_, shadow)| shadow)
+impl<'a> Walk<'a> {
+    fn new(ops: &'a [&'a Op], timeline: &'a Timeline) -> Self {
+        let rules = Rules::new(ops, timeline);
+        Self { events: rules.events(), start: Frontier::new(World::initial(ops[0].object)), rules }
     }
-}
 
-impl Search<'_> {
-    fn events(&self) -> Vec<(Micros, Event)> {
-        let mut events = Vec::with_capacity(2 * self.ops.len());
-        let mut fades = FxHashMap::default();
-        for (index, op) in self.ops.iter().enumerate() {
-            let life = self.timeline.life(op.life);
-            let mut end = op.end;
-            if op.failed() && life.troubled_by(op.end) {
-                end = end.max(life.recovered.unwrap_or(op.end + RECOVERY_LIMIT));
+    /// Tries the cheapest walks first. Any verdict of any of them is final.
+    fn decide(&self, widths: &[usize]) -> Outcome {
+        let (&width, narrower) = widths.split_last().expect("there are widths");
+        let outcome = self.thrifty(narrower);
+        let Outcome::Undecided(_) = outcome else { return outcome };
+        if let Some(contradiction) = self.in_full(Effort { width, is_generous: true }) {
+            return contradiction;
+        }
+        let outcome = self.thrifty(widths);
+        let Outcome::Undecided(_) = outcome else { return outcome };
+        self.in_full(Effort { width, is_generous: false }).unwrap_or(outcome)
+    }
+
+    /// Walks with few worlds. Each time that it fails to get further it goes further back, and takes more.
+    fn thrifty(&self, widths: &[usize]) -> Outcome {
+        // Places to go back to, about as far apart as a failed change can be pending.
+        let mut camps = vec![(0, self.start.clone())];
+        let (mut at, mut frontier) = camps[0].clone();
+        let (mut furthest, mut retries) = (0, 0);
+        while let Some(&event) = self.events.get(at) {
+            if at > furthest {
+                (furthest, retries) = (at, 0);
             }
-            events.extend([(op.start, Event::Begins(index)), (end, Event::Ends(index))]);
-            if let Some(troubled) = life.troubled.filter(|_| life.crashed) {
-                let fade = fades.entry(op.life).or_insert(troubled);
-                *fade = end.max(*fade);
+            if camps.last().is_some_and(|(camp, _)| self.events[*camp].0 + RECOVERY_LIMIT < event.0) {
+                camps.push((at, frontier.clone()));
+            }
+            match frontier.pass(&self.rules, event, Effort { width: widths[retries], is_generous: false }) {
+                Ok(()) => at += 1,
+                Err(due) if frontier.is_complete => return self.contradiction(due, &frontier),
+                Err(due) if retries + 1 == widths.len() => return Outcome::Undecided(due),
+                Err(_) => {
+                    camps.truncate(camps.len().saturating_sub(1 << retries).max(1));
+                    (at, frontier) = camps[camps.len() - 1].clone();
+                    retries += 1;
+                }
             }
         }
-        events.extend(fades.into_iter().map(|(life, at)| (at, Event::Fades(life))));
-        events.sort_unstable();
-        events
+        Outcome::Explained
     }
 
-    /// Whether `op` could get its answer in `world`.
-    fn fits(&self, world: &World, op: &Op) -> bool {
-        let gets = |state: &State| op.failed() || state.answer(op.call) == op.answer;
-        // With two shadows, neither holds all the completed changes.
-        let missed = match &world.shadows[..] {
-            [(owner, shadow)] => !self.timeline.life(*owner).troubled_by(op.end) && !gets(shadow),
-            _ => false,
-        };
-        gets(world.view(op.life)) && !missed
-    }
-
-    fn satisfy_reads(&self, world: &mut World) {
-        let mut owed = std::mem::take(&mut world.owed);
-        owed.retain(|&index| self.ops[index].changes() || !self.fits(world, self.ops[index]));
-        world.owed = owed;
-    }
-
-    /// The worlds in which the call at `due` has taken effect, after any of the other owed changes.
-    fn settle(&self, worlds: &[World], due: usize) -> Option<Vec<World>> {
-        let (mut settled, mut seen) = (FxHashSet::default(), FxHashSet::default());
-        let mut open = worlds.to_vec();
-        while let Some(mut world) = open.pop() {
-            if !world.owed.contains(&due) {
-                settled.insert(world);
-                continue;
-            }
-            for &index in world.owed.iter().filter(|&&index| self.ops[index].changes()) {
-                open.extend(self.successors(&world, index).filter(|next| seen.insert(next.clone())));
-            }
-            if self.ops[due].failed() {
-                world.owed.retain(|&index| index != due);
-                settled.insert(world);
-            }
-            if seen.len() > WORLD_LIMIT {
-                return None;
+    /// Walks with every world, for as long as they fit, and returns what that proves.
+    fn in_full(&self, effort: Effort) -> Option<Outcome> {
+        let mut frontier = self.start.clone();
+        for &event in &self.events {
+            match frontier.pass(&self.rules, event, effort) {
+                _ if !frontier.is_complete => return None,
+                Ok(()) => {}
+                Err(due) => return Some(self.contradiction(due, &frontier)),
             }
         }
-        Some(Vec::from_iter(settled))
+        (!effort.is_generous).then_some(Outcome::Explained)
     }
 
-    /// The worlds after the change at `index`: one in which it lasts, and one in which it will be lost.
-    fn successors(&self, world: &World, index: usize) -> impl Iterator<Item = World> {
-        let op = self.ops[index];
-        let fits = self.fits(world, op);
-        // A file cannot keep a change of its size and lose an earlier one. Names are independent of each other.
-        let follows_a_loss =
-            matches!(op.object, Object::Grown(_)) && world.shadows.iter().any(|(owner, _)| *owner == op.life);
-        let lasting = (fits && !follows_a_loss && world.state.answer(op.call) == Answer::Done).then(|| {
-            let mut next = world.clone();
-            next.state.apply(op.call);
-            next.shadows.iter_mut().for_each(|(_, shadow)| shadow.apply(op.call));
-            next
-        });
-        let lost = (fits && may_be_lost(op, self.timeline)).then(|| {
-            let (mut next, mut shadow) = (world.clone(), world.view(op.life).clone());
-            shadow.apply(op.call);
-            next.shadows.retain(|(owner, _)| *owner != op.life);
-            next.shadows.push((op.life, shadow));
-            next.shadows.sort_by_key(|(owner, _)| *owner);
-            next
-        });
-        lasting.into_iter().chain(lost).map(move |mut next| {
-            next.shadows.retain(|(_, shadow)| *shadow != next.state);
-            next.owed.retain(|&owed| owed != index);
-            self.satisfy_reads(&mut next);
-            next
-        })
+    fn contradiction(&self, due: usize, frontier: &Frontier) -> Outcome {
+        Outcome::Contradiction(due, frontier.views(self.rules.ops[due].life))
     }
 }
