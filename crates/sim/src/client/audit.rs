@@ -23,7 +23,7 @@ impl Client {
                 self.read_at(&open, 0, size + 1).await?;
             } else if file.ident.is_directory() {
                 for place in self.list(file).await? {
-                    let child = self.lookup(place).await?;
+                    let child = self.stat(place).await?;
                     files.extend(found.insert(child.ident).then_some(child));
                 }
             }

@@ -54,11 +54,25 @@ impl Client {
     }
 
     pub(super) async fn lookup(&self, place: Place) -> Option<Known> {
+        self.lookup_entry(place).await?.1
+    }
+
+    /// A lookup does not wait long for its file's attributes, so like a kernel this asks if it brought none.
+    pub(super) async fn stat(&self, place: Place) -> Option<Known> {
+        let (id, known) = self.lookup_entry(place).await?;
+        if known.is_some() {
+            return known;
+        }
+        let (span, attr) = self.call(("getattr", place.name()), self.fs.getattr(id)).await?;
+        Some(self.saw_attr(span, &attr.expect("a file that nobody removes is there")))
+    }
+
+    async fn lookup_entry(&self, place: Place) -> Option<(FileId, Option<Known>)> {
         let name = self.spell(place);
         let lookup = self.fs.lookup_for(place.dir.id, &name, || one_in(4));
         let (span, answer) = self.call(("lookup", place.name()), lookup).await?;
         match answer {
-            Ok(Lookup::Found(entry)) => return self.saw_entry(span, place, &entry),
+            Ok(Lookup::Found(entry)) => return Some((entry.file, self.saw_entry(span, place, &entry))),
             Ok(Lookup::Absent { valid_until }) => self.saw_name(span, place, None, valid_until),
             refused => self.record_change(span, place, Names::Sees(place.name(), None), &refused),
         }

@@ -15,6 +15,12 @@ use super::{Outcome, Role, State, Step};
 /// A search that has given up this many dead ends gives up altogether, and the seed fails.
 const DEAD_ENDS_MAX: usize = 1_000_000;
 
+/// After this many, detours are tried first.
+const DEAD_ENDS_FEW: usize = 20_000;
+
+/// How many worlds a search by detours visits.
+const DETOUR_STEPS_MAX: usize = 5_000_000;
+
 /// After this many changes in a row by one mount, the next are part of a *burst*.
 const BURST_CALLS: usize = 8;
 
@@ -84,22 +90,27 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     let points = points.into_iter().map(|(_, point)| point).collect();
     let mut search = Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: true };
     // A guess only leaves orders out, so whatever order it finds is as good as any.
-    if (0..calls.len()).any(|index| search.is_in_burst(index)) && search.run(&label).is_ok() {
+    if (0..calls.len()).any(|index| search.is_in_burst(index)) && search.run(DEAD_ENDS_MAX, &label).is_ok() {
         return Ok(());
     }
     search.keeps_bursts_whole = false;
-    let Err(story) = search.run(&label) else { return Ok(()) };
+    if search.run(DEAD_ENDS_FEW, &label).is_ok() || search.finds_by_detours(1) {
+        return Ok(());
+    }
+    let Err(story) = search.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
+    if search.finds_by_detours(2) {
+        return Ok(());
+    }
     search.loses_in_order = false;
-    search.run(&label).map_err(|_| story)
+    search.run(DEAD_ENDS_MAX, &label).map_err(|_| story)
 }
 
 impl<S: State> Search<'_, S> {
     /// Depth first. A call takes effect only when its own end, or another's, forces the choice.
-    fn run(&self, label: impl Fn(usize) -> String) -> Result<(), String> {
-        let start = World { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new() };
-        let Some(first) = self.advance(start) else { return Ok(()) };
+    fn run(&self, dead_ends_max: usize, label: impl Fn(usize) -> String) -> Result<(), String> {
+        let Some(first) = self.advance(World::start()) else { return Ok(()) };
         let (mut furthest, mut path, mut dead_ends) = (first.clone(), vec![(first, 0)], FxHashSet::default());
-        while let Some((world, tried)) = path.last_mut().filter(|_| dead_ends.len() < DEAD_ENDS_MAX) {
+        while let Some((world, tried)) = path.last_mut().filter(|_| dead_ends.len() < dead_ends_max) {
             *tried += 1;
             if *tried > 2 * world.open.len() + 1 {
                 if world.point > furthest.point {
@@ -114,6 +125,43 @@ impl<S: State> Search<'_, S> {
             }
         }
         Err(self.story(&furthest, path.is_empty(), label))
+    }
+
+    /// Another guess: that wherever the likeliest choices get stuck, `detours_max` others will get further.
+    ///
+    /// Depth first, every order of the last writes is tried before the fate of an earlier one is doubted. With
+    /// hundreds of writes in two streams that is never. This doubts each choice in turn, and keeps what helped.
+    fn finds_by_detours(&self, detours_max: usize) -> bool {
+        struct Fork<S> {
+            world: World<S>,
+            tried: usize,
+            was_left: bool,
+            /// How many were taken to get here, since the last progress.
+            detours: usize,
+        }
+        let fork = |world, detours| Fork { world, tried: 0, was_left: false, detours };
+        let Some(first) = self.advance(World::start()) else { return true };
+        let (mut furthest, mut path, mut steps) = (first.point, vec![fork(first, 0)], 0);
+        while let Some(last) = path.last_mut().filter(|_| steps < DETOUR_STEPS_MAX) {
+            let detours = last.detours + usize::from(last.was_left);
+            last.tried += 1;
+            if detours > detours_max || last.tried > 2 * last.world.open.len() + 1 {
+                path.pop();
+            } else if let Some(chosen) = self.choose(&last.world, last.tried - 1) {
+                (last.was_left, steps) = (true, steps + 1);
+                let Some(next) = self.advance(chosen) else { return true };
+                let point = next.point;
+                path.push(fork(next, detours));
+                if point > furthest {
+                    furthest = point;
+                    path.iter_mut()
+                        .rev()
+                        .take_while(|fork| fork.detours > 0)
+                        .for_each(|fork| fork.detours = 0);
+                }
+            }
+        }
+        false
     }
 
     /// Goes on to the next deadline of a call that is still open. `None` at the end of the history.
@@ -209,6 +257,10 @@ impl<S: State> Search<'_, S> {
 }
 
 impl<S: State> World<S> {
+    fn start() -> Self {
+        Self { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new() }
+    }
+
     fn view(&self, mount: usize) -> Option<&Rc<S>> {
         self.views.iter().find(|(owner, _)| *owner == mount).map(|(_, view)| view)
     }

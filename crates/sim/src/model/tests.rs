@@ -142,3 +142,21 @@ fn a_burst_of_writes_may_be_lost_from_any_point_but_leaves_no_other_size() {
     assert!(leaves(11, 8192 * 9 + NEW.length));
     assert!(!leaves(11, 501));
 }
+
+#[test]
+fn two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point() {
+    let write = |number: u64, stream: u64| {
+        let (at, noise) = (10 + 4 * number + stream, Noise { from: 2000 * stream, ..NEW });
+        (DYING, at, at + 2, file::Op::Write(8192 * number, noise))
+    };
+    let mut history = Vec::from_iter((0..100).flat_map(|number| [write(number, 0), write(number, 1)]));
+    let size = Some(8192 * 9 + NEW.length);
+    history.insert(0, (2, 1, 2, file::Op::Truncate(0)));
+    history.push((
+        LIVING,
+        1010,
+        1011,
+        file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None },
+    ));
+    assert!(is_allowed_with_burial::<File>(&history, 1000));
+}
