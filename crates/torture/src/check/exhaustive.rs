@@ -94,6 +94,16 @@ impl History {
         life.recovered.filter(|_| op.failed() && life.troubled_by(op.end)).unwrap_or(0).max(op.end)
     }
 
+    /// A node whose shadow of a file looks like the file has lost nothing, so its next change may last.
+    fn look_alike(&self, a: &State, b: &State) -> bool {
+        let shows = |op: &Op, stamp| matches!(&op.answer, Answer::Pieces(pieces) if pieces.contains(&stamp));
+        let is_unread = |stamp| {
+            self.ops.iter().any(|op| op.call == Call::Append(stamp))
+                && !self.ops.iter().any(|op| shows(op, stamp))
+        };
+        a.0.len() == b.0.len() && a.0.iter().zip(&b.0).all(|(&a, &b)| a == b || is_unread(a) && is_unread(b))
+    }
+
     fn has_an_order(&self) -> bool {
         let start =
             (0u32, State::initial(self.ops[0].object), vec![None::<State>; self.timeline.lives.len()]);
@@ -103,7 +113,9 @@ impl History {
             let Some(first_deadline) = left().map(|(_, op)| self.deadline(op)).min() else { return true };
             for (index, op) in left().filter(|(_, op)| op.start <= first_deadline) {
                 for (state, mut shadows) in self.effects(op, &state, &shadows) {
-                    shadows.iter_mut().for_each(|shadow| _ = shadow.take_if(|shadow| *shadow == state));
+                    shadows
+                        .iter_mut()
+                        .for_each(|shadow| _ = shadow.take_if(|shadow| self.look_alike(shadow, &state)));
                     let next = (done | 1 << index, state, shadows);
                     open.extend(seen.insert(next.clone()).then_some(next));
                 }
@@ -151,8 +163,9 @@ fn verdict(outcome: Outcome) -> Option<bool> {
 fn the_search_agrees_with_one_that_tries_everything() {
     let count = std::env::var("ALLMEND_HISTORIES").map_or(HISTORIES, |count| count.parse().unwrap());
     let mut rejected = 0;
-    // That seed once had a generous walk put off a change, and then allow it only once.
-    for seed in (0..count).chain([64_191]) {
+    // The first of those had a generous walk put off a change and then allow it only once. The second needs
+    // a shadow that only looks like its file.
+    for seed in (0..count).chain([64_191, 321_546]) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, seed % 2 == 0);
         (0..seed % 3).for_each(|_| history.spoil(rng));

@@ -50,7 +50,8 @@ pub fn search_within(ops: &[&Op], timeline: &Timeline, widths: &[usize]) -> Outc
 }
 
 /// Gives one stamp to all the changes whose stamps no read returned, or two where a gate shows which are odd.
-/// No answer tells those changes apart, so this keeps every order and makes twins of many.
+/// No answer tells those changes apart, so this keeps every order and makes twins of many. It also lets a
+/// shadow that differs from its object only in such stamps count as no loss.
 fn blur_unread_stamps(ops: &[&Op]) -> Vec<Op> {
     let mut read = FxHashSet::<Stamp>::default();
     for op in ops {
