@@ -51,6 +51,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
 - [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
 - [torture-checker](torture-checker.md): judging what clients saw while nodes died.
+- [tangled-histories](tangled-histories.md): deciding an order when a hundred calls failed at once.
 - [outside-judges](outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
 - [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.

@@ -93,3 +93,6 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `link` gave `ENOENT` a third time.** The kernel took one off a count that was true when told, but older than the name being removed ([kernel-races](kernel-races.md)). Found by the fault test, in 3 runs of 92; the two earlier mends had no test. Test: `a_file_can_be_linked_to_while_another_of_its_names_is_being_removed`.
 - **FUSE: `ESTALE` reached a caller in three more ways:** after its retry had waited seconds for a lock in the kernel (found by the fault test), on a path that begins with a moved directory, and for a directory that was removed under both attempts (both found by reading). The fault test's paths all begin at the root. Tests: `cli/tests/retrying.rs`.
 - **FUSE: a former owner could `chmod` a file on a node that had not heard of the `chown`,** for ever if he had it open. It was documented as a limit of FUSE, and as lasting a lease; neither was so. Test: `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.
+- **The fault test's checker gave up on objects with many failed changes, and let a second shadow excuse a stale read** ([tangled-histories](tangled-histories.md)). Found by the runs on 64 nodes; its toy file system has three. Tests: `blackouts_with_over_a_hundred_failed_changes_are_decided_either_way`, `the_search_agrees_with_one_that_tries_everything`.
+- **The simulation's search gave up on long runs of lost writes.** Found by 2 seeds in 200,000; its test had one stream of writes. Test: `two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point`.
+- **The simulation's last reader ran out of tries.** A lookup waits only 30 ms for its file's attributes, and a failpoint held that file for 1.3 s. The answer was right, but the reader took it for a failure. It now asks for the attributes, as a kernel does. Found by 2 seeds in 200,000. No test.

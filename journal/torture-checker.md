@@ -25,7 +25,8 @@ its node is struck the others must be consistent both with the shadow and withou
 
 - *The limit of three racers is enough.* A toy file system that crashes every 40 steps drove the search past 200,000 worlds on
   its 17th seed, all on appends that no read had ordered. Giving all appends that nobody read one stamp changes no verdict.
-  With that, and the toy held to the load's three racers, 2 of about 9,000 seeds took over 0.1 s.
+  With that, and the toy held to the load's three racers, 2 of about 9,000 seeds took over 0.1 s. Nor was it enough
+  for blackouts on 64 nodes: see [tangled-histories](tangled-histories.md).
 - *An append is atomic on any Linux file system.* On tmpfs the size grows a page at a time, and the first rehearsal said so
   within 0.1 s. Allmend does promise a whole size, so `stat` stays strict; a read that overlaps an append may end short.
 - *Threads can share descriptors.* Starting a process closes a copy of each, and on FUSE every close is a flush. That would
