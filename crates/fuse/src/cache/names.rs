@@ -101,12 +101,6 @@ impl Names {
             .extend(self.trusted.drain().map(|(name, told)| (name, Suspect { told, dropping: None })));
     }
 
-    pub fn suspect_one(&mut self, name: &[u8]) {
-        if let Some((name, told)) = self.trusted.remove_entry(name) {
-            self.suspect(name, told);
-        }
-    }
-
     pub fn any_suspect(&self) -> bool {
         !self.suspect.is_empty()
     }

@@ -46,15 +46,20 @@ impl Cache {
         moved.iter().for_each(|node| follow(node, &from, &to));
         other.iter().filter(|_| exchanged).for_each(|node| follow(node, &to, &from));
 
-        let parents = [&from, &to].map(|place| self.behind_stand_in(place));
+        let stand_ins = [from.0, to.0].into_iter().filter(|parent| parent.is_stand_in);
         self.move_entries(from, to, exchanged);
-        for node in [moved, other].into_iter().chain(parents).flatten() {
+        for node in [moved, other].into_iter().flatten() {
             self.expire_attributes(&node).await;
+        }
+        for parent in stand_ins {
+            Box::pin(self.changed_by_stand_in(parent)).await;
         }
     }
 
-    /// An entry for another than `file` would be moved to where its file never was, and a lookup that is
-    /// waiting for the directory, and so is past the gate, would take it from there.
+    /// Waits until the kernel's entry for a name has timed out, unless it is for `file`, which is what really moved.
+    ///
+    /// The kernel would move any other entry to where its file never was. A lookup that is waiting for the
+    /// directory's lock, and so is past the gate, would then take it from there.
     async fn wait_out_unless(&self, (parent, name): &Place<'_>, file: Option<FileId>) {
         let told = parent.directory().and_then(|directory| directory.names().get(name));
         if let Some(told) =
@@ -65,16 +70,7 @@ impl Cache {
         }
     }
 
-    /// A change made through a stand-in is news to the directory's own inode, which is returned.
-    fn behind_stand_in(&self, (parent, name): &Place) -> Option<Rc<Node>> {
-        let node = self.find(parent.file).filter(|_| parent.is_stand_in)?;
-        let directory = node.directory()?;
-        directory.names().suspect_one(name);
-        directory.listing.recall();
-        Some(node)
-    }
-
-    /// Whatever is moved arrives suspect.
+    /// Moves our record of the two names as the kernel moves its entries. Whatever is moved arrives suspect.
     fn move_entries(&self, from: Place, to: Place, exchanged: bool) {
         let take = |(parent, name): &Place| parent.directory()?.names().take(name);
         let (source, target) = (take(&from), take(&to));
