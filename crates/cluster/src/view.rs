@@ -49,11 +49,6 @@ impl Standing {
 }
 
 impl View {
-    /// Whether some member is suspected or dead, so that a wait for a lock may last until its recovery.
-    pub fn has_silent_member(&self) -> bool {
-        self.members.iter().any(|member| member.standing.is_silent())
-    }
-
     /// How `node` stands, if it is a member.
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
         let index = self.members.binary_search_by_key(&node, |member| member.node).ok()?;

@@ -15,8 +15,6 @@ use allmend_locks::Key;
 /// What a cluster lock covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lock {
-    /// Every directory's parent: held to move a directory from one parent to another.
-    Moves,
     /// The right to remember the permissions of the directory with this inode (see `names::access`).
     Access(BlockAddr),
     /// A file's inode, tree and data.
@@ -36,7 +34,6 @@ pub enum Lock {
 impl fmt::Display for Lock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Moves => write!(f, "moving directories"),
             Self::Access(inode) => write!(f, "the permissions of directory inode {inode}"),
             Self::Advisory(inode) => write!(f, "the advisory locks of inode {inode}"),
             Self::File(dir) if dir.is_directory() => write!(f, "directory inode {dir}"),
@@ -56,7 +53,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Moves | Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
+            Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
         }
     }
 
@@ -67,7 +64,6 @@ impl Lock {
             None => FileId::offline(BlockAddr(key.id)),
         };
         Some(match key.space {
-            0 => Self::Moves,
             1 => Self::Access(BlockAddr(key.id)),
             2 | 3 => Self::File(file),
             4 => Self::Ledger(Slot(key.id as u16)),
@@ -89,7 +85,6 @@ impl Lock {
             born: file.creator(),
         };
         match self {
-            Self::Moves => plain(0, 0),
             Self::Access(inode) => plain(1, inode.0),
             Self::File(dir) if dir.is_directory() => born(3, dir),
             Self::File(file) => born(2, file),

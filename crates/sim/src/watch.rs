@@ -104,7 +104,7 @@ impl Farm {
             let superblock = fs.cluster().superblock();
             let group = Lock::Group(GroupId(dice::below(superblock.groups as usize) as u32));
             let ledger = Lock::Ledger(Slot(dice::below(superblock.slots.into()) as u16));
-            for lock in [Lock::Moves, Lock::Shortage, group, ledger] {
+            for lock in [Lock::Shortage, group, ledger] {
                 sim::trace(self.holders(lock).len() as u64);
             }
         }

@@ -15,7 +15,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MAGIC: [u8; 8] = *b"AllmendP";
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 pub(super) const GREETING_BYTES: usize = 32;
 const PROOF_BYTES: usize = 32;

@@ -10,6 +10,7 @@ mod ahead;
 mod entries;
 mod hints;
 mod holder;
+mod lineage;
 mod list;
 mod lookup;
 mod make;

@@ -2,7 +2,8 @@
 //!
 //! Which files those are is only known under the directories' locks, and those come last in the
 //! order. So the files are guessed, from the lookups with which the kernel precedes every change,
-//! and the guess is checked once everything is locked.
+//! and the guess is checked once everything is locked. The same goes for what lies above a directory
+//! that is to get another parent (`lineage`).
 
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use allmend_format::FileId;
 use allmend_locks::{Guard, Key, Mode};
 
 use super::entries::{Target, check_name};
-use crate::inode::Exclusive;
+use super::lineage::Lineage;
+use crate::inode::{Exclusive, Shared};
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
 
@@ -22,8 +24,12 @@ const PATIENCE: Duration = Duration::from_millis(200);
 pub struct Scope<const N: usize> {
     /// What each name stands for.
     pub targets: [Option<Target>; N],
+    /// Whether each is a directory that has the other name somewhere below it. Not known if the first is absent.
+    pub encloses: [bool; N],
     /// The directories and targets that have been loaded.
     inodes: Vec<Exclusive>,
+    /// The further directories on whose parents `encloses` rests.
+    pub(super) ancestors: Vec<Shared>,
     /// The locks whose inodes have not been loaded.
     guards: Vec<Guard>,
 }
@@ -32,6 +38,15 @@ impl<const N: usize> Scope<N> {
     /// One of the directories or targets.
     pub fn inode(&self, file: FileId) -> &Exclusive {
         self.inodes.iter().find(|inode| inode.id == file).expect("the file is in the scope")
+    }
+
+    pub(super) fn find(&self, file: FileId) -> Option<&Shared> {
+        self.inodes.iter().map(|inode| &**inode).chain(&self.ancestors).find(|inode| inode.id == file)
+    }
+
+    pub(super) fn take_guard(&mut self, file: FileId) -> Option<Guard> {
+        let index = self.guards.iter().position(|guard| guard.key() == Lock::File(file).key())?;
+        Some(self.guards.swap_remove(index))
     }
 
     fn has(&self, lock: Lock) -> bool {
@@ -48,15 +63,23 @@ impl Fs {
     pub(super) async fn lock_names<const N: usize>(&self, names: [(FileId, &[u8]); N]) -> Result<Scope<N>> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
         let mut guesses = names.map(|(dir, name)| self.hints.guess(dir, name));
+        let mut above = Vec::new();
         loop {
             let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
-            let mut keys: Vec<_> =
-                dirs.chain(locks_of(guesses)).map(|lock| (lock.key(), Mode::Exclusive)).collect();
-            keys.sort_unstable_by_key(|(key, _)| *key);
-            keys.dedup();
+            let changed = dirs.chain(locks_of(guesses)).map(|lock| (lock.key(), Mode::Exclusive));
+            let read = above.iter().map(|dir| (Lock::File(*dir).key(), Mode::Shared));
+            let mut keys: Vec<_> = changed.chain(read).collect();
+            keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
+            keys.dedup_by_key(|(key, _)| *key);
             let were_here = names.map(|(dir, _)| self.is_here(dir));
             let guards = self.lock_inodes(&keys).await?;
-            let mut scope = Scope { targets: [None; N], inodes: Vec::new(), guards };
+            let mut scope = Scope {
+                targets: [None; N],
+                encloses: [false; N],
+                inodes: Vec::new(),
+                ancestors: Vec::new(),
+                guards,
+            };
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 self.load_into(&mut scope, dir).await?;
                 scope.inode(dir).expect_directory()?;
@@ -67,7 +90,7 @@ impl Fs {
             }
             let is_complete = self.complete(&mut scope).await?;
             let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
-            if is_complete && doubted.is_none() {
+            if is_complete && doubted.is_none() && self.place_in_tree(&mut scope, names, &mut above).await? {
                 // Whether a directory is empty may decide the call.
                 for target in scope.targets.into_iter().flatten().filter(|target| target.is_directory()) {
                     self.await_swaps(scope.inode(target.file)).await?;
@@ -86,6 +109,31 @@ impl Fs {
                     Ok(_) | Err(Error::Stale) => {}
                     Err(error) => return Err(error),
                 }
+            }
+        }
+    }
+
+    /// Finds what the targets enclose. False if that takes locks which are busy, and are now among `above`.
+    async fn place_in_tree<const N: usize>(
+        &self,
+        scope: &mut Scope<N>,
+        names: [(FileId, &[u8]); N],
+        above: &mut Vec<FileId>,
+    ) -> Result<bool> {
+        let (dirs, targets) = ([names[0].0, names[N - 1].0], scope.targets);
+        if dirs[0] == dirs[1] || targets[0].is_none() || !targets.iter().flatten().any(|it| it.is_directory())
+        {
+            return Ok(true);
+        }
+        match Box::pin(self.climb(scope, dirs)).await? {
+            Lineage::Whole(passed) => {
+                scope.encloses = targets.map(|target| target.is_some_and(|it| passed.contains(&it.file)));
+                Ok(true)
+            }
+            Lineage::Wanting(wanted) => {
+                // The earlier ones stay, so that directories which keep moving cannot keep this one guessing.
+                above.extend(wanted);
+                Ok(false)
             }
         }
     }
@@ -116,6 +164,8 @@ impl Fs {
     /// order, so such a lock is only tried. False if it was not to be had.
     async fn complete<const N: usize>(&self, scope: &mut Scope<N>) -> Result<bool> {
         for lock in locks_of(scope.targets) {
+            // It may have been taken only to be read, as a directory that lay above.
+            scope.guards.retain(|guard| guard.key() != lock.key() || guard.mode() == Mode::Exclusive);
             if !scope.has(lock) {
                 let Some(guard) = self.locks.try_lock(lock.key(), Mode::Exclusive).await? else {
                     return Ok(false);
@@ -134,8 +184,8 @@ impl Fs {
     }
 
     async fn load_into<const N: usize>(&self, scope: &mut Scope<N>, file: FileId) -> Result<()> {
-        if let Some(index) = scope.guards.iter().position(|guard| guard.key() == Lock::File(file).key()) {
-            scope.inodes.push(self.load_exclusive(file, scope.guards.swap_remove(index)).await?);
+        if let Some(guard) = scope.take_guard(file) {
+            scope.inodes.push(self.load_exclusive(file, guard).await?);
         }
         Ok(())
     }

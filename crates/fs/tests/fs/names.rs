@@ -1,10 +1,13 @@
 //! Directories and the names in them.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::sleep;
-use allmend_fs::{Error, FileId, Fs, Lock, Rename};
+use allmend_env::sim::{self, Fault};
+use allmend_env::{Task, random, sleep, timeout};
+use allmend_fs::{Error, FileId, Fs, Lock, Rename, Renamed, Result};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -83,6 +86,91 @@ fn of_opposing_directory_moves_one_wins() {
             assert!(matches!(outcomes[..], [Ok(_), Err(Error::Invalid)] | [Err(Error::Invalid), Ok(_)]));
         }
     });
+}
+
+/// Makes a directory for each of `names`, one inside the other, and returns the first and the last.
+async fn nest(fs: &Fs, names: &[&str]) -> [FileId; 2] {
+    let mut line = vec![fs.root()];
+    for name in names {
+        line.push(mkdir(fs, line[line.len() - 1], name).await);
+    }
+    [line[1], line[names.len()]]
+}
+
+/// Starts to move `from/name` into `to`, and returns when that is held up just before its commit.
+async fn slow_move(node: &Node, from: FileId, name: &'static [u8], to: FileId) -> Task<Result<Renamed>> {
+    let is_held = Rc::new(Cell::new(false));
+    let flag = is_held.clone();
+    sim::on_failpoint(move |_, step| {
+        (step == "fs.rename.before_commit" && !flag.replace(true))
+            .then_some(Fault::Delay(Duration::from_secs(5)))
+    });
+    let moving = node.run(async move |fs| fs.rename(from, name, to, name, Rename::Replace).await);
+    while !is_held.get() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    moving
+}
+
+#[test]
+fn a_slow_move_holds_up_none_in_another_part_of_the_tree() {
+    on_volume(256 * MIB, async |rig| {
+        let (slow, other) = (rig.mount().await, rig.mount().await);
+        let trees = slow.run(async |fs| [nest(fs, &["p", "a"]).await, nest(fs, &["q", "b"]).await]).await;
+        let into =
+            slow.run(async |fs| [nest(fs, &["r", "x", "y"]).await, nest(fs, &["s", "x", "y"]).await]).await;
+        let moving = slow_move(&slow, trees[0][0], b"a", into[0][1]).await;
+        let rename =
+            other.run(async move |fs| fs.rename(trees[1][0], b"b", into[1][1], b"b", Rename::Replace).await);
+        timeout(Duration::from_secs(1), rename).await.expect("it waits for nobody").unwrap();
+        moving.await.unwrap();
+    });
+}
+
+#[test]
+fn moves_that_change_no_common_directory_make_no_loop_between_them() {
+    on_volume(256 * MIB, async |rig| {
+        let (slow, other) = (rig.mount().await, rig.mount().await);
+        let trees = slow
+            .run(async |fs| [nest(fs, &["p", "a", "x", "y"]).await, nest(fs, &["q", "b", "x", "y"]).await]);
+        let [[p, below_a], [q, below_b]] = trees.await;
+        let moving = slow_move(&slow, p, b"a", below_b).await;
+        let rename = other.run(async move |fs| fs.rename(q, b"b", below_a, b"b", Rename::Replace).await);
+        assert!(matches!(rename.await, Err(Error::Invalid)));
+        moving.await.unwrap();
+    });
+}
+
+#[test]
+fn directories_that_all_nodes_move_into_each_other_stay_in_one_tree() {
+    for seed in 0..8 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
+            let dirs = nodes[0].run(async |fs| {
+                let made = join_all(
+                    (b'a'..b'k').map(async |name| mkdir(fs, fs.root(), &char::from(name).to_string()).await),
+                );
+                [made.await, vec![fs.root()]].concat()
+            });
+            let dirs = dirs.await;
+            let parents = Rc::new(RefCell::new([dirs[10]; 10]));
+            let shuffle = |node: &Node| {
+                let (dirs, parents) = (dirs.clone(), parents.clone());
+                node.run(async move |fs| {
+                    for _ in 0..200 {
+                        let (which, to) = (random() as usize % 10, dirs[random() as usize % 11]);
+                        let (from, name) = (parents.borrow()[which], [b'a' + which as u8]);
+                        match fs.rename(from, &name, to, &name, Rename::Replace).await {
+                            Ok(_) => parents.borrow_mut()[which] = to,
+                            Err(Error::Invalid | Error::NotFound) => {}
+                            Err(error) => panic!("{error}"),
+                        }
+                    }
+                })
+            };
+            join_all(nodes.iter().chain(&nodes).map(shuffle)).await;
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! What lies above the two directories of a rename, so that no directory is moved below itself.
+//!
+//! A directory's parent changes only under that directory's lock. So a move keeps a lock on each one
+//! from which it has read a parent, until it has committed. It climbs from both sides and stops where
+//! they meet, since what is moved cannot lie above that. Moves in different parts of the tree therefore
+//! share nothing, and one between two siblings needs no further lock.
+
+use allmend_env::reached;
+use allmend_format::{Damage, FileId};
+use allmend_locks::Mode;
+
+use super::scope::Scope;
+use crate::{Error, Fs, Lock, Result};
+
+/// How a climb ended, and the directories that it passed, the two first ones included.
+pub(super) enum Lineage {
+    /// The sides have met, and stay as they are while the scope lives.
+    Whole(Vec<FileId>),
+    /// A lock was busy. These are to be taken in their order next time.
+    Wanting(Vec<FileId>),
+}
+
+impl Fs {
+    /// Climbs from `dirs`, which `scope` has. A lock that it lacks is out of order now, so it is only tried.
+    pub(super) async fn climb<const N: usize>(
+        &self,
+        scope: &mut Scope<N>,
+        dirs: [FileId; 2],
+    ) -> Result<Lineage> {
+        let mut lines = dirs.map(|dir| vec![dir]);
+        let top = |line: &[FileId]| line[line.len() - 1];
+        while !lines[0].contains(&top(&lines[1])) && !lines[1].contains(&top(&lines[0])) {
+            let line = lines.iter_mut().min_by_key(|line| (top(line) == self.root(), line.len()));
+            let line = line.expect("there are two");
+            let Some(parent) = self.parent_of(scope, top(line)).await? else {
+                reached("a move started again to wait for a directory above it");
+                let busy = top(line);
+                let read = lines.iter().flat_map(|line| &line[..line.len() - 1]);
+                return Ok(Lineage::Wanting(read.copied().chain([busy]).collect()));
+            };
+            if line.contains(&parent) || !(parent == self.root() || self.is_plausible(parent)) {
+                return Err(lost(top(line)));
+            }
+            line.push(parent);
+        }
+        Ok(Lineage::Whole(lines.concat()))
+    }
+
+    /// The parent of `dir`, whose lock joins `scope`. `None` if that is busy.
+    async fn parent_of<const N: usize>(&self, scope: &mut Scope<N>, dir: FileId) -> Result<Option<FileId>> {
+        if let Some(locked) = scope.find(dir) {
+            return Ok(Some(locked.fields().parent));
+        }
+        let guard = match scope.take_guard(dir) {
+            Some(guard) => Some(guard),
+            None => self.locks.try_lock(Lock::File(dir).key(), Mode::Shared).await?,
+        };
+        let Some(guard) = guard else { return Ok(None) };
+        let locked = match self.load_shared(dir, guard).await {
+            Err(Error::Stale) => return Err(self.diagnose(dir).await),
+            locked => locked?,
+        };
+        locked.expect_directory().map_err(|_| lost(dir))?;
+        let parent = locked.fields().parent;
+        scope.ancestors.push(locked);
+        Ok(Some(parent))
+    }
+}
+
+fn lost(dir: FileId) -> Error {
+    Error::Corrupt { block: dir.block(), damage: Damage::Malformed("its parents do not lead to the root") }
+}
