@@ -1,6 +1,7 @@
 //! The arguments that say which disk to use and how to log in to it.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use allmend_format::{SECTOR_BYTES, Superblock};
 use allmend_iscsi::{Chap, Disk, Options, Url};
@@ -18,14 +19,19 @@ pub struct DiskArgs {
     /// own, which Linux's LIO needs if it is to fence.
     #[arg(long, value_name = "IQN", env = "ALLMEND_INITIATOR_NAME")]
     initiator_name: Option<String>,
+    /// The longest that the disk takes to finish or abort a command. Too short is unsafe. [default: 5s]
+    #[arg(long, value_name = "TIME", env = "ALLMEND_DISK_COMMAND_TIMEOUT", value_parser = humantime::parse_duration)]
+    disk_command_timeout: Option<Duration>,
 }
 
 impl DiskArgs {
     /// How to log in.
     pub fn options(&self) -> anyhow::Result<Options> {
         let chap = read_chap(self.chap_file.as_deref())?;
-        let initiator_name = self.initiator_name.clone().unwrap_or(Options::default().initiator_name);
-        Ok(Options { initiator_name, chap, source: None })
+        let usual = Options::default();
+        let initiator_name = self.initiator_name.clone().unwrap_or(usual.initiator_name);
+        let command_timeout = self.disk_command_timeout.unwrap_or(usual.command_timeout);
+        Ok(Options { initiator_name, chap, source: None, command_timeout })
     }
 
     /// Opens a new session.

@@ -33,6 +33,9 @@ pub struct Args {
     /// Mend what is found. Files that have lost their names go to /lost+found.
     #[arg(long)]
     repair: bool,
+    /// The disk's former size, if it has been enlarged and the volume not yet grown. The superblock's copy is there.
+    #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
+    old_size: Option<u64>,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -51,7 +54,11 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
     let bar = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{msg:24} {wide_bar} {human_pos}/{human_len} {elapsed}")?);
     let checking = async {
-        let options = Options { repair: args.repair, progress: Some(show_on(bar.clone())) };
+        let options = Options {
+            repair: args.repair,
+            old_disk_bytes: args.old_size,
+            progress: Some(show_on(bar.clone())),
+        };
         anyhow::Ok(allmend_fsck::check(&args.disk.connect().await?, options).await?)
     };
     let report = tokio::select! {

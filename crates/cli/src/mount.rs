@@ -62,9 +62,6 @@ pub struct Args {
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     partition_after: Option<Duration>,
-    /// The longest that the disk takes to finish or abort a command. Too short is unsafe. [default: 5s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    disk_command_timeout: Option<Duration>,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     #[arg(long, alias = "allow-suid")]
     suid: bool,
@@ -182,7 +179,6 @@ impl Args {
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);
         timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
         timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
-        timing.drain = self.disk_command_timeout.unwrap_or(timing.drain);
         timing.added_latency = Duration::from_micros(self.peer_latency_us);
         if self.put_off_checkpoints {
             config.journal = allmend_journal::Config::put_off_checkpoints();

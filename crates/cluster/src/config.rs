@@ -17,9 +17,9 @@ pub struct Config {
 
 /// The protocol's timeouts. All nodes of a volume should use the same.
 ///
-/// Only `drain` bears on safety; the others trade the speed of recovery against fencing a node
-/// that was merely slow. The lease is not among them, because nodes that disagreed on it could
-/// serve stale data: see [`Timing::LEASE`].
+/// None bears on safety: they trade the speed of recovery against fencing a node that was merely
+/// slow. The lease is not among them, because nodes that disagreed on it could serve stale data:
+/// see [`Timing::LEASE`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// How often a node writes its heartbeat.
@@ -31,8 +31,6 @@ pub struct Timing {
     /// Nodes that beat but cannot reach each other keep trying for this long, and a little longer
     /// in a large cluster, before the smaller side is fenced.
     pub partition_after: Duration,
-    /// The longest that a working disk takes to finish or abort a command.
-    pub drain: Duration,
     /// For measurements: how much later than it could every message to a peer arrives.
     pub added_latency: Duration,
 }
@@ -82,7 +80,6 @@ impl Default for Timing {
             suspect_after: Duration::from_millis(250),
             fence_after: Duration::from_secs(3),
             partition_after: Duration::from_secs(2),
-            drain: Duration::from_secs(5),
             added_latency: Duration::ZERO,
         }
     }

@@ -96,7 +96,7 @@ pub(crate) async fn fence_key(
     reached("another fencer was first");
     let (missed, mut pause) = (me.clock.now(), RECORD_POLL);
     while !is_recorded().await? {
-        if me.clock.since(missed) >= me.timing.drain {
+        if me.clock.since(missed) >= me.disk.command_timeout() {
             reached("a fence was never recorded");
             break;
         }

@@ -89,7 +89,6 @@ async fn examine(
 
 /// Fences every key but `own_key`. It refuses if anybody still writes a heartbeat.
 async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
-    let timing = Timing::default();
     let heartbeats = async || -> Result<_> {
         let area = superblock.view_area();
         let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
@@ -98,7 +97,7 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;
     let before = heartbeats().await?;
-    sleep(timing.fence_after).await;
+    sleep(Timing::default().fence_after).await;
     if heartbeats().await? != before {
         return Err(Error::Mounted("a node that still writes its heartbeat".to_owned()));
     }
@@ -108,7 +107,7 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
         is_drained &= disk.preempt_and_abort(key.0).await? == Preempt::Done;
     }
     if !is_drained {
-        sleep(timing.drain).await;
+        sleep(disk.command_timeout()).await;
     }
     Ok(())
 }

@@ -36,7 +36,7 @@ pub enum Target {
 
 /// Describes `target` to `out`.
 pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result<()> {
-    let volume = &Volume { disk: disk.clone(), superblock: superblock::find(disk).await?.superblock };
+    let volume = &Volume { disk: disk.clone(), superblock: superblock::find(disk, None).await?.superblock };
     let (blocks, slots) = (volume.superblock.blocks, volume.superblock.slots);
     match target {
         Target::Inode(addr) | Target::Block(addr) if addr.0 >= blocks => {

@@ -49,8 +49,12 @@ pub enum Error {
     Journal(#[from] allmend_journal::Error),
     #[error(transparent)]
     Superblock(#[from] SuperblockError),
-    #[error("both the superblock and its copy are damaged; restore the volume from a snapshot")]
+    #[error(
+        "the superblock is damaged and no copy was found; if the disk has been enlarged, give its former size with --old-size, and otherwise restore the volume from a snapshot"
+    )]
     NoSuperblock,
+    #[error("the volume has grown since the disk had that size; give a later one with --old-size, or none")]
+    OutdatedCopy,
     #[error("the volume has {needed} blocks and the disk only {blocks}; give the disk its size back")]
     Shrunk { needed: u64, blocks: u64 },
     #[error("the volume grew just as the check began; run it again")]
@@ -68,6 +72,8 @@ pub enum Error {
 pub struct Options {
     /// Mend what is found.
     pub repair: bool,
+    /// Where the volume ends, if the disk has been enlarged since. Used only if the first block is damaged.
+    pub old_disk_bytes: Option<u64>,
     /// Told often how far the work has come.
     pub progress: Option<Rc<dyn Fn(Progress)>>,
 }
@@ -108,7 +114,8 @@ impl Options {
 ///
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
-    let superblock::Found { superblock, spoilt, doubtful } = superblock::find(disk).await?;
+    let superblock::Found { superblock, spoilt, doubtful } =
+        superblock::find(disk, options.old_disk_bytes).await?;
     let mut report = Report::default();
     if let Some(addr) = spoilt {
         let detail = "it should hold the superblock, as the block at the disk's other end does";

@@ -1,6 +1,6 @@
-//! Finding the superblock, in the disk's first block or else in its last.
+//! Finding the superblock, in the disk's first block or else in the volume's last.
 
-use allmend_format::{BLOCK_BYTES, BlockAddr, Superblock, SuperblockError};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, GroupId, Slot, Superblock, SuperblockError};
 use allmend_iscsi::{Disk, Error as DiskError};
 
 use crate::{Error, Result};
@@ -14,8 +14,9 @@ pub(crate) struct Found {
     pub doubtful: bool,
 }
 
-pub(crate) async fn find(disk: &Disk) -> Result<Found> {
+pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
+    let end = old_disk_bytes.map_or(blocks, |bytes| blocks.min(bytes / BLOCK_BYTES as u64));
     match read(disk, BlockAddr(0)).await? {
         Ok(superblock) if superblock.blocks > blocks => {
             Err(Error::Shrunk { needed: superblock.blocks, blocks })
@@ -27,8 +28,11 @@ pub(crate) async fn find(disk: &Disk) -> Result<Found> {
                 (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
-        Err(error) => match read(disk, BlockAddr(blocks.saturating_sub(1))).await? {
-            Ok(superblock) if superblock.blocks == blocks => {
+        Err(error) => match read(disk, BlockAddr(end.saturating_sub(1))).await? {
+            Ok(superblock) if superblock.blocks == end => {
+                if end < blocks && has_grown_past(disk, &superblock).await? {
+                    return Err(Error::OutdatedCopy);
+                }
                 let doubtful = error != SuperblockError::Damaged;
                 Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
             }
@@ -36,6 +40,19 @@ pub(crate) async fn find(disk: &Disk) -> Result<Found> {
             _ => Err(error.into()),
         },
     }
+}
+
+/// Whether there is a group or a slot that `copy` does not know of. A growth leaves the old copy where it was,
+/// and a repair from that would cut off all that has been added.
+async fn has_grown_past(disk: &Disk, copy: &Superblock) -> Result<bool> {
+    let header = (copy.groups < copy.groups_max).then(|| copy.group_header(GroupId(copy.groups)));
+    let ledger = (copy.slots < copy.slots_max).then(|| copy.ledger_page(Slot(copy.slots), 0));
+    for addr in header.into_iter().chain(ledger) {
+        if Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.volume, addr).is_ok() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Fails if a node grew the volume after `found` was read, and before the nodes were shut out.

@@ -32,12 +32,15 @@ pub struct Options {
     pub chap: Option<Chap>,
     /// The local address to connect from.
     pub source: Option<IpAddr>,
+    /// The longest that the disk, while it works, takes to finish or abort a command. Whoever has no
+    /// proof that a fenced session's writes have ended waits this long, so too short is unsafe.
+    pub command_timeout: Duration,
 }
 
 impl Default for Options {
     fn default() -> Options {
         let initiator_name = format!("{FRESH_NAME_PREFIX}{:016x}", allmend_env::random());
-        Options { initiator_name, chap: None, source: None }
+        Options { initiator_name, chap: None, source: None, command_timeout: Duration::from_secs(5) }
     }
 }
 
@@ -62,6 +65,7 @@ pub(crate) struct Shared {
     session: Owned,
     pub unit: Unit,
     local_ip: IpAddr,
+    command_timeout: Duration,
     /// Set by the one attempt to register, and never cleared.
     pub key: Cell<Option<u64>>,
 }
@@ -80,6 +84,7 @@ impl Disk {
     pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
         let name_is_fresh = options.initiator_name.starts_with(FRESH_NAME_PREFIX);
+        let command_timeout = options.command_timeout;
         let portal = Portal::find(url, options).await.map_err(failed)?;
         let link = portal.log_in().await.map_err(failed)?;
         let local_ip = link.stream.local_addr().ip();
@@ -96,7 +101,15 @@ impl Disk {
                  registers; never use a name twice, or leave out --initiator-name"
             );
         }
-        Ok(Disk { shared: Rc::new(Shared { session, unit, local_ip, key: Cell::new(None) }), urgent: false })
+        Ok(Disk {
+            shared: Rc::new(Shared { session, unit, local_ip, command_timeout, key: Cell::new(None) }),
+            urgent: false,
+        })
+    }
+
+    /// See [`Options::command_timeout`].
+    pub fn command_timeout(&self) -> Duration {
+        self.shared.command_timeout
     }
 
     /// The disk's size.

@@ -75,7 +75,7 @@ impl Specimen {
 
     /// Runs `fsck --repair`.
     pub async fn repair(&self) -> allmend_fsck::Result<Report> {
-        allmend_fsck::check(&self.connect().await, Options { repair: true, progress: None }).await
+        allmend_fsck::check(&self.connect().await, Options { repair: true, ..Options::default() }).await
     }
 
     /// Mounts it on the caller's host.

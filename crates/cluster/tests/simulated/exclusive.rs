@@ -3,11 +3,12 @@
 use std::rc::Rc;
 
 use allmend_cluster::{Error, Exclusive, check_can_fence, format_disk};
-use allmend_env::sim::Fault;
+use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::{Plan, SECTOR_BYTES, Superblock};
+use allmend_iscsi::{Disk, Options};
 
-use crate::farm::{Farm, pick, simulate, trap, until};
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
 use crate::tenant::replayer;
 
 async fn take(farm: &Farm) -> Result<Exclusive, Error> {
@@ -50,6 +51,21 @@ fn a_holder_that_is_killed_keeps_nobody_out() {
         until("it is killed", || caught.get().is_some()).await;
         farm.mount_all([0, 1]).await;
         farm.check_nothing_leaks().await;
+    });
+}
+
+#[test]
+fn a_check_with_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_take() {
+    simulate(2, async || {
+        let farm = Farm::start(4, 1).await;
+        farm.host(0).kill();
+        let (caught, checker) = (trap("cluster.fence.before_record", Fault::Kill), farm.clone());
+        farm.host(9).spawn(async move { take(&checker).await.map(drop) });
+        until("the first fencer is killed", || caught.get().is_some()).await;
+        let options = Options { command_timeout: ms(60_000), ..Options::default() };
+        let (disk, began) = (Disk::connect(&farm.disk.url(), options).await.unwrap(), sim::elapsed());
+        Exclusive::take(&disk, &farm.superblock).await.unwrap();
+        assert!(sim::elapsed() - began >= ms(60_000));
     });
 }
 

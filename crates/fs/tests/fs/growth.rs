@@ -226,6 +226,27 @@ fn a_power_cut_at_any_moment_leaves_a_volume_that_is_clean_and_can_be_grown() {
 }
 
 #[test]
+fn the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_grown() {
+    on_volume(256 * MIB, async |rig| {
+        let repair = async |old_disk_bytes| {
+            let options = allmend_fsck::Options { repair: true, old_disk_bytes, progress: None };
+            allmend_fsck::check(&connect(rig).await, options).await
+        };
+        rig.disk.enlarge(DISK_BYTES);
+        rig.disk.poke(100, b"damage");
+        assert!(matches!(repair(None).await, Err(allmend_fsck::Error::NoSuperblock)));
+        assert!(repair(Some(256 * MIB)).await.unwrap().is_sound());
+
+        let node = rig.mount().await;
+        node.run(async |fs| fs.grow(None).await.unwrap()).await;
+        rig.kill(&node);
+        rig.disk.poke(100, b"damage");
+        assert!(matches!(repair(Some(256 * MIB)).await, Err(allmend_fsck::Error::OutdatedCopy)));
+        assert!(repair(None).await.unwrap().is_sound());
+    });
+}
+
+#[test]
 fn a_copy_of_the_superblock_that_is_a_step_ahead_is_no_damage() {
     on_enlarged_disk((), async |rig| {
         let node = rig.mount().await;

@@ -52,7 +52,7 @@ fn a_bit_that_flips_on_the_way_from_the_disk_costs_no_file() {
         Specimen::with(Image::unmounted(), seed, async |specimen| {
             let disk = specimen.disk.clone();
             let flip = move |_| disk.set_faults(Faults { flip_rate: 0.03, ..Faults::default() });
-            let options = Options { repair: true, progress: Some(Rc::new(flip)) };
+            let options = Options { repair: true, progress: Some(Rc::new(flip)), ..Options::default() };
             let report = allmend_fsck::check(&specimen.connect().await, options).await.unwrap();
             assert!(report.is_clean(), "{report}");
         });
