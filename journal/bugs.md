@@ -96,3 +96,6 @@ What it was, what found it, and why earlier tests had not.
 - **The fault test's checker gave up on objects with many failed changes, and let a second shadow excuse a stale read** ([tangled-histories](tangled-histories.md)). Found by the runs on 64 nodes; its toy file system has three. Tests: `blackouts_with_over_a_hundred_failed_changes_are_decided_either_way`, `the_search_agrees_with_one_that_tries_everything`.
 - **The simulation's search gave up on long runs of lost writes.** Found by 2 seeds in 200,000; its test had one stream of writes. Test: `two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point`.
 - **The simulation's last reader ran out of tries.** A lookup waits only 30 ms for its file's attributes, and a failpoint held that file for 1.3 s. The answer was right, but the reader took it for a failure. It now asks for the attributes, as a kernel does. Found by 2 seeds in 200,000. No test.
+- **FUSE: a `link` through a stand-in could undo a file's growth in the kernel,** and so fault or empty a mapping. Its reply named the real inode, which the call had not locked, and the kernel takes the size in such a reply however late. It now names a stand-in. Found by review, minutes after stand-ins came to links; no test grew a file while linking to it. Test: `a_link_never_takes_back_a_files_growth`.
+- **FUSE: `ESTALE` from a moved directory, in two more ways.** One thread's `FORGET` was credited to another, and an `fstat` of the directory was taken for proof that its entry had moved. Found by review; the tests had one walker, who made one call. Tests: `many_threads_may_walk_through_a_moved_directory_at_once` (a race, lost in 10 runs of 12 without the fix), `looking_at_a_directory_that_is_open_does_not_pass_for_its_entry_having_moved`.
+- **FUSE: listing an open directory that another node had removed gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_removed_here`.

@@ -9,7 +9,8 @@ use std::os::unix::fs::MetadataExt;
 use std::thread;
 
 use common::{Farm, wait_until};
-use rustix::fs::inotify;
+use rustix::fs::{AtFlags, StatxFlags, inotify, statx};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 /// What node 1 knows of a file that is called `kept` and `doomed`: a script, run with `$0` as the other node's side.
 const PASTS: [&str; 5] = [
@@ -98,5 +99,38 @@ fn an_open_file_follows_its_links_and_is_seen_to_lose_the_last() {
     assert_eq!(links(), 0);
     assert!(rustix::io::read(&watcher, &mut [0; 256]).is_ok(), "the watcher heard nothing");
     drop((file, watcher));
+    farm.finish();
+}
+
+/// Mappings go by the kernel's own size: past it they fault, and their dirty pages are thrown away.
+#[test]
+fn a_link_never_takes_back_a_files_growth() {
+    let farm = Farm::new(1);
+    let path = |name| farm.path(0, name);
+    let file = File::create(path("first")).unwrap();
+    fs::hard_link(path("first"), path("second")).unwrap();
+    let kernels_size = || {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+    };
+    // On a shared processor, the meeker thread is often late to act on its reply.
+    let mut one = CpuSet::new();
+    one.set(sched_getcpu());
+    sched_setaffinity(None, &one).unwrap();
+    thread::scope(|scope| {
+        let linker = scope.spawn(|| {
+            rustix::process::nice(19).unwrap();
+            for _ in 0..2000 {
+                fs::hard_link(path("second"), path("third")).unwrap();
+                fs::remove_file(path("third")).unwrap();
+            }
+        });
+        for size in (1..).take_while(|_| !linker.is_finished()) {
+            file.set_len(size).unwrap();
+            thread::yield_now();
+            assert_eq!(kernels_size(), size);
+        }
+    });
+    drop(file);
     farm.finish();
 }

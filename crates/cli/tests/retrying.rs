@@ -3,11 +3,13 @@
 mod common;
 
 use std::fs::{self, File};
+use std::mem::MaybeUninit;
 use std::thread;
 use std::time::Duration;
 
 use common::{Farm, wait_until};
-use rustix::fs::{AtFlags, statat};
+use rustix::fs::{AtFlags, RawDir, statat};
+use rustix::io::Errno;
 
 /// Longer than a node remembers a thread that it does not hear from.
 const LONG_WAIT: Duration = Duration::from_secs(4);
@@ -90,5 +92,47 @@ fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
         open.join().unwrap()
     });
     assert_eq!(opened, Err(std::io::ErrorKind::NotFound));
+    farm.finish();
+}
+
+#[test]
+fn looking_at_a_directory_that_is_open_does_not_pass_for_its_entry_having_moved() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 1/old/dir");
+    let open = File::open(farm.path(1, "old/dir")).unwrap();
+    let found = with_immovable_entry(&farm, |new| {
+        statat(new, "dir/file", AtFlags::empty()).unwrap();
+        open.metadata().unwrap();
+        statat(new, "dir/file", AtFlags::empty()).map(drop)
+    });
+    assert_eq!(found, Ok(()));
+    drop(open);
+    farm.finish();
+}
+
+#[test]
+fn many_threads_may_walk_through_a_moved_directory_at_once() {
+    let farm = Farm::new(2);
+    let errors = with_immovable_entry(&farm, |new| {
+        // Opening a file ends a thread's record, so each walk is free to try the move again.
+        let walk = |_| rustix::fs::openat(new, "dir/file", rustix::fs::OFlags::RDONLY, 0.into()).err();
+        common::in_parallel(32, |_| (0..500).filter_map(walk).collect::<Vec<_>>()).concat()
+    });
+    assert_eq!(errors, []);
+    farm.finish();
+}
+
+/// The C library takes `ENOENT` for the end of the listing.
+#[test]
+fn listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_removed_here() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir");
+    let open = File::open(farm.path(1, "dir")).unwrap();
+    let place = rustix::fs::open(farm.path(0, "dir"), rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    fs::remove_dir(farm.path(0, "dir")).unwrap();
+    wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
+    let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
+    assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
+    drop((open, place));
     farm.finish();
 }

@@ -210,12 +210,10 @@ impl Cache {
         found: &allmend_fs::Entry,
         attr: &Attr,
     ) -> Entry {
-        let node = self.nodes.borrow_mut().introduce_stand_in(found.file, found.kind, attr.size);
         if let Some(directory) = self.record(parent) {
             directory.names().looked_up(name, belief(found), None);
         }
-        let attributes = self.tell_attributes(&node, attr);
-        Entry::uncached(node.inode, attributes)
+        self.introduce_stand_in(found, attr)
     }
 
     /// The reply to a request that made a name.
@@ -226,6 +224,26 @@ impl Cache {
             directory.names().changed(name, belief(made), if_ahead(told.1.name_until));
         }
         told
+    }
+
+    /// The reply to a link that was made through a stand-in.
+    ///
+    /// The kernel takes the size in it however late it comes, so it must not name the file's own inode:
+    /// that is not locked, and may grow meanwhile.
+    pub async fn tell_linked_stand_in(
+        &self,
+        parent: &Rc<Node>,
+        name: Bytes,
+        made: &allmend_fs::Entry,
+    ) -> Entry {
+        let attr = made.attr.expect("only a lookup leaves out the attributes");
+        if let Some(directory) = self.record(parent) {
+            directory.names().changed(name, belief(made), None);
+        }
+        if let Some(node) = self.find(made.file) {
+            self.expire_attributes(&node).await;
+        }
+        self.introduce_stand_in(made, &attr)
     }
 
     /// This node has removed `name`, which stood for `file`.
@@ -261,6 +279,11 @@ impl Cache {
         node.note_name(parent, name);
         let entry = Entry { name_until, ..Entry::uncached(node.inode, self.tell_attributes(&node, attr)) };
         (node, entry)
+    }
+
+    fn introduce_stand_in(&self, named: &allmend_fs::Entry, attr: &Attr) -> Entry {
+        let node = self.nodes.borrow_mut().introduce_stand_in(named.file, named.kind, attr.size);
+        Entry::uncached(node.inode, self.tell_attributes(&node, attr))
     }
 
     /// A directory whose names are about to be added to, and so will need sweeping.

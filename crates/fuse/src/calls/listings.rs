@@ -1,7 +1,7 @@
 //! Listing directories. An offset is the file system's own cursor, so an open directory holds no state.
 
 use allmend_env::{failpoint, now};
-use allmend_fs::Listed;
+use allmend_fs::{Error, Listed};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
@@ -59,7 +59,12 @@ impl Calls {
             page.resize(end, 0);
             true
         };
-        if self.fs.list(node.file, offset, add).await.map_err(errno)? <= now() {
+        let valid_until = match self.fs.list(node.file, offset, add).await {
+            // It has been removed, and there is no path to walk again.
+            Err(Error::Stale) => return Err(Errno::NOENT),
+            listed => listed.map_err(errno)?,
+        };
+        if valid_until <= now() {
             // No recall is coming for what the kernel keeps of this.
             directory.listing.recall();
         }

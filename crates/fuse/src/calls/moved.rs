@@ -114,10 +114,8 @@ impl Calls {
         request: &Request,
         invocation: Option<Invocation>,
     ) -> Tell {
-        if self.retries.is_retrying(request) {
-            // This may have overtaken the `FORGET` that shows it to be part of the first attempt.
-            self.cache.hear_backlog().await;
-        }
+        // This may have overtaken a `FORGET`: that of its own first lookup, or one that would be taken for that.
+        self.cache.hear_backlog().await;
         let may_tell = self.cache.find(found.file).is_none_or(|directory| {
             let named = directory.name(parent, name);
             self.retries.may_risk_move(request, invocation, directory, named)

@@ -124,6 +124,9 @@ impl Calls {
         let name = request.take_name()?;
         self.refuse_guessed_owner(&node).await?;
         let made = self.fs.link(node.file, parent.file, &name).await.map_err(errno)?;
+        if node.is_stand_in {
+            return Ok(Reply::Entry(self.cache.tell_linked_stand_in(parent, name, &made).await));
+        }
         Ok(Reply::Entry(self.cache.tell_made(parent, name, &made).1))
     }
 

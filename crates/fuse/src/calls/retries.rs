@@ -78,8 +78,18 @@ enum Repeat {
     Unfounded,
     /// The kernel was only checking an entry that it had for another file, and has thrown our answer away.
     Expected,
-    /// The call has gone on, or has had its second lookup.
+    /// It has had its second lookup.
+    Made,
+    /// The call has started again or gone on, so nothing more that the thread does is about our answer.
     Past,
+}
+
+impl Retry {
+    /// Its try at moving `directory`, unless that is over.
+    fn open_risk(&self, directory: &Node) -> Option<&Risk> {
+        let Stage::AtRisk(risk) = &self.stage else { return None };
+        (risk.directory.inode == directory.inode && risk.repeat != Repeat::Past).then_some(risk)
+    }
 }
 
 impl Retries {
@@ -162,15 +172,28 @@ impl Retries {
         let verdict = self.update(request, |retry| match &mut retry.stage {
             Stage::AtRisk(risk) if risk.invocation != invocation => None,
             Stage::AtRisk(risk) => {
-                Some(std::mem::replace(&mut risk.repeat, Repeat::Past) == Repeat::Expected)
+                risk.repeat = if risk.repeat == Repeat::Expected { Repeat::Made } else { Repeat::Past };
+                Some(risk.repeat == Repeat::Made)
             }
             _ => Some(false),
         });
         verdict.flatten().unwrap_or_else(|| {
+            if self.is_tried_by_another(request, &directory) {
+                return false;
+            }
             let risk = Risk { invocation, directory, named, repeat: Repeat::Unfounded };
             self.begin(request, Stage::AtRisk(Box::new(risk)));
             true
         })
+    }
+
+    /// A `FORGET` does not say whose reply was thrown away, so only one thread at a time may try a move.
+    fn is_tried_by_another(&self, request: &Request, directory: &Node) -> bool {
+        self.0
+            .by_thread
+            .borrow()
+            .iter()
+            .any(|(thread, retry)| *thread != request.header.thread && retry.open_risk(directory).is_some())
     }
 
     /// The kernel has thrown away a reply that named `inode`.
@@ -194,10 +217,7 @@ impl Retries {
 
     /// The name that the request's thread was told for `directory`, which it has now reached without starting again.
     pub fn survived_move(&self, request: &Request, directory: &Node) -> Option<Named> {
-        let named = self.update(request, |retry| match &retry.stage {
-            Stage::AtRisk(risk) if risk.directory.inode == directory.inode => Some(risk.named.clone()),
-            _ => None,
-        });
+        let named = self.update(request, |retry| Some(retry.open_risk(directory)?.named.clone()));
         named.flatten().inspect(|_| self.end(request))
     }
 
