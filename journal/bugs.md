@@ -85,7 +85,7 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a one-way split of 32 from 32 cost the winning side a node.** A survey took any new acknowledgement for an answer. A side that has gone deaf can still be heard, and its probes acknowledged messages from before the cut, so links across the cut counted as whole and the sides were blurred. Now only the survey's own probe counts. Our first guess, a late answer within the winning side, was wrong: with that cure alone the test below lost a winner, or let the smaller side win, in 3 seeds of 30. It stays, as slack. Found by the hour of faults, in 2 of 55 partitions; in the tests' farms every link was silent or asked for its acknowledgements. Tests: `acknowledgements_of_what_was_sent_before_a_one_way_cut_cost_the_winning_side_nobody`, `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
 - **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. No test.
 - **The simulation's model refused a punch that a crash had cut short after it had stamped the file.** The model was wrong, and now allows that stamp for a lost punch alone. Found by one seed in 400,000.
-- **Names: moves of directories waited up to 43 s on a saturated machine.** Each let go of the one lock for moves when its other locks took over 100 ms, and queued again behind all the others. It now lets go only while some member is silent. Found by the fault test with 48 nodes on 8 cores; the cause is inferred from the logs. No test.
+- **Names: moves of directories waited up to 43 s on a saturated machine.** Each let go of the one lock for moves when its other locks took over 100 ms, and queued again behind all the others. Letting go only while some member was silent still left 21 to 30 s, so [that lock is gone](moving-directories.md). Found by the fault test with 48 nodes on 8 cores; the cause is inferred from the logs. Test: `a_slow_move_holds_up_none_in_another_part_of_the_tree`.
 - **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. No test.
 - **Names: a node gave the permissions of a directory that had been freed.** It remembered them under their own lock, which a change of mode took and the sweep did not. Found by the simulation, one seed in 400,000: the node must not ask the holder again between the removal and the sweep. Test: `a_directorys_permissions_are_not_remembered_once_it_is_freed`.
 - **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.
@@ -99,3 +99,5 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a `link` through a stand-in could undo a file's growth in the kernel,** and so fault or empty a mapping. Its reply named the real inode, which the call had not locked, and the kernel takes the size in such a reply however late. It now names a stand-in. Found by review, minutes after stand-ins came to links; no test grew a file while linking to it. Test: `a_link_never_takes_back_a_files_growth`.
 - **FUSE: `ESTALE` from a moved directory, in two more ways.** One thread's `FORGET` was credited to another, and an `fstat` of the directory was taken for proof that its entry had moved. Found by review; the tests had one walker, who made one call. Tests: `many_threads_may_walk_through_a_moved_directory_at_once` (a race, lost in 10 runs of 12 without the fix), `looking_at_a_directory_that_is_open_does_not_pass_for_its_entry_having_moved`.
 - **FUSE: listing an open directory that another node had removed gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_removed_here`.
+- **`fsck`, `mkfs` and `fence` took a disk's commands to end within 5 s,** whatever the mounts had been told. The timeout now belongs to the session. Found by reading. Test: `a_check_with_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_take`.
+- **fsck: the superblock's copy was not found on a disk that had been enlarged but not grown.** `--old-size` says where it is, and a copy from before a growth is refused. Found by reading. Test: `the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_grown`.
