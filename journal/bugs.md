@@ -98,6 +98,7 @@ What it was, what found it, and why earlier tests had not.
 - **The simulation's last reader ran out of tries.** A lookup waits only 30 ms for its file's attributes, and a failpoint held that file for 1.3 s. The answer was right, but the reader took it for a failure. It now asks for the attributes, as a kernel does. Found by 2 seeds in 200,000. No test.
 - **FUSE: a `link` through a stand-in could undo a file's growth in the kernel,** and so fault or empty a mapping. Its reply named the real inode, which the call had not locked, and the kernel takes the size in such a reply however late. It now names a stand-in. Found by review, minutes after stand-ins came to links; no test grew a file while linking to it. Test: `a_link_never_takes_back_a_files_growth`.
 - **FUSE: `ESTALE` from a moved directory, in two more ways.** One thread's `FORGET` was credited to another, and an `fstat` of the directory was taken for proof that its entry had moved. Found by review; the tests had one walker, who made one call. Tests: `many_threads_may_walk_through_a_moved_directory_at_once` (a race, lost in 10 runs of 12 without the fix), `looking_at_a_directory_that_is_open_does_not_pass_for_its_entry_having_moved`.
-- **FUSE: listing an open directory that another node had removed gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_removed_here`.
 - **`fsck`, `mkfs` and `fence` took a disk's commands to end within 5 s,** whatever the mounts had been told. The timeout now belongs to the session. Found by reading. Test: `a_check_with_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_take`.
 - **fsck: the superblock's copy was not found on a disk that had been enlarged but not grown.** `--old-size` says where it is, and a copy from before a growth is refused. Found by reading. Test: `the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_grown`.
+- **FUSE: listing an open directory that another node had removed, or its `fstat`, gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here`.
+- **FUSE: `mkdir` gave `ESTALE` for a name that a moved directory had taken, and in a directory that had been removed.** We took the kernel to retry every call once, but `mkdir`, `mknod`, `symlink` and `link` give up if the lookup of their new name fails. Found by adding a `mkdir` to the last test. Test: `a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_again`.

@@ -14,6 +14,8 @@ use rustix::io::Errno;
 /// Longer than a node remembers a thread that it does not hear from.
 const LONG_WAIT: Duration = Duration::from_secs(4);
 
+const LONGER_THAN_A_LEASE: Duration = Duration::from_secs(2);
+
 /// Node 0 moves `old/dir` to `new/dir`. `walk` then runs while node 1 cannot move its own entry, and is given `new`.
 fn with_immovable_entry<T>(farm: &Farm, walk: impl FnOnce(&File) -> T) -> T {
     farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file 1/old/other");
@@ -42,18 +44,15 @@ fn a_call_that_has_started_again_may_wait_in_the_kernel_for_as_long_as_it_must()
     let farm = Farm::new(2);
     let node = farm.node(1);
     let found = with_immovable_entry(&farm, |new| {
-        node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold\nfuse.lookup.begin hold");
+        // With no name left in the kernel, the third lookup is the first of the second attempt.
+        thread::sleep(LONGER_THAN_A_LEASE);
+        node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold\nfuse.lookup.begin hold 2");
         thread::scope(|scope| {
-            let walk = scope.spawn(|| statat(new, "dir/file", AtFlags::empty()).map(drop));
+            let walk = scope.spawn(|| statat(new, "../new/dir/file", AtFlags::empty()).map(drop));
             node.wait_for_failpoint("fuse.lookup.begin");
-            // This gets the directory's lock between the walk's two attempts.
-            let (sender, maker) = std::sync::mpsc::channel();
-            scope.spawn(move || {
-                sender.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
-                rustix::fs::mkdirat(new, "slow", 0o755.into()).unwrap();
-            });
-            let maker = maker.recv().unwrap();
-            wait_until("the mkdir to queue", || common::waits_for_lock(maker));
+            let lookups = node.counter("/fuse/calls/lookup");
+            scope.spawn(|| rustix::fs::mkdirat(new, "slow", 0o755.into()).unwrap());
+            wait_until("the mkdir to lock the directory", || node.counter("/fuse/calls/lookup") > lookups);
             node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold");
             node.wait_for_failpoint("fuse.make.begin");
             thread::sleep(LONG_WAIT);
@@ -124,7 +123,7 @@ fn many_threads_may_walk_through_a_moved_directory_at_once() {
 
 /// The C library takes `ENOENT` for the end of the listing.
 #[test]
-fn listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_removed_here() {
+fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
     let farm = Farm::new(2);
     farm.shell("mkdir 0/dir");
     let open = File::open(farm.path(1, "dir")).unwrap();
@@ -133,6 +132,22 @@ fn listing_an_open_directory_that_was_removed_elsewhere_is_like_listing_one_remo
     wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
     let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
     assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
+    assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
+    assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
     drop((open, place));
+    farm.finish();
+}
+
+#[test]
+fn a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_again() {
+    let farm = Farm::new(2);
+    let made = with_immovable_entry(&farm, |new| {
+        [
+            rustix::fs::mkdirat(new, "dir", 0o755.into()),
+            rustix::fs::symlinkat("target", new, "dir"),
+            rustix::fs::mknodat(new, "dir", rustix::fs::FileType::Fifo, 0o644.into(), 0),
+        ]
+    });
+    assert_eq!(made, [Err(Errno::EXIST); 3]);
     farm.finish();
 }

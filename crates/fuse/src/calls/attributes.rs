@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, sleep, wall_clock};
 use allmend_format::BLOCK_BYTES;
-use allmend_format::inode::Time;
+use allmend_format::inode::{FileKind, Time};
 use allmend_fs::{Attr, SetAttr};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
@@ -13,7 +13,7 @@ use super::retries::START_AGAIN;
 use super::{Answer, Calls, errno};
 use crate::cache::count;
 use crate::cache::nodes::Node;
-use crate::kernel::abi::{GETATTR_HANDLE, GetattrIn, InHeader, SetattrIn, StatfsOut, set};
+use crate::kernel::abi::{self, GETATTR_HANDLE, GetattrIn, InHeader, SetattrIn, StatfsOut, set};
 use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -36,7 +36,12 @@ impl Calls {
         if let Some(directory) = node.directory().filter(|directory| directory.names().any_suspect()) {
             Box::pin(self.pass_gate(node, directory, request)).await?;
         }
-        let attr = self.fetch_attributes(node, request, is_for_read).await?;
+        let attr = match self.fetch_attributes(node, request, is_for_read).await {
+            Err(Errno::STALE) if node.directory().is_some() && node.open_count.get() > 0 => {
+                return Ok(Reply::Attributes(describe_removed(node).ok_or(Errno::STALE)?, Instant::ZERO));
+            }
+            fetched => fetched?,
+        };
         let told = self.cache.tell_attributes(node, &attr);
         if node.guesses.get() != guesses && node.access.get() != access && node.open_count.get() == 0 {
             // A lookup has answered with a guess meanwhile, so the kernel would discard this reply
@@ -99,7 +104,7 @@ impl Calls {
     async fn get_past_writers(&self, node: &Node, request: &Request) -> Result<(), Errno> {
         let is_check = matches!(
             Call::of(self.callers.invocation(request.header.thread).await),
-            Call::OpenOrMake | Call::Link | Call::Walk
+            Call::Open | Call::Make | Call::Link | Call::Walk
         );
         if !is_check || !self.retries.can_start_again(request) {
             return Ok(());
@@ -185,4 +190,22 @@ impl Calls {
 fn needs_size(node: &Node, is_for_read: bool, has_news: bool) -> bool {
     let may_be_capped = node.size.is_unsettled() || node.writer_count.get() > 0;
     is_for_read || node.size.is_changing() || may_be_capped && !has_news
+}
+
+/// What `fstat` shows of an open directory that has been freed. Unlike a file it has no contents to keep,
+/// so other nodes are not told that it is open.
+fn describe_removed(node: &Node) -> Option<abi::Attr> {
+    let (access, seconds) = (node.access.get()?, Time::from(wall_clock()).seconds());
+    Some(abi::Attr {
+        ino: node.file.block().0,
+        mode: FileKind::Directory.mode_bits() | access.permissions,
+        nlink: 0,
+        uid: access.uid,
+        gid: access.gid,
+        atime: seconds,
+        mtime: seconds,
+        ctime: seconds,
+        blksize: BLOCK_BYTES as u32,
+        ..Default::default()
+    })
 }

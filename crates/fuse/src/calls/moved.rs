@@ -7,7 +7,7 @@
 //! - When a name is removed it takes one off the count of links that it last heard of, and it refuses to link
 //!   to an inode whose count is zero. `link` could fail with `ENOENT` for a file that exists.
 //! - To learn a directory's new name it must move its one entry, which it cannot while a rename is under
-//!   way or the old parent is locked. It then starts the system call again, but only once.
+//!   way or the old parent is locked. It then starts the system call again, at most once.
 //!
 //! So a thread that could meet one of these gets a *stand-in*: another inode for the same file, with no
 //! validity. Links and removals use the real inode only through its original name, and every other name is
@@ -64,6 +64,9 @@ impl Calls {
         Ok(match Call::of(invocation) {
             Call::Rename => Tell::stand_in_if(self.seems_moved(found, parent, name)),
             Call::RenameToVacant => return self.judge_vacancy(found, parent, name, request).await,
+            call if found.kind == FileKind::Directory && call.makes_a_name() => {
+                Tell::stand_in_if(self.seems_moved(found, parent, name))
+            }
             _ if found.kind == FileKind::Directory => {
                 self.judge_directory(found, parent, name, request, invocation).await
             }

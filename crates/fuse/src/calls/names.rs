@@ -12,6 +12,7 @@ use super::moved::Tell;
 use super::{Answer, Calls, errno};
 use crate::cache::nodes::Node;
 use crate::kernel::abi::{Inode, MkdirIn, MknodIn, Opcode, Rename2In};
+use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
 
@@ -35,9 +36,11 @@ impl Calls {
         let (mut judged, mut tell) = (None, Tell::Truth);
         // A look at the caller takes time, so the file is then found afresh.
         let found = loop {
-            let mut found = match self.fs.lookup_for(parent.file, &name, is_doomed).await.map_err(errno)? {
-                Lookup::Found(found) => found,
-                Lookup::Absent { valid_until } => {
+            let mut found = match self.fs.lookup_for(parent.file, &name, is_doomed).await {
+                Ok(Lookup::Found(found)) => found,
+                Err(Error::Stale) => return Err(Box::pin(self.report_removed_parent(request)).await),
+                Err(error) => return Err(errno(error)),
+                Ok(Lookup::Absent { valid_until }) => {
                     self.retries.missed(request, &name);
                     return Ok(Reply::Entry(self.cache.tell_absent(parent, name, valid_until)));
                 }
@@ -67,6 +70,13 @@ impl Calls {
             (_, Some(attr)) => self.cache.tell_found(parent, name, &found, &attr),
             (_, None) => self.cache.tell_guess(parent, name, &found, request.header.uid),
         }))
+    }
+
+    /// The error for a lookup in a directory that has been removed. Another may have taken its place, so the
+    /// call is to walk its path again, if it will.
+    async fn report_removed_parent(&self, request: &Request) -> Errno {
+        let call = Call::of(self.callers.invocation(request.header.thread).await);
+        if call.makes_a_name() { Errno::NOENT } else { Errno::STALE }
     }
 
     /// Opens what `name` stands for, however long that takes and however often it is replaced.

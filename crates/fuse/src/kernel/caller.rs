@@ -33,8 +33,10 @@ pub enum Call {
     RenameToVacant,
     Remove,
     Link,
-    /// Any other that may lock a directory to change a name. Like those above, it starts again once on `ESTALE`.
-    OpenOrMake,
+    /// `mkdir`, `mknod` or `symlink`.
+    Make,
+    /// It may lock a directory to make a file.
+    Open,
     /// A call that walks a path, locks no directory on the way, and does not return attributes.
     Walk,
     /// A call that works on an open directory and looks nothing up.
@@ -47,8 +49,13 @@ impl Call {
         matches!(self, Self::Rename | Self::RenameToVacant | Self::Remove)
     }
 
+    /// Such a call starts again once on `ESTALE`, like any other, unless that comes from looking up its new name.
+    pub fn makes_a_name(self) -> bool {
+        matches!(self, Self::Link | Self::Make)
+    }
+
     pub fn may_lock_a_directory(self) -> bool {
-        self.takes_a_name_away() || matches!(self, Self::Link | Self::OpenOrMake)
+        self.takes_a_name_away() || self.makes_a_name() || self == Self::Open
     }
 
     pub fn of(invocation: Option<Invocation>) -> Self {
@@ -60,11 +67,8 @@ impl Call {
             libc::SYS_renameat => Self::Rename,
             libc::SYS_unlinkat => Self::Remove,
             libc::SYS_linkat => Self::Link,
-            libc::SYS_openat
-            | libc::SYS_openat2
-            | libc::SYS_mkdirat
-            | libc::SYS_mknodat
-            | libc::SYS_symlinkat => Self::OpenOrMake,
+            libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat => Self::Make,
+            libc::SYS_openat | libc::SYS_openat2 => Self::Open,
             libc::SYS_fchmodat
             | libc::SYS_fchownat
             | libc::SYS_faccessat
@@ -80,9 +84,8 @@ impl Call {
                 libc::SYS_rename => Self::Rename,
                 libc::SYS_unlink | libc::SYS_rmdir => Self::Remove,
                 libc::SYS_link => Self::Link,
-                libc::SYS_open | libc::SYS_creat | libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink => {
-                    Self::OpenOrMake
-                }
+                libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink => Self::Make,
+                libc::SYS_open | libc::SYS_creat => Self::Open,
                 libc::SYS_chmod
                 | libc::SYS_chown
                 | libc::SYS_lchown
