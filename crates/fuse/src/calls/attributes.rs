@@ -104,7 +104,7 @@ impl Calls {
     async fn get_past_writers(&self, node: &Node, request: &Request) -> Result<(), Errno> {
         let is_check = matches!(
             Call::of(self.callers.invocation(request.header.thread).await),
-            Call::Open | Call::Make | Call::Link | Call::Walk
+            Call::Open | Call::Make | Call::Link | Call::Change | Call::Walk
         );
         if !is_check || !self.retries.can_start_again(request) {
             return Ok(());

@@ -37,6 +37,8 @@ pub enum Call {
     Make,
     /// It may lock a directory to make a file.
     Open,
+    /// It sets times or extended attributes by path, and checks permissions with its file locked.
+    Change,
     /// A call that walks a path, locks no directory on the way, and does not return attributes.
     Walk,
     /// A call that works on an open directory and looks nothing up.
@@ -55,11 +57,13 @@ impl Call {
     }
 
     pub fn may_lock_a_directory(self) -> bool {
-        self.takes_a_name_away() || self.makes_a_name() || self == Self::Open
+        self.takes_a_name_away() || self.makes_a_name() || matches!(self, Self::Open | Self::Change)
     }
 
     pub fn of(invocation: Option<Invocation>) -> Self {
-        let Some(Invocation { number, arguments: [.., flags] }) = invocation else { return Self::Unknown };
+        let Some(Invocation { number, arguments: [_, path, .., flags] }) = invocation else {
+            return Self::Unknown;
+        };
         match number {
             libc::SYS_renameat2 if flags & u64::from(libc::RENAME_NOREPLACE) != 0 => Self::RenameToVacant,
             libc::SYS_renameat2 => Self::Rename,
@@ -76,9 +80,16 @@ impl Call {
             | libc::SYS_readlinkat
             | libc::SYS_truncate
             | libc::SYS_chdir => Self::Walk,
-            libc::SYS_getdents64 | libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr => {
-                Self::UseDescriptor
+            libc::SYS_utimensat if path != 0 => Self::Change,
+            libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_removexattr | libc::SYS_lremovexattr => {
+                Self::Change
             }
+            libc::SYS_getdents64
+            | libc::SYS_fchmod
+            | libc::SYS_fchown
+            | libc::SYS_utimensat
+            | libc::SYS_fsetxattr
+            | libc::SYS_fremovexattr => Self::UseDescriptor,
             #[cfg(target_arch = "x86_64")]
             _ => match number {
                 libc::SYS_rename => Self::Rename,
