@@ -63,6 +63,7 @@ promises! {
     FreshLinkCount: "a link count agrees with the names that were made and removed",
     FreshWhenHot: "a hot directory's mtime, and names made in it, are fresh too",
     SameInode: "inode numbers and symbolic links are the same on all nodes",
+    OpenDirectory: "an open directory follows another node's move or removal",
     FilePermission: "a file's new mode, owner or ACL decides the next open",
     DefaultAcl: "a new file inherits the default ACL that was just set",
     SetIdCleared: "writing, truncating or allocating clears set-ID bits",

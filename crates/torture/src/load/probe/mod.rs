@@ -5,6 +5,7 @@
 
 mod holes;
 mod identity;
+mod moved;
 mod permissions;
 mod ranges;
 mod xattrs;
@@ -30,8 +31,9 @@ const TURNS: usize = 6;
 const REFUSALS: [Errno; 5] = [Errno::NOENT, Errno::EXIST, Errno::ACCESS, Errno::NODATA, Errno::NXIO];
 
 type Script = fn(&mut Probe) -> Played;
-const SCRIPTS: [(Promise, Script); 7] = [
+const SCRIPTS: [(Promise, Script); 8] = [
     (Promise::SameInode, identity::play),
+    (Promise::OpenDirectory, moved::play),
     (Promise::FilePermission, permissions::access),
     (Promise::DefaultAcl, permissions::inherit),
     (Promise::SetIdCleared, permissions::set_id),
