@@ -56,7 +56,7 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a machine that kept remounting with a bad link had a healthy one evicted in its place.** Equal sides were told apart by slot alone. Found by a one-way cut on 16 machines; earlier tests asked only that one side survive. Test: `of_two_that_are_cut_off_from_each_other_the_one_that_keeps_coming_back_goes`.
 - **Hot directories: a dead node's create took effect after that node had been recovered.** Its request lay in the socket of a paused holder, which woke, answered a lookup with "absent", and then served the request by its old view. A holder now needs a view younger than the notice that every recovery gives; see `late-requests.md`. Found by the simulation, once in 33,000 seeds; the tests of holders killed the asker or the holder, and paused neither through the other's recovery. Test: `a_holder_that_slept_through_the_askers_recovery_does_not_make_its_change`.
 - **Space: `ENOSPC` though a large file's name had gone.** The holder had removed the name and its answer was slow. The asker lists such a file but left it to the call, so a call-in swept past it. A call-in now waits for it. Found by the simulation, seed 21495 of d448259; it needs a full volume, a hot directory and a slow answer at once. Test: `the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_not_heard`.
-- **FUSE: a `RENAME_EXCHANGE` that raced another node's rename returned 0 and did nothing.** With an old entry for the target, the kernel looks that name up twice; the first answer made us forget the source, and the second was the source's own inode. Found by torture on 64 nodes, once in 2.75 million calls; earlier races had no exchange. Sixteen such races side by side on busy cores gave 25 wrong in 622 before the fix and none in 382 after. `an_exchange_that_races_a_rename_never_succeeds_without_happening` has that shape, but passes without the fix too: a test that aims at the gap between the two lookups is still wanted.
+- **FUSE: a `RENAME_EXCHANGE` that raced another node's rename returned 0 and did nothing.** With an old entry for the target, the kernel looks that name up twice; the first answer made us forget the source, and the second was the source's own inode. Found by torture on 64 nodes, once in 2.75 million calls; earlier races had no exchange. Sixteen such races side by side on busy cores gave 25 wrong in 622 before the fix and none in 382 after. Test: `an_exchange_that_is_overtaken_at_any_of_its_lookups_loses`.
 - **`allmend up`: an ordinary user could not write to the new volume,** whose top directory was root's, and a user's mount does not admit root to change that. Found by following the README as a new user; every test ran as root. Test: `an_ordinary_user_can_write_to_the_volume_that_up_made`.
 - **`mount.allmend`: a node that was mounted by hand was ended at shutdown before the jobs that used it,** since systemd counted it to the login or service that ran `mount`. It now gets a scope, ordered between the mount and the network. Found by the first runs under a live systemd; the earlier test only played its part. Test: `scripts/test-under-systemd`.
 - **`mount.allmend`: `suid` and `dev` in `/etc/fstab` did nothing,** because `mount` drops them before it calls a helper. They are now `allow-suid` and `allow-dev`. Found while adding remounts; no test had given them through `mount`. Test: `a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running`.
@@ -67,7 +67,7 @@ What it was, what found it, and why earlier tests had not.
 - **fsck's report did not say that it had taken the reservation again,** so a volume that no node would mount was simply "clean". Found by holding a mount's refusals against fsck, with one bit flipped at a time in the coordinating sectors; the fuzzer had accepted any refusal. Input: `fuzz/regressions/mount/the-view-names-another-sentinel`.
 - **FUSE: `stat` missed another node's growth while a `truncate` or `fallocate` on its own node was growing the file.** The kernel then shows no more than its own size. Found by the fault test, once in 47 million calls; the test of a waiting truncate only shrank the file. Test: `stat_shows_growth_elsewhere_while_a_call_on_the_same_node_is_growing_the_file`.
 - **FUSE: a node that kept writing a file never obeyed a `chmod` made elsewhere.** Found by reading the kernel's source; the tests changed the modes of directories and of idle files. Test: `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
-- **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. No test.
+- **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. Test, of reading that line only: `a_worker_of_io_uring_is_not_taken_to_be_in_the_call_that_started_it`.
 - **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. No test.
 - **A hot directory was judged by its old mode.** A holder's answer reached the kernel while this node lacked the lock on the permissions, so no recall came before the next change. Found by the fault test and, on a busy machine, in 11 of 24 runs of `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`; the simulator's kernel never discards a reply for another.
 - **FUSE: a directory that was entered through a stand-in went out of step with its own inode.** Only a rename told that one of a change, and the stand-in's listing was cached with no recall to end it. Found by reading; stand-ins had been made for one rename. Test: `a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_coherent`.
@@ -78,15 +78,15 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `stat` showed an old size while its own node's append, which another node had read, had yet to return;** and a `read` could trust a size that the kernel had not taken yet. Found by the fault test, once in 47 million calls. Test of the second: `growth_counts_only_once_the_thread_that_caused_it_has_run`.
 - **FUSE: `ESTALE` reached programs whose path led through a directory that another node had moved.** Found by the fault test; our tests moved directories on an idle node. Test: `a_path_leads_through_a_moved_directory_whose_old_parent_is_locked`.
 - **FUSE: a name showed a file that had never been there,** after a rename whose source another node had replaced. Found by the fault test, which needed a third thread waiting for the directory. Test: `a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_been_first`.
-- **FUSE: `link` gave `ENOENT` for a file with three names, a caller got `ESTALE` twice, and a raced exchange of directories left a false entry.** Each was found once or twice by the fault test, and mended by reading ([kernel-races](kernel-races.md)). No tests.
-- **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. No test.
+- **FUSE: `link` gave `ENOENT` for a file with three names, a caller got `ESTALE` twice, and a raced exchange of directories left a false entry.** Each was found once or twice by the fault test, and mended by reading ([kernel-races](kernel-races.md)). Tests of the last two: `a_call_that_has_started_again_is_not_sent_back_for_anothers_guess`, `a_path_leads_through_directories_whose_exchange_undid_another_nodes`. For the first, see `link`'s third time, below.
+- **FUSE: before Linux 6.6, the bytes of a write that was refused could be read from the page cache.** Found by the fault test on a full volume. Test: `the_bytes_of_a_refused_write_are_not_left_in_an_old_kernels_pages`.
 - **Cluster: a paused node was fenced only after 38 s.** Its guardian's connection to the disk broke three times a second, and each break stopped its count of silence for a second. Found by the fault test; the tests of outages had long ones, far apart. Test: `a_paused_node_is_recovered_though_the_others_connections_to_the_disk_keep_breaking`.
 - **Names: an `unlink` that lost a race gave `ESTALE`, not `ENOENT`.** It had let go of its locks to settle the file's doubt, and the winner freed the file meanwhile. Found by the simulation, 3 seeds in 200,000; it takes a dead asker and two more callers. Test: `an_unlink_finds_the_name_gone_if_the_file_was_freed_while_it_went_to_settle_a_doubt`.
 - **Cluster: a one-way split of 32 from 32 cost the winning side a node.** A survey took any new acknowledgement for an answer. A side that has gone deaf can still be heard, and its probes acknowledged messages from before the cut, so links across the cut counted as whole and the sides were blurred. Now only the survey's own probe counts. Our first guess, a late answer within the winning side, was wrong: with that cure alone the test below lost a winner, or let the smaller side win, in 3 seeds of 30. It stays, as slack. Found by the hour of faults, in 2 of 55 partitions; in the tests' farms every link was silent or asked for its acknowledgements. Tests: `acknowledgements_of_what_was_sent_before_a_one_way_cut_cost_the_winning_side_nobody`, `one_missing_answer_within_the_side_that_wins_a_split_costs_it_nobody`.
-- **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. No test.
+- **FUSE: `link` gave `ENOENT` again,** so the made-up count of links was not the only cause. The kernel had probably discarded the true count, and counted an old one down to 0. A new count is now news, as a new mode is. Found by the fault test, once in 49 runs. That mend was not enough either, and has been replaced: see below.
 - **The simulation's model refused a punch that a crash had cut short after it had stamped the file.** The model was wrong, and now allows that stamp for a lost punch alone. Found by one seed in 400,000.
 - **Names: moves of directories waited up to 43 s on a saturated machine.** Each let go of the one lock for moves when its other locks took over 100 ms, and queued again behind all the others. Letting go only while some member was silent still left 21 to 30 s, so [that lock is gone](moving-directories.md). Found by the fault test with 48 nodes on 8 cores; the cause is inferred from the logs. Test: `a_slow_move_holds_up_none_in_another_part_of_the_tree`.
-- **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. No test.
+- **FUSE: `ESTALE` after a call had waited for seconds.** A thread counted as retrying for 2 s, even while its request waited. Found by the same runs; the cause is inferred. Test: `a_call_that_has_started_again_may_wait_for_the_node_for_as_long_as_it_must`.
 - **Names: a node gave the permissions of a directory that had been freed.** It remembered them under their own lock, which a change of mode took and the sweep did not. Found by the simulation, one seed in 400,000: the node must not ask the holder again between the removal and the sweep. Test: `a_directorys_permissions_are_not_remembered_once_it_is_freed`.
 - **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.
 - **Cluster: for 6 s after many nodes had mounted, one of them read the lobby hundreds of times a second.** It took the keys of those who were joining for strays, and watched the places that they had already left. A key is now watched only if it is unaccounted for in two rounds. Found by `an_idle_node_does_no_more_in_a_large_cluster_than_in_a_small_one` with `ALLMEND_SEEDS=100` (seeds 23, 25 and 59); its one usual seed has no round during the mounts.

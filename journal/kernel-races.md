@@ -73,3 +73,15 @@ Writing out a call's stages as one type, in place of five separate signs, showed
   What differs is that the kernel forgets the first answer only in the harmless case, so the second telling now waits for that `FORGET`.
 - A retry holds the files that it finds, but not directories. One that goes a second time is now `ENOENT`.
 
+
+## What a review of those two found
+
+Each of these was first made to fail on a real mount ([bugs](bugs.md) has the tests).
+
+- A `link` through a stand-in answered with the real inode. The kernel takes the size in such a reply however late it acts on it, which had been safe only because
+  the call locked that inode. It undid a `truncate` 7 times in 4 s. The reply now names a stand-in too.
+- A `FORGET` does not say whose reply was thrown away, so now one thread at a time may try to move a directory's entry.
+- A `GETATTR` shows that the entry has moved only if its thread has looked nothing else up since.
+
+One is left, and is in [semantics](../docs/semantics.md): a retry that *starts* in the moved directory asks about it first, just as a walk does that has moved it.
+We found nothing in the requests that tells the two apart.

@@ -134,3 +134,25 @@ fn a_link_never_takes_back_a_files_growth() {
     drop(file);
     farm.finish();
 }
+
+#[test]
+fn a_files_other_names_obey_sticky_directories_and_leave_no_inodes_behind() {
+    let farm = Farm::new(2);
+    farm.shell(
+        "as() { local id=$1; shift; setpriv --reuid $id --regid $id --clear-groups \"$@\"; }
+         mkdir -m 1777 1/tmp; as 7000 touch 1/tmp/first; as 7000 ln 1/tmp/first 1/tmp/second
+         if as 7001 rm -f 1/tmp/second; then exit 1; fi
+         chown 7001 0/tmp/first
+         if as 7000 rm -f 1/tmp/second; then exit 1; fi
+         as 7001 ln 1/tmp/second 1/tmp/third; as 7001 rm 1/tmp/second
+         test $(stat -c %h 1/tmp/first) = 2",
+    );
+    let inodes = || farm.node(1).counter("/fuse/inodes");
+    let before = inodes();
+    for _ in 0..100 {
+        fs::hard_link(farm.path(1, "tmp/third"), farm.path(1, "tmp/fourth")).unwrap();
+        fs::remove_file(farm.path(1, "tmp/fourth")).unwrap();
+    }
+    wait_until("the stand-ins to be forgotten", || inodes() <= before + 2);
+    farm.finish();
+}

@@ -178,6 +178,30 @@ fn what_a_refused_preallocation_has_set_aside_shows_at_once() {
 }
 
 #[test]
+fn the_bytes_of_a_refused_write_are_not_left_in_an_old_kernels_pages() {
+    let farm = Farm::with(0, Setup { size: "512M", ..Setup::default() });
+    farm.spawn(0, |mount| _ = mount.arg("--oldest-kernel")).wait_until_mounted();
+    let ballast = File::create(farm.path(0, "ballast")).unwrap();
+    let file = File::options().read(true).write(true).create_new(true).open(farm.path(0, "file")).unwrap();
+    file.set_len(1024 * MIB).unwrap();
+    let usage = rustix::fs::fstatvfs(&file).unwrap();
+    fallocate(&ballast, FallocateFlags::empty(), 0, usage.f_bfree * usage.f_frsize - 32 * MIB).unwrap();
+
+    // Part of a page that is cached already.
+    let read = |offset| {
+        let mut bytes = [1; 4];
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes).unwrap()
+    };
+    let refusal = (0..1024 * MIB).step_by(4096).find_map(|offset| {
+        read(offset);
+        file.write_all_at(b"full", offset).err().map(|error| (error.kind(), read(offset)))
+    });
+    assert_eq!(refusal, Some((std::io::ErrorKind::StorageFull, [0; 4])));
+    drop((file, ballast));
+    farm.finish();
+}
+
+#[test]
 fn direct_cached_and_mapped_access_agree_on_one_node_and_across_two() {
     let farm = Farm::new(2);
     fs::write(farm.path(0, "file"), [0; 8192]).unwrap();

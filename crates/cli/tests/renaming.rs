@@ -10,6 +10,7 @@ use std::sync::Barrier;
 use std::thread;
 
 use common::{Farm, in_parallel, wait_until};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 /// What the loser's kernel knows of `todo/frame` and `taken/frame`: a script, run with `$0` as the
 /// winner's side and `$1` as the loser's.
@@ -27,8 +28,8 @@ const PASTS: [&str; 6] = [
 /// Two for each name, at the most.
 const LOOKUPS_MAX: usize = 4;
 
-#[test]
-fn a_rename_that_is_overtaken_at_any_of_its_lookups_loses() {
+/// For every past and every lookup: holds a rename with `flags` there, and lets a plain one on another node pass it.
+fn overtake_at_each_lookup(flags: RenameFlags) {
     let farm = Farm::new(2);
     let (loser, mut overtaken) = (farm.node(1), 0);
     let holds = || loser.log().matches("failpoint fuse.lookup.begin").count();
@@ -38,22 +39,25 @@ fn a_rename_that_is_overtaken_at_any_of_its_lookups_loses() {
             farm.shell(&format!("mkdir -p 1/{case}/todo 1/{case}/taken"));
             let open = |node, dir| File::open(farm.path(node, format!("{case}/{dir}"))).unwrap();
             let sides = [0, 1].map(|node| (open(node, "todo"), open(node, "taken")));
-            let claim = |node: usize| rustix::fs::renameat(&sides[node].0, "frame", &sides[node].1, "frame");
+            let claim =
+                |node: usize, flags| renameat_with(&sides[node].0, "frame", &sides[node].1, "frame", flags);
             farm.shell(&format!("bash -ec '{past}' 0/{case} 1/{case}"));
 
             let before = holds();
             loser.set_failpoints(&format!("fuse.lookup.begin hold {lookups}"));
             let outcomes = thread::scope(|scope| {
-                let slow = scope.spawn(|| claim(1));
+                let slow = scope.spawn(|| claim(1, flags));
                 wait_until("the rename to be held or done", || holds() > before || slow.is_finished());
                 overtaken += usize::from(holds() > before);
-                let quick = claim(0);
+                let quick = claim(0, RenameFlags::empty());
                 loser.set_failpoints("");
                 [quick, slow.join().unwrap()]
             });
             let has_one_winner =
                 outcomes.contains(&Ok(())) && outcomes.contains(&Err(rustix::io::Errno::NOENT));
-            assert!(has_one_winner, "{outcomes:?} after {lookups} lookups, and `{past}`");
+            // An exchange that was over first has left the other a source.
+            let was_first = flags == RenameFlags::EXCHANGE && holds() == before && outcomes == [Ok(()); 2];
+            assert!(has_one_winner || was_first, "{outcomes:?} after {lookups} lookups, and `{past}`");
         }
     }
     assert!(overtaken >= PASTS.len());
@@ -61,8 +65,17 @@ fn a_rename_that_is_overtaken_at_any_of_its_lookups_loses() {
 }
 
 #[test]
+fn a_rename_that_is_overtaken_at_any_of_its_lookups_loses() {
+    overtake_at_each_lookup(RenameFlags::empty());
+}
+
+#[test]
+fn an_exchange_that_is_overtaken_at_any_of_its_lookups_loses() {
+    overtake_at_each_lookup(RenameFlags::EXCHANGE);
+}
+
+#[test]
 fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
     let farm = Farm::new(2);
     farm.shell("touch 0/source");
     farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
@@ -106,7 +119,6 @@ fn a_claim_by_the_same_rename_has_exactly_one_winner() {
 
 #[test]
 fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
     const NODES: usize = 4;
     let farm = Farm::new(NODES);
     farm.shell("cd 0; mkdir todo taken; touch todo/{0..599}");
@@ -127,7 +139,6 @@ fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
 
 #[test]
 fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
     let farm = Farm::new(2);
     farm.shell("touch 0/taken");
     let turn = Barrier::new(2);
@@ -153,7 +164,6 @@ fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
 
 #[test]
 fn an_exchange_that_races_a_rename_never_succeeds_without_happening() {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
     let farm = Farm::new(2);
     let turn = Barrier::new(2);
     let outcomes = in_parallel(2, |node| {

@@ -4,11 +4,12 @@ mod common;
 
 use std::fs::{self, File};
 use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 
 use common::{Farm, wait_until};
-use rustix::fs::{AtFlags, RawDir, statat};
+use rustix::fs::{Access, AtFlags, CWD, OFlags, RawDir, RenameFlags, access, renameat_with, statat};
 use rustix::io::Errno;
 
 /// Longer than a node remembers a thread that it does not hear from.
@@ -72,7 +73,7 @@ fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
     farm.shell("mkdir 0/dir");
     let holds = |step| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
     let remove = || {
-        let place = rustix::fs::open(farm.path(0, "dir"), rustix::fs::OFlags::PATH, 0.into()).unwrap();
+        let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
         fs::remove_dir(farm.path(0, "dir")).unwrap();
         wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
     };
@@ -114,7 +115,7 @@ fn many_threads_may_walk_through_a_moved_directory_at_once() {
     let farm = Farm::new(2);
     let errors = with_immovable_entry(&farm, |new| {
         // Opening a file ends a thread's record, so each walk is free to try the move again.
-        let walk = |_| rustix::fs::openat(new, "dir/file", rustix::fs::OFlags::RDONLY, 0.into()).err();
+        let walk = |_| rustix::fs::openat(new, "dir/file", OFlags::RDONLY, 0.into()).err();
         common::in_parallel(32, |_| (0..500).filter_map(walk).collect::<Vec<_>>()).concat()
     });
     assert_eq!(errors, []);
@@ -127,7 +128,7 @@ fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
     let farm = Farm::new(2);
     farm.shell("mkdir 0/dir");
     let open = File::open(farm.path(1, "dir")).unwrap();
-    let place = rustix::fs::open(farm.path(0, "dir"), rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
     fs::remove_dir(farm.path(0, "dir")).unwrap();
     wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
     let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
@@ -149,5 +150,99 @@ fn a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_aga
         ]
     });
     assert_eq!(made, [Err(Errno::EXIST); 3]);
+    farm.finish();
+}
+
+#[test]
+fn a_call_that_has_started_again_may_wait_for_the_node_for_as_long_as_it_must() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    let found = with_immovable_entry(&farm, |new| {
+        node.set_failpoints("fuse.remove.begin hold\nfuse.lookup.begin hold 1");
+        thread::scope(|scope| {
+            let walk = scope.spawn(|| statat(new, "dir/file", AtFlags::empty()).map(drop));
+            node.wait_for_failpoint("fuse.lookup.begin");
+            thread::sleep(LONG_WAIT);
+            node.set_failpoints("fuse.remove.begin hold");
+            walk.join().unwrap()
+        })
+    });
+    assert_eq!(found, Ok(()));
+    farm.finish();
+}
+
+/// The kernel exchanges the entries that it looked up, so it ends with each directory under the other's name.
+#[test]
+fn a_path_leads_through_directories_whose_exchange_undid_another_nodes() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    let exchange = |node| {
+        let [one, other] = ["p/dir", "q/dir"].map(|path| farm.path(node, path));
+        renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE).unwrap();
+    };
+    farm.shell("mkdir -p 0/p/dir 0/q/dir; touch 0/p/dir/file");
+    let pins = ["p/dir", "q/dir"].map(|path| File::open(farm.path(1, path)).unwrap());
+    node.set_failpoints("fuse.rename.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(|| exchange(1));
+        node.wait_for_failpoint("fuse.rename.begin");
+        exchange(0);
+        // Until the node has forgotten what it said of the names, it corrects them in another way.
+        thread::sleep(LONG_WAIT / 2);
+        node.set_failpoints("fuse.make.begin hold");
+    });
+    let found = thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(farm.path(1, "q/other")).unwrap());
+        node.wait_for_failpoint("fuse.make.begin");
+        let found = statat(CWD, farm.path(1, "p/dir/file"), AtFlags::empty()).map(drop);
+        node.set_failpoints("");
+        found
+    });
+    assert_eq!(found, Ok(()));
+    drop(pins);
+    farm.finish();
+}
+
+/// A lookup that cannot get a file's attributes soon guesses them, which spoils a permission check under way.
+#[test]
+fn a_call_that_has_started_again_is_not_sent_back_for_anothers_guess() {
+    let farm = Farm::new(2);
+    let (holder, node) = (farm.node(0), farm.node(1));
+    farm.shell("touch 0/file");
+    let place = rustix::fs::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+    let checked = thread::scope(|scope| {
+        let begin_chmod = |mode: u32| {
+            let holds = || holder.log().matches("failpoint fs.commit.before").count();
+            let (before, path) = (holds(), farm.path(0, "file"));
+            holder.set_failpoints("fs.commit.before hold");
+            scope.spawn(move || rustix::fs::chmod(path, mode.into()).unwrap());
+            wait_until("the chmod to have the lock", || holds() > before);
+        };
+        let look_up = || {
+            let lookup =
+                scope.spawn(|| rustix::fs::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap());
+            // Nothing shows that it is waiting and will not guess.
+            thread::sleep(LONG_WAIT / 4);
+            lookup
+        };
+        begin_chmod(0o640);
+        node.set_failpoints("fuse.getattr.begin sleep:0");
+        let check = scope.spawn(|| access(format!("/proc/self/fd/{}", place.as_raw_fd()), Access::READ_OK));
+        node.wait_for_failpoint("fuse.getattr.begin");
+        look_up().join().unwrap();
+
+        let holds = || node.log().matches("failpoint fuse.getattr.begin").count();
+        let before = holds();
+        node.set_failpoints("fuse.getattr.begin hold");
+        holder.set_failpoints("");
+        wait_until("the second attempt", || holds() > before);
+        begin_chmod(0o604);
+        node.set_failpoints("");
+        look_up();
+        holder.set_failpoints("");
+        check.join().unwrap()
+    });
+    assert_eq!(checked, Ok(()));
+    drop(place);
     farm.finish();
 }

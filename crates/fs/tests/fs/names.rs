@@ -173,6 +173,54 @@ fn directories_that_all_nodes_move_into_each_other_stay_in_one_tree() {
     }
 }
 
+/// The check of the volume at the end finds any loop, and any directory that has lost its name or its parent.
+#[test]
+fn directories_stay_in_one_tree_though_nodes_die_while_moving_and_exchanging_them() {
+    fn any<T: Copy>(of: &[T]) -> T {
+        of[random() as usize % of.len()]
+    }
+    for seed in 0..8 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let mut nodes = vec![rig.mount().await, rig.mount().await, rig.mount().await];
+            let dirs = nodes[0].run(async |fs| {
+                let mut dirs = vec![fs.root()];
+                for index in 0..8 {
+                    dirs.push(mkdir(fs, dirs[index / 2], ["a", "b"][index % 2]).await);
+                }
+                fs.fsync_directory(fs.root()).await.unwrap();
+                dirs
+            });
+            let dirs = dirs.await;
+            let shuffle = |node: &Node| {
+                let dirs = dirs.clone();
+                node.run(async move |fs| {
+                    for _ in 0..1000 {
+                        let [from, to] = [(); 2].map(|()| any(&[b"a", b"b"]));
+                        let rule = any(&[Rename::NoReplace, Rename::Exchange]);
+                        match fs.rename(any(&dirs), from, any(&dirs), to, rule).await {
+                            Ok(_) | Err(Error::Invalid | Error::NotFound | Error::Exists) => {}
+                            Err(error) => panic!("{error}"),
+                        }
+                    }
+                })
+            };
+            sim::on_failpoint(|_, step| {
+                let delay = || Fault::Delay(Duration::from_millis(random() % 10));
+                (step == "fs.rename.before_commit").then(delay)
+            });
+            let mut shufflers: Vec<_> = nodes.iter().map(|node| [shuffle(node), shuffle(node)]).collect();
+            for _ in 0..2 {
+                sleep(Duration::from_millis(random() % 500)).await;
+                rig.kill(&nodes.remove(0));
+                drop(shufflers.remove(0));
+            }
+            timeout(Duration::from_secs(120), join_all(shufflers.into_iter().flatten()))
+                .await
+                .expect("no move hangs");
+        });
+    }
+}
+
 #[test]
 fn every_kind_of_rename_keeps_the_counts_right() {
     on_volume(256 * MIB, async |rig| {

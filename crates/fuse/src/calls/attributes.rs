@@ -22,6 +22,7 @@ const RESIZE_POLL: Duration = Duration::from_millis(1);
 
 impl Calls {
     pub(super) async fn getattr(&self, node: &Node, request: &mut Request) -> Answer {
+        failpoint("fuse.getattr.begin").await;
         match self.retries.is_retrying(request) {
             true => Box::pin(node.insisting(self.describe(node, request))).await,
             false => self.describe(node, request).await,

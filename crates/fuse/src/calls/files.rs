@@ -31,6 +31,10 @@ fn has(flags: u32, flag: libc::c_int) -> bool {
 impl Calls {
     pub(super) async fn open(&self, node: &Node, request: &mut Request) -> Answer {
         let OpenIn { flags, open_flags } = request.take()?;
+        if node.is_stand_in {
+            // No recall would reach its pages. A walk can find one unasked, for an instant, at a new link's name.
+            return Err(START_AGAIN);
+        }
         // The kernel would refuse this too, but only after we had emptied the program.
         if has(flags, libc::O_TRUNC) && !has(flags, libc::O_ACCMODE) && self.is_running(node) {
             return Err(Errno::TXTBSY);

@@ -126,6 +126,26 @@ enum Sight {
     Hidden,
 }
 
+impl Sight {
+    /// From the line in `/proc/PID/syscall`.
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split_ascii_whitespace();
+        let number = match words.next()? {
+            "running" => return Some(Self::Running),
+            number => number.parse().ok()?,
+        };
+        let mut arguments = [0; 5];
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+        }
+        // A worker of `io_uring` has no program counter, and shows the call during which it was started.
+        words
+            .next_back()
+            .filter(|counter| *counter != "0x0")
+            .map(|_| Self::Asleep(Invocation { number, arguments }))
+    }
+}
+
 /// Looks at the threads that send requests.
 pub struct Callers {
     /// Whether `/proc` numbers threads as the kernel's requests do.
@@ -207,20 +227,7 @@ impl Callers {
         let read = || {
             let mut line = [0; 256];
             let len = File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;
-            let mut words = str::from_utf8(&line[..len]).ok()?.split_ascii_whitespace();
-            let number = match words.next()? {
-                "running" => return Some(Sight::Running),
-                number => number.parse().ok()?,
-            };
-            let mut arguments = [0; 5];
-            for argument in &mut arguments {
-                *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
-            }
-            // A worker of `io_uring` has no program counter, and shows the call during which it was started.
-            words
-                .next_back()
-                .filter(|counter| *counter != "0x0")
-                .map(|_| Sight::Asleep(Invocation { number, arguments }))
+            Sight::parse(str::from_utf8(&line[..len]).ok()?)
         };
         self.are_visible.then(read).flatten().unwrap_or(Sight::Hidden)
     }
@@ -266,5 +273,17 @@ pub async fn has_run(thread: u32, deadline: Instant) {
     };
     if now() < deadline {
         _ = timeout(deadline.saturating_duration_since(now()), watch).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_of_io_uring_is_not_taken_to_be_in_the_call_that_started_it() {
+        let call = format!("{} 0x3 0x7f00 0x0 0x0 0x0 0x0", libc::SYS_openat);
+        assert!(matches!(Sight::parse(&format!("{call} 0x7ffc10 0x7f0a20\n")), Some(Sight::Asleep(_))));
+        assert!(Sight::parse(&format!("{call} 0x0 0x0\n")).is_none());
     }
 }
