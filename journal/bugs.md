@@ -102,3 +102,4 @@ What it was, what found it, and why earlier tests had not.
 - **fsck: the superblock's copy was not found on a disk that had been enlarged but not grown.** `--old-size` says where it is, and a copy from before a growth is refused. Found by reading. Test: `the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_grown`.
 - **FUSE: listing an open directory that another node had removed, or its `fstat`, gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here`.
 - **FUSE: `mkdir` gave `ESTALE` for a name that a moved directory had taken, and in a directory that had been removed.** We took the kernel to retry every call once, but `mkdir`, `mknod`, `symlink` and `link` give up if the lookup of their new name fails. Found by adding a `mkdir` to the last test. Test: `a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_again`.
+- **FUSE: a former owner could still `chmod`, from a user namespace of his own,** where he has every capability. One now counts only if the file's owner is in that namespace. Found by review; the test had tried capabilities only in the first namespace. Test: the same, `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.

@@ -165,5 +165,12 @@ fn a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_ne
     }
     let caps = "--inh-caps +fowner --ambient-caps +fowner";
     farm.shell(&format!("setpriv --reuid 7000 {caps} chmod 600 1/0"));
+
+    // In a user namespace of his own he has every capability, but only over his own files.
+    farm.shell(
+        "touch 0/given; chown 7000:7000 0/given; exec 3< 1/given; chown 7001 0/given
+         as_root() { setpriv --reuid 7000 --regid 7000 --clear-groups unshare -Ur \"$@\"; }
+         if as_root true && as_root perl -e 'exit !chmod 0777, *STDIN' <&3; then exit 1; fi",
+    );
     farm.finish();
 }

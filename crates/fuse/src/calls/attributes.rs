@@ -127,10 +127,11 @@ impl Calls {
     /// The kernel has let the caller do what only an owner may, but by the owner that it last heard of.
     pub(super) async fn require_owners_rights(&self, node: &Node, request: &Request) -> Result<(), Errno> {
         let InHeader { uid, thread, .. } = request.header;
-        let has_rights = uid == 0
-            || self.fs.getattr(node.file).await.map_err(errno)?.uid == uid
-            || self.callers.may_act_for_owners(thread);
-        if has_rights { Ok(()) } else { Err(Errno::PERM) }
+        if uid == 0 {
+            return Ok(());
+        }
+        let owner = self.fs.getattr(node.file).await.map_err(errno)?.uid;
+        if owner == uid || self.callers.may_act_for(thread, owner) { Ok(()) } else { Err(Errno::PERM) }
     }
 
     pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {

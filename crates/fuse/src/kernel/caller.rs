@@ -212,15 +212,17 @@ impl Callers {
         }
     }
 
-    /// Whether `thread` has a capability that overrides a file's owner. If that cannot be told, it may have.
-    pub fn may_act_for_owners(&self, thread: u32) -> bool {
+    /// Whether `thread` has a capability that overrides `owner`. If that cannot be told, it may have.
+    pub fn may_act_for(&self, thread: u32, owner: u32) -> bool {
         let read = || {
             let status = std::fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
             let bits = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
-            u64::from_str_radix(bits.trim(), 16).ok().map(CapabilitySet::from_bits_retain)
+            let effective = CapabilitySet::from_bits_retain(u64::from_str_radix(bits.trim(), 16).ok()?);
+            Some(
+                effective.intersects(CapabilitySet::FOWNER | CapabilitySet::CHOWN) && has_user(thread, owner),
+            )
         };
-        let effective = self.are_visible.then(read).flatten();
-        effective.is_none_or(|effective| effective.intersects(CapabilitySet::FOWNER | CapabilitySet::CHOWN))
+        self.are_visible.then(read).flatten().unwrap_or(true)
     }
 
     fn look(&self, thread: u32) -> Sight {
@@ -231,6 +233,18 @@ impl Callers {
         };
         self.are_visible.then(read).flatten().unwrap_or(Sight::Hidden)
     }
+}
+
+/// Whether `uid` is in the user namespace of `thread`. Anybody can make one, and have every capability within it.
+fn has_user(thread: u32, uid: u32) -> bool {
+    let read = |whose: &str| std::fs::read_to_string(format!("/proc/{whose}/uid_map")).unwrap_or_default();
+    let covers = |line: &str| {
+        let numbers: Vec<u64> = line.split_ascii_whitespace().filter_map(|word| word.parse().ok()).collect();
+        matches!(numbers[..], [_, first, count] if (first..first + count).contains(&uid.into()))
+    };
+    // The map of our own namespace leads to its parent's ids, and any other to ours.
+    let map = read(&thread.to_string());
+    map == read("self") || map.lines().any(covers)
 }
 
 /// What the scheduler knows of a thread.
