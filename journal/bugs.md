@@ -103,3 +103,5 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: listing an open directory that another node had removed, or its `fstat`, gave `ESTALE`.** Found by review; the tests kept only removed files open. Test: `an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here`.
 - **FUSE: `mkdir` gave `ESTALE` for a name that a moved directory had taken, and in a directory that had been removed.** We took the kernel to retry every call once, but `mkdir`, `mknod`, `symlink` and `link` give up if the lookup of their new name fails. Found by adding a `mkdir` to the last test. Test: `a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_again`.
 - **FUSE: a former owner could still `chmod`, from a user namespace of his own,** where he has every capability. One now counts only if the file's owner is in that namespace. Found by review; the test had tried capabilities only in the first namespace. Test: the same, `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.
+- **FUSE: a retry that had found a name absent was taken to be over, and was sent back again:** if the name came back at once, or if its directory was removed before the change. Found by `scripts/scramble`, once in 400,000 calls, and by reading for its cause; the fault test's names have roles that keep them from such races. Test of the second: `nothing_is_made_in_a_directory_that_is_removed_under_both_attempts`.
+- **FUSE: `setxattr` or `utimes` of a directory could wait a second at its own gate,** since they check permissions with the directory locked and were not known to. They are now sent back like other such callers. Found by `scripts/scramble`, whose slow calls were half of these two kinds. It costs only time, so there is no test.

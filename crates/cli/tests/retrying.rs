@@ -5,6 +5,7 @@ mod common;
 use std::fs::{self, File};
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
@@ -66,33 +67,44 @@ fn a_call_that_has_started_again_may_wait_in_the_kernel_for_as_long_as_it_must()
     farm.finish();
 }
 
-#[test]
-fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
+/// Holds each attempt of `call` at `step`, and removes `dir` under it.
+fn remove_under_both_attempts(step: &str, call: fn(PathBuf) -> std::io::Result<()>) {
     let farm = Farm::new(2);
     let node = farm.node(1);
     farm.shell("mkdir 0/dir");
-    let holds = |step| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
+    let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
     let remove = || {
         let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
         fs::remove_dir(farm.path(0, "dir")).unwrap();
         wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
     };
-    let opened = thread::scope(|scope| {
-        node.set_failpoints("fuse.opendir.begin hold");
-        let open = scope.spawn(|| File::open(farm.path(1, "dir")).map(drop).map_err(|error| error.kind()));
-        wait_until("the first attempt", || holds("opendir") == 1);
+    let hold = format!("fuse.{step}.begin hold");
+    let outcome = thread::scope(|scope| {
+        node.set_failpoints(&hold);
+        let caller = scope.spawn(|| call(farm.path(1, "dir")).map_err(|error| error.kind()));
+        wait_until("the first attempt", || holds(step) == 1);
         remove();
         farm.shell("mkdir 0/dir");
         node.set_failpoints("fuse.lookup.begin hold");
         wait_until("the second attempt to begin", || holds("lookup") == 1);
-        node.set_failpoints("fuse.opendir.begin hold");
-        wait_until("the second attempt", || holds("opendir") == 2);
+        node.set_failpoints(&hold);
+        wait_until("the second attempt", || holds(step) == 2);
         remove();
         node.set_failpoints("");
-        open.join().unwrap()
+        caller.join().unwrap()
     });
-    assert_eq!(opened, Err(std::io::ErrorKind::NotFound));
+    assert_eq!(outcome, Err(std::io::ErrorKind::NotFound));
     farm.finish();
+}
+
+#[test]
+fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
+    remove_under_both_attempts("opendir", |dir| File::open(dir).map(drop));
+}
+
+#[test]
+fn nothing_is_made_in_a_directory_that_is_removed_under_both_attempts() {
+    remove_under_both_attempts("make", |dir| fs::create_dir(dir.join("inner")));
 }
 
 #[test]

@@ -147,7 +147,7 @@ impl Calls {
     }
 
     async fn dispatch(&self, request: &mut Request) -> Answer {
-        let opcode = Opcode::from_number(request.header.opcode).ok_or(Errno::NOSYS)?;
+        let opcode = request.opcode().ok_or(Errno::NOSYS)?;
         count(&self.counts[opcode as usize]);
         match opcode {
             Opcode::Forget | Opcode::BatchForget => {

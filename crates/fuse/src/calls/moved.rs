@@ -98,12 +98,7 @@ impl Calls {
             Some([old, new]) if old != new && found.kind == FileKind::Regular => {
                 Ok(if new == *name { Tell::Absent } else { Tell::stand_in_if(is_moved) })
             }
-            _ if is_moved
-                && self.retries.can_start_again(request)
-                && !self.retries.has_just_missed(request, name) =>
-            {
-                Err(START_AGAIN)
-            }
+            _ if is_moved && self.retries.can_start_again(request) => Err(START_AGAIN),
             _ => Ok(Tell::stand_in_if(is_moved)),
         }
     }

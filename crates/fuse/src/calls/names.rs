@@ -54,7 +54,7 @@ impl Calls {
                 found =
                     Box::pin(self.find_and_hold(parent, &name, found, request)).await?.ok_or(Errno::NOENT)?;
             }
-            self.retries.found(request, found.file);
+            self.retries.found(request, &name, found.file);
             if judged.replace(found.file) == Some(found.file) {
                 break found;
             }

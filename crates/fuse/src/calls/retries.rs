@@ -117,7 +117,8 @@ impl Retries {
             |retry: &mut Retry| matches!(retry.stage, Stage::Walking { gone: last } if last == gone);
         // Directories are not held, since that would take busy ones from their holders. But one that has
         // gone was empty, and was removed during this call or is where it began.
-        if self.update(request, is_again) == Some(true) || is_directory && !self.can_start_again(request) {
+        let is_spent = !self.can_start_again(request) || self.is_retrying(request) && changes_a_name(request);
+        if self.update(request, is_again) == Some(true) || is_directory && is_spent {
             return Errno::NOENT;
         }
         self.begin(request, Stage::Walking { gone });
@@ -141,15 +142,6 @@ impl Retries {
             Stage::Missed(..) => retry.stage = Stage::Arrived,
             Stage::AtRisk(_) | Stage::Arrived => {}
         });
-    }
-
-    /// Whether the request, a lookup of `name`, may belong to a retry that has just missed the same name.
-    pub fn has_just_missed(&self, request: &Request, name: &Bytes) -> bool {
-        let is_same = |retry: &mut Retry| match &retry.stage {
-            Stage::Missed(parent, missed) => *parent == request.inode() && missed == name,
-            _ => false,
-        };
-        self.update(request, is_same) == Some(true)
     }
 
     /// The request is for the file at the end of its path.
@@ -207,9 +199,13 @@ impl Retries {
         }
     }
 
-    /// The request has found `file`. If that is not the directory at risk, its first attempt at that is over.
-    pub fn found(&self, request: &Request, file: FileId) {
+    /// The request has found `name` to stand for `file`.
+    pub fn found(&self, request: &Request, name: &Bytes, file: FileId) {
         self.update(request, |retry| match &mut retry.stage {
+            // The name has come back between its two lookups, so the walk goes on after all.
+            Stage::Missed(parent, missed) if (*parent, &*missed) == (request.inode(), name) => {
+                retry.stage = Stage::Walking { gone: None }
+            }
             Stage::AtRisk(risk) if risk.directory.file != file => risk.repeat = Repeat::Past,
             _ => {}
         });
@@ -227,15 +223,12 @@ impl Retries {
 
     /// If the request is the last of its system call, the thread's next has a retry of its own.
     pub fn answered(&self, request: &Request, is_sent_back: bool) {
-        use Opcode::*;
-        let opcode = Opcode::from_number(request.header.opcode);
-        match opcode {
-            Some(Open | Create | Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
-                if !is_sent_back =>
-            {
-                self.end(request)
-            }
-            _ => _ = self.update(request, |retry| retry.has_request = false),
+        let is_last =
+            changes_a_name(request) || matches!(request.opcode(), Some(Opcode::Open | Opcode::Link));
+        if is_last && !is_sent_back {
+            self.end(request);
+        } else {
+            self.update(request, |retry| retry.has_request = false);
         }
     }
 
@@ -259,6 +252,12 @@ impl Retries {
     fn end(&self, request: &Request) {
         self.0.by_thread.borrow_mut().remove(&request.header.thread);
     }
+}
+
+/// Whether the request ends a walk, and depends on no file but directories.
+fn changes_a_name(request: &Request) -> bool {
+    use Opcode::*;
+    matches!(request.opcode(), Some(Create | Mknod | Mkdir | Symlink | Unlink | Rmdir | Rename | Rename2))
 }
 
 impl Records {

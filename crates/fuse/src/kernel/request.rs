@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
 
-use super::abi::{InHeader, Inode};
+use super::abi::{InHeader, Inode, Opcode};
 
 pub struct Request {
     pub header: InHeader,
@@ -19,6 +19,11 @@ impl Request {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
         Some(Self { header, arrived: now(), arguments: Bytes::copy_from_slice(arguments) })
+    }
+
+    /// `None` for one that this program does not know.
+    pub fn opcode(&self) -> Option<Opcode> {
+        Opcode::from_number(self.header.opcode)
     }
 
     pub fn inode(&self) -> Inode {
