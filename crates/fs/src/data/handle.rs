@@ -100,8 +100,14 @@ impl Fs {
     /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
     pub(super) async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
-        let has_stopped = self.buffered.met_fence.get() || self.cluster.why_stopped().is_some();
-        if has_stopped { Err(Error::Stopped) } else { Ok(()) }
+        self.expect_unfenced()?;
+        self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
+    }
+
+    /// Fails once the fence has cost this node a buffer. Its files then lack writes that have returned, and it
+    /// may be a moment before the cluster's layer hears of the fence and stops the node.
+    pub(crate) fn expect_unfenced(&self) -> Result<()> {
+        if self.buffered.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
     }
 
     /// Opens the file that is `locked`.

@@ -34,12 +34,14 @@ impl Fs {
         let mut locked = self.load(file, guard).await?;
         if locked.has_unwritten() {
             locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
+            self.expect_unfenced()?;
         }
         Ok(locked)
     }
 
     /// [`Fs::shared`], if that needs no waiting.
     pub(crate) fn shared_at_once(&self, file: FileId) -> Option<Shared> {
+        self.expect_unfenced().ok()?;
         let inode = self
             .inodes
             .borrow()
@@ -88,6 +90,7 @@ impl Fs {
 
     /// Finds the inode in the table, in what came with the lock, or on the disk.
     async fn find_inode(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        self.expect_unfenced()?;
         let value = guard.take_value();
         if let Some(inode) = self.inodes.borrow().get(&file) {
             return Ok(Shared::new(inode.clone(), guard));

@@ -83,6 +83,31 @@ fn a_close_on_a_fenced_node_does_not_confirm_a_buffered_write() {
 }
 
 #[test]
+fn a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, survivor) = (rig.mount().await, rig.mount().await);
+        let create = writer.run(async |fs| {
+            let handle = create(fs, fs.root(), "f").await.unwrap();
+            sleep(ms(1000)).await;
+            fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+            handle
+        });
+        let handle = create.await;
+        let file = handle.file();
+        sim::cut(writer.host, rig.disk.host());
+        // The writer's lock is lowered for this one, which starts a write-back that cannot end.
+        let seen = survivor.run(async move |fs| contents(fs, file).await);
+        sleep(ms(50)).await;
+        let read = writer.run(async move |fs| fs.read(&handle, 0, 9000).await.map(|bytes| bytes.len()));
+        assert_eq!(seen.await, b"");
+        sim::mend_all();
+        let read = read.await;
+        assert!(matches!(read, Err(Error::Stopped)), "{read:?}");
+        rig.kill(&writer);
+    });
+}
+
+#[test]
 fn a_sync_does_not_mind_that_a_buffered_file_is_deleted_under_it() {
     on_volume(256 * MIB, async |rig| {
         let (syncer, other) = (rig.mount().await, rig.mount().await);
