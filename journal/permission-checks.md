@@ -53,3 +53,9 @@ Making holders sooner and keeping them longer (200 ms and 1 s, for 20 and 250 ms
 
 **The holder's thread is still the limit.** Nearly half of its time is in `send`, and three quarters of that is waking the asker's core. Handing the writes to other
 threads might double the rate on one machine, and would do little on a network, where a send wakes nobody.
+
+## What it cost later
+
+A directory's permissions outlived the directory, since the sweep freed it without their lock ([bugs](bugs.md)). The sweep now takes that lock for any directory
+that another node may have seen. `trees`, which removes little else, fell from 53,600 / 49,600 / 49,100 operations a second to 47,800 / 43,700 / 45,400 in three alternate runs
+(`b440366` against `961d092`). Other mends lie between those commits, but this is the only one that adds messages there. A right answer comes first.
