@@ -106,3 +106,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a retry that had found a name absent was taken to be over, and was sent back again:** if the name came back at once, or if its directory was removed before the change. Found by `scripts/scramble`, once in 400,000 calls, and by reading for its cause; the fault test's names have roles that keep them from such races. Test of the second: `nothing_is_made_in_a_directory_that_is_removed_under_both_attempts`.
 - **FUSE: `setxattr` or `utimes` of a directory could wait a second at its own gate,** since they check permissions with the directory locked and were not known to. They are now sent back like other such callers. Found by `scripts/scramble`, whose slow calls were half of these two kinds. It costs only time, so there is no test.
 - **Data: a read on a fenced node could find the end of the file before writes that had returned.** It had waited for a write-back, which met the fence and dropped its buffer, and it ran before the node was marked as stopped. Found by the simulation, one seed in a million; `close` had been mended for the same instant, and reads had not. Test: `a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty`.
+- **Cluster: a node that was still mounting was fenced for waiting out one command's timeout.** A member that has lost the disk gets 6 s because it answers its peers. A node with a slot that was not yet in the view got 3 s, and so did one that was in the view but had not heard so, since it answered nobody until then. The first is now watched twice, and the second answers from when it has its slot. It cost the attempt to mount, and no data. Found by the simulation, one seed in a million; the tests of outages began after everyone had joined. Test: `a_node_that_is_still_joining_is_given_as_long_as_a_member_to_get_the_disk_back`.

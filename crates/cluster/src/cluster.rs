@@ -57,8 +57,16 @@ impl Cluster {
         }
 
         let me = Registrant::register(&disk, &superblock, &config.name, config.timing).await?;
-        let id = match me.unless_stopped(join::join(&me, address, &replay)).await? {
-            Ok(id) => id,
+        let join = async {
+            let id = join::take_slot(&me, address, &replay).await?;
+            // The others may see it in the view long before it hears so from the disk. It must answer them
+            // meanwhile, or it would be given no more time than a node that is paused.
+            let peers = Peers::start(me.clone(), id, listener, address.ip());
+            join::enter_view(&me, id).await?;
+            Ok((id, peers))
+        };
+        let (id, peers) = match me.unless_stopped(join).await? {
+            Ok(joined) => joined,
             Err(error) => {
                 // If this fails too, the others clear up after us.
                 let _ = me.unless_stopped(join::leave(&me)).await;
@@ -69,9 +77,9 @@ impl Cluster {
         tracing::info!("joined as node {id} at {address}, beside {others} others");
 
         let node = Rc::new(Node {
-            peers: Peers::start(me.clone(), id, listener, address.ip()),
             me,
             id,
+            peers,
             replay,
             is_leaving: Cell::new(false),
             is_isolated: Cell::new(false),

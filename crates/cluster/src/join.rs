@@ -16,14 +16,19 @@ use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, exclusive, mkfs};
 
-/// Takes a registrant that listens on `address` into the view.
-pub(crate) async fn join(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
+/// Gives a slot to a registrant that listens on `address`.
+pub(crate) async fn take_slot(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
     exclusive::clear_if_abandoned(me).await?;
     if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
         return Err(Error::NoReservation);
     }
     let node = Claim { me, address, replay }.find_slot().await?;
     me.node.set(Some(node));
+    Ok(node)
+}
+
+/// Takes a registrant that has just become `node` into the view.
+pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
     failpoint("cluster.join.after_claim").await;
     me.beat().await?;
     failpoint("cluster.join.before_view").await;
@@ -40,7 +45,7 @@ pub(crate) async fn join(me: &Registrant, address: SocketAddr, replay: &Replay) 
             .await?;
     }
     failpoint("cluster.join.after_view").await;
-    Ok(node)
+    Ok(())
 }
 
 /// Gives up the slot, if any, and the key. The journal is empty and no lock is held.

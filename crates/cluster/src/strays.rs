@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, planted, reached, sleep};
+use allmend_format::NodeId;
 use allmend_format::slot::{ReservationKey, Writer};
 use allmend_format::view::State;
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use crate::Result;
 use crate::cluster::Node;
 use crate::duty::Duty;
 use crate::registrant::{Registrant, our_keys};
-use crate::silence::find_dead;
+use crate::silence::{Silence, find_dead};
 
 const ROUND: Duration = Duration::from_secs(2);
 
@@ -70,8 +71,7 @@ async fn recover_stray_slots(node: &Rc<Node>) -> Result<()> {
             && let Some(duty) = Duty::take(node, tenant)
         {
             me.spawn(duty, async move |duty| {
-                let writer = Writer { key, node: Some(tenant) };
-                if let Ok(Some(silence)) = find_dead(&duty.node.me, writer, None).await {
+                if let Some(silence) = find_dead_stray(&duty.node.me, key, tenant).await {
                     reached("a stray slot was recovered");
                     duty.fulfil(silence).await;
                 }
@@ -80,6 +80,19 @@ async fn recover_stray_slots(node: &Rc<Node>) -> Result<()> {
     }
 
     Ok(())
+}
+
+/// The silence of `tenant`, if it is dead and still not in the view. If it is there, it has a guardian.
+///
+/// It looks twice, so that a node that is waiting for the disk has as long as a member would. It may not
+/// even know yet that the slot is its own, and so cannot answer.
+async fn find_dead_stray(me: &Registrant, key: ReservationKey, tenant: NodeId) -> Option<Silence> {
+    let look = async || {
+        let silence = find_dead(me, Writer { key, node: Some(tenant) }, None).await.ok()?;
+        silence.filter(|_| me.views.roster().state(tenant) == Some(State::Absent))
+    };
+    look().await?;
+    look().await
 }
 
 /// Removes those of `strays` whose owners have stopped beating.

@@ -2,12 +2,12 @@
 
 use allmend_cluster::{SlotState, status};
 use allmend_disk::{BadRange, Faults};
-use allmend_env::sim;
+use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::Slot;
 use allmend_iscsi::Preempt;
 
-use crate::farm::{Farm, ms, pick, simulate, until};
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
 async fn assert_nobody_was_blamed(farm: &Farm, view_before: u64) {
     sleep(ms(10_000)).await;
@@ -113,6 +113,29 @@ fn a_node_that_is_cut_off_from_the_disk_is_fenced_and_blames_nobody() {
         until("it has stopped", || victim.why_stopped().is_some()).await;
         assert_eq!((farm.members(), victim.stats().suspicions_raised), (vec![1, 2, 3], 0));
     });
+}
+
+/// The disk's answers are held back for nearly a command's timeout: from before the node is in the view, or
+/// from the write that puts it there.
+#[test]
+fn a_node_that_is_still_joining_is_given_as_long_as_a_member_to_get_the_disk_back() {
+    for step in ["cluster.join.after_claim", "cluster.join.before_view"] {
+        simulate(8, async || {
+            let farm = Farm::start(4, 2).await;
+            sleep(ms(random() % 2000)).await;
+            let caught = trap(step, Fault::Pause);
+            let mount = farm.mount(2);
+            until(step, || caught.get().is_some()).await;
+            sim::cut(farm.disk.host(), farm.host(2));
+            farm.host(2).resume();
+            sleep(ms(4900)).await;
+            sim::mend_all();
+            assert_eq!(mount.joined().await.err(), None, "{step}");
+            sleep(ms(10_000)).await;
+            farm.check_nothing_leaks().await;
+            assert_eq!(farm.members(), [0, 1, 2], "{step}");
+        });
+    }
 }
 
 #[test]
