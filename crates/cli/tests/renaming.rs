@@ -76,18 +76,29 @@ fn an_exchange_that_is_overtaken_at_any_of_its_lookups_loses() {
 
 #[test]
 fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
+    for make in ["touch", "ln -s nowhere", "mkfifo"] {
+        let farm = Farm::new(2);
+        farm.shell(&format!("{make} 0/source"));
+        farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
+        let outcome = thread::scope(|scope| {
+            let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
+            let rename = scope.spawn(|| renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE));
+            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+            farm.shell(&format!("rm 0/source; {make} 0/target"));
+            farm.node(1).set_failpoints("");
+            rename.join().unwrap()
+        });
+        assert_eq!(outcome, Err(rustix::io::Errno::NOENT), "{make}");
+        farm.finish();
+    }
+}
+
+#[test]
+fn a_rename_that_must_not_replace_may_pass_through_a_link_that_is_called_like_its_target() {
     let farm = Farm::new(2);
-    farm.shell("touch 0/source");
-    farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
-    let outcome = thread::scope(|scope| {
-        let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
-        let rename = scope.spawn(|| renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE));
-        farm.node(1).wait_for_failpoint("fuse.lookup.begin");
-        farm.shell("rm 0/source; touch 0/target");
-        farm.node(1).set_failpoints("");
-        rename.join().unwrap()
-    });
-    assert_eq!(outcome, Err(rustix::io::Errno::NOENT));
+    farm.shell("ls 1; cd 0; mkdir dir; touch dir/source; ln -s dir target");
+    let [from, to] = ["target/source", "target/target"].map(|name| farm.path(1, name));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Ok(()));
     farm.finish();
 }
 

@@ -82,9 +82,11 @@ impl Fs {
             // A failure is reported to whoever has the file open.
             self.write_back(&Exclusive::during_handoff(inode.clone())).await.ok();
         }
-        if let Some(owner) = lock.owner()
-            && self.journal.release(owner).await.is_err()
-        {
+        let is_released = match lock.owner() {
+            Some(owner) => self.journal.release(owner).await.is_ok(),
+            None => true,
+        };
+        if !is_released || self.expect_unfenced().is_err() {
             // The node is stopping. Its lock must wait for the replay.
             std::future::pending::<()>().await;
         }

@@ -46,7 +46,7 @@ impl Calls {
 
     /// Whether what was `found` may be in the way of a `RENAME_NOREPLACE` whose source went before it came.
     pub(super) fn seems_late(&self, found: &Entry, parent: &Node, request: &Request) -> bool {
-        found.kind == FileKind::Regular
+        found.kind != FileKind::Directory
             && found.attr.is_none_or(|attr| attr.contended)
             && !parent.directory().is_some_and(Directory::is_quiet)
             && self.callers.glance(request.header.thread) == Call::RenameToVacant
@@ -91,15 +91,13 @@ impl Calls {
         name: &Bytes,
         request: &Request,
     ) -> Result<Tell, Errno> {
-        let names = self.callers.renamed_names(request.header.thread).await;
+        let paths = self.callers.renamed_paths(request.header.thread).await;
         let is_moved = self.seems_moved(found, parent, name);
-        match names {
-            // Only a regular file is sure to be the end of a path.
-            Some([old, new]) if old != new && found.kind == FileKind::Regular => {
-                Ok(if new == *name { Tell::Absent } else { Tell::stand_in_if(is_moved) })
-            }
-            _ if is_moved && self.retries.can_start_again(request) => Err(START_AGAIN),
-            _ => Ok(Tell::stand_in_if(is_moved)),
+        match paths.and_then(|paths| which_end(&paths, name, found.kind)) {
+            Some(End::New) => Ok(Tell::Absent),
+            Some(End::Old) => Ok(Tell::stand_in_if(is_moved)),
+            None if is_moved && self.retries.can_start_again(request) => Err(START_AGAIN),
+            None => Ok(Tell::stand_in_if(is_moved)),
         }
     }
 
@@ -128,5 +126,27 @@ impl Calls {
         {
             node.naming().settled_at(&named);
         }
+    }
+}
+
+/// One of the two names of a rename.
+enum End {
+    Old,
+    New,
+}
+
+/// Which of a rename's `paths` ends in the `name` that has been found to be of `kind`, if that can be told.
+fn which_end([old, new]: &[Vec<Vec<u8>>; 2], name: &[u8], kind: FileKind) -> Option<End> {
+    let ((old, above_old), (new, above_new)) = (old.split_last()?, new.split_last()?);
+    let may_lead_on = match kind {
+        // Any symbolic link on the way may lead through it.
+        FileKind::Directory => true,
+        FileKind::Symlink => above_old.iter().chain(above_new).any(|above| above == name),
+        _ => false,
+    };
+    match (old == name, new == name) {
+        (true, false) if !may_lead_on => Some(End::Old),
+        (false, true) if !may_lead_on => Some(End::New),
+        _ => None,
     }
 }

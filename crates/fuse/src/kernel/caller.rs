@@ -182,19 +182,21 @@ impl Callers {
         }
     }
 
-    /// The last components of the old and the new path, for a `thread` that is in `renameat2`.
-    pub async fn renamed_names(&self, thread: u32) -> Option<[Vec<u8>; 2]> {
+    /// The components of the old and the new path, for a `thread` that is in `renameat2`.
+    pub async fn renamed_paths(&self, thread: u32) -> Option<[Vec<Vec<u8>>; 2]> {
         let invocation = self.invocation(thread).await.filter(|it| it.number == libc::SYS_renameat2)?;
         let [_, old, _, new, _] = invocation.arguments;
         let read = move || {
             let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-            let last_component = |address| {
+            let components = |address| {
                 let mut bytes = [0; libc::PATH_MAX as usize];
                 let len = memory.read_at(&mut bytes, address).ok()?;
                 let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
-                Some(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty())?.to_vec())
+                Some(
+                    path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()).map(Vec::from).collect(),
+                )
             };
-            Some([last_component(old)?, last_component(new)?])
+            Some([components(old)?, components(new)?])
         };
         // The read is done on another thread, with a time limit. The paths may lie in a mapping of one of
         // our own files, and its page may be waiting for this very caller.
