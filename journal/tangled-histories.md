@@ -36,3 +36,8 @@ must never help another node. Of 300,000 small random histories, 806 that the ol
 **The simulation's two undecided seeds** had another cause: hundreds of answered writes, lost from an early point. Depth first, every order of the late ones is tried
 before an early fate is doubted. After 20,000 dead ends the search now tries one *detour* from the likeliest choices at each place in turn. It is a guess, which
 can only find an order by the same rules. The seeds pass in 0.5 and 4.3 s; with detours only after the million dead ends they took 13 and 35 s, and up to 20 GB.
+
+**Two more** had a crowd of unanswered changes, which has millions of orders and fates. In seed 22857455 a paused node woke with eight, after two answered changes
+that were lost; in 23000194 five nodes crashed together with nine, of which none had happened. So one more guess lets at most one, then two, then three unanswered
+changes of a crash take effect. If that finds no order, the search goes on as before. The first try counted for each mount apart, which decided the first seed but does not thin the second's crowd.
+On the code that they were found in, both seeds now pass in 0.3 s, with their traces unchanged.

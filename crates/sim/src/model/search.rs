@@ -24,6 +24,9 @@ const DETOUR_STEPS_MAX: usize = 5_000_000;
 /// After this many changes in a row by one mount, the next are part of a *burst*.
 const BURST_CALLS: usize = 8;
 
+/// Up to how many unanswered calls of one crash are guessed to have taken effect, before any number may.
+const VENTURES_FEW: usize = 3;
+
 /// How many calls before the inexplicable one are told.
 const STORY_CALLS: usize = 40;
 
@@ -58,6 +61,9 @@ struct World<S> {
     kept: Rc<S>,
     /// What each mount with doomed changes sees.
     views: Vec<(usize, Rc<S>)>,
+    /// The mount of each unanswered call that has taken effect, in order and until its burial.
+    /// Kept only while their number is limited.
+    ventures: Vec<usize>,
 }
 
 struct Search<'a, S: State> {
@@ -68,6 +74,9 @@ struct Search<'a, S: State> {
     /// Whether a burst shares one fate, with nothing in between. That is a guess too: without it, the ways
     /// to cut hundreds of writes, times the places for an unanswered call among them, are too many to try.
     keeps_bursts_whole: bool,
+    /// How many unanswered calls of mounts that are not yet buried may take effect. Another guess: eight of
+    /// them have millions of orders and fates, and that none happened is tried last.
+    ventures_max: Option<usize>,
 }
 
 /// Fails with the story of the first call that no order explains. `label` says who made a call and when.
@@ -88,7 +97,8 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     points.sort_unstable();
     points.dedup();
     let points = points.into_iter().map(|(_, point)| point).collect();
-    let mut search = Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: true };
+    let mut search =
+        Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: true, ventures_max: None };
     // A guess only leaves orders out, so whatever order it finds is as good as any.
     if (0..calls.len()).any(|index| search.is_in_burst(index)) && search.run(DEAD_ENDS_MAX, &label).is_ok() {
         return Ok(());
@@ -97,6 +107,13 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     if search.run(DEAD_ENDS_FEW, &label).is_ok() || search.finds_by_detours(1) {
         return Ok(());
     }
+    for ventures_max in 1..=VENTURES_FEW {
+        search.ventures_max = Some(ventures_max);
+        if search.run(DEAD_ENDS_MAX, &label).is_ok() {
+            return Ok(());
+        }
+    }
+    search.ventures_max = None;
     let Err(story) = search.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
     if search.finds_by_detours(2) {
         return Ok(());
@@ -222,6 +239,11 @@ impl<S: State> Search<'_, S> {
             2 if matches!(call.outcome, Outcome::Unanswered) => {}
             _ => return None,
         }
+        if let (Some(ventures_max), Outcome::Unanswered, 0 | 1) =
+            (self.ventures_max, call.outcome, choice / count)
+        {
+            next.venture(call.mount, ventures_max)?;
+        }
         Some(next)
     }
 
@@ -258,7 +280,7 @@ impl<S: State> Search<'_, S> {
 
 impl<S: State> World<S> {
     fn start() -> Self {
-        Self { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new() }
+        Self { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new(), ventures: Vec::new() }
     }
 
     fn view(&self, mount: usize) -> Option<&Rc<S>> {
@@ -289,7 +311,14 @@ impl<S: State> World<S> {
         Some(())
     }
 
+    /// Counts an unanswered call of `mount` that has taken effect. `None` if it is one too many.
+    fn venture(&mut self, mount: usize, ventures_max: usize) -> Option<()> {
+        self.ventures.insert(self.ventures.partition_point(|other| *other < mount), mount);
+        (self.ventures.len() <= ventures_max).then_some(())
+    }
+
     fn bury(&mut self, mount: usize) {
+        self.ventures.retain(|other| *other != mount);
         let Some(lost) = self.view(mount).cloned() else { return };
         self.views.retain(|(owner, _)| *owner != mount);
         for state in self.states() {

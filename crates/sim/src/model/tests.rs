@@ -160,3 +160,41 @@ fn two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point() {
     ));
     assert!(is_allowed_with_burial::<File>(&history, 1000));
 }
+
+/// The dying node's truncation was lost, and with it the write before. Another truncation is under way.
+#[test]
+fn changes_may_be_lost_from_before_a_crowd_of_unanswered_ones() {
+    let sees = |mount, began, ended, size| {
+        let op = file::Op::SeesAttr { size: Some(size), permissions: 0o666, gid: 0, modified: None };
+        (mount, began, ended, op)
+    };
+    let leaves = |crowd: u64, size| {
+        let mut history = vec![
+            (LIVING, 1, 2, file::Op::Write(0, OLD)),
+            (DYING, 5, 6, file::Op::Write(2048, NEW)),
+            (DYING, 7, 30, file::Op::Truncate(5000)),
+            sees(DYING, 7, 30, 5000),
+            (2, 10, 120, file::Op::Truncate(0)),
+            sees(2, 10, 120, 0),
+            sees(LIVING, 20, 110, size),
+        ];
+        let append = |number| file::Op::Append(None, Noise { from: 10_000 * number, ..NEW });
+        history.extend((0..crowd).map(|number| (DYING, 40 + number, 0, append(number))));
+        history.push(sees(LIVING, 130, 131, 0));
+        is_allowed::<File>(&history)
+    };
+    assert!(leaves(10, OLD.length));
+    assert!(!leaves(3, OLD.length + 1));
+}
+
+#[test]
+fn any_number_of_unanswered_changes_may_have_happened() {
+    let leaves = |appends: u64| {
+        let append = |number: u64| (DYING, 5 + number, 0, file::Op::Append(None, NEW));
+        let size = Some(appends * NEW.length);
+        let stat = file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None };
+        is_allowed::<File>(&Vec::from_iter((0..5).map(append).chain([(LIVING, 110, 111, stat)])))
+    };
+    assert!((0..=5).all(leaves));
+    assert!(!leaves(6));
+}
