@@ -109,4 +109,4 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a node that was still mounting was fenced for waiting out one command's timeout.** A member that has lost the disk gets 6 s because it answers its peers. A node with a slot that was not yet in the view got 3 s, and so did one that was in the view but had not heard so, since it answered nobody until then. The first is now watched twice, and the second answers from when it has its slot. It cost the attempt to mount, and no data. Found by the simulation, one seed in a million; the tests of outages began after everyone had joined. Test: `a_node_that_is_still_joining_is_given_as_long_as_a_member_to_get_the_disk_back`.
 - **FUSE: a losing `RENAME_NOREPLACE` of a symbolic link said `EEXIST`, not `ENOENT`.** The guard covered only regular files, which are sure to end a path. Found by the hour of faults, once in 155 million calls; the test had used only `touch`. Test: `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went`.
 - **Data: a node whose buffer the fence had refused still handed the file's lock on,** if its journal had nothing to release. Another node then appended at an offset that the first had just returned, before that one had stopped. The lock now waits for the replay. Found by the simulation, one seed in a million (23298058).
-- **The simulation's search gave up behind eight unanswered changes** ([tangled-histories](tangled-histories.md)). Found by two seeds, about one in a million; its tests had one such change at a time. Test: `changes_may_be_lost_from_before_a_crowd_of_unanswered_ones`.
+- **The simulation's search gave up among several unanswered changes** ([tangled-histories](tangled-histories.md)). Found by three seeds in two million; its tests had one such change at a time. Tests: `changes_may_be_lost_from_before_a_crowd_of_unanswered_ones`, `a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen`.

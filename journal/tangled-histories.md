@@ -38,6 +38,7 @@ before an early fate is doubted. After 20,000 dead ends the search now tries one
 can only find an order by the same rules. The seeds pass in 0.5 and 4.3 s; with detours only after the million dead ends they took 13 and 35 s, and up to 20 GB.
 
 **Two more** had a crowd of unanswered changes, which has millions of orders and fates. In seed 22857455 a paused node woke with eight, after two answered changes
-that were lost; in 23000194 five nodes crashed together with nine, of which none had happened. So one more guess lets at most one, then two, then three unanswered
+that were lost; in 23000194 five nodes crashed together with nine, of which none had happened. So one more guess lets none, and then at most one, two and three unanswered
 changes of a crash take effect. If that finds no order, the search goes on as before. The first try counted for each mount apart, which decided the first seed but does not thin the second's crowd.
 On the code that they were found in, both seeds now pass in 0.3 s, with their traces unchanged.
+Seed 23982556 needs that guess and a detour together: 300 writes were cut short while another node had two truncations unanswered. It gave up after 93 s, and passes in 1.4 s.

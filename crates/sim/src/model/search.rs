@@ -107,9 +107,9 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     if search.run(DEAD_ENDS_FEW, &label).is_ok() || search.finds_by_detours(1) {
         return Ok(());
     }
-    for ventures_max in 1..=VENTURES_FEW {
+    for ventures_max in 0..=VENTURES_FEW {
         search.ventures_max = Some(ventures_max);
-        if search.run(DEAD_ENDS_MAX, &label).is_ok() {
+        if search.finds_by_detours(1) || search.run(DEAD_ENDS_MAX, &label).is_ok() {
             return Ok(());
         }
     }

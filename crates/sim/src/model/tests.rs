@@ -12,6 +12,8 @@ use super::{Ident, Kind, Outcome, State};
 const DYING: usize = 0;
 const BURIAL: Tick = 100;
 const LIVING: usize = 1;
+/// A mount that dies with the first.
+const ALSO_DYING: usize = 4;
 
 const FILE: Ident = Ident { serial: 1, kind: Kind::Regular };
 const A: Name = Name { dir: Ident { serial: 0, kind: Kind::Common }, number: 0 };
@@ -32,7 +34,7 @@ fn is_allowed_with_burial<S: State>(history: &[(usize, Tick, Tick, S::Op)], buri
         mount: *mount,
         began: *began,
         ended: Some(*ended).filter(|ended| *ended != 0),
-        buried: (*mount == DYING).then_some(burial),
+        buried: matches!(*mount, DYING | ALSO_DYING).then_some(burial),
         is_losable: true,
     });
     check::<S>(&calls.collect::<Vec<_>>(), |_| String::new()).is_ok()
@@ -197,4 +199,19 @@ fn any_number_of_unanswered_changes_may_have_happened() {
     };
     assert!((0..=5).all(leaves));
     assert!(!leaves(6));
+}
+
+#[test]
+fn a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen() {
+    let write = |number: u64| (DYING, 10 + 2 * number, 11 + 2 * number, file::Op::Write(8192 * number, NEW));
+    let size = Some(8192 * 60 + NEW.length);
+    let mut history = Vec::from_iter((0..300).map(write));
+    history.extend([1, 2].map(|began| (ALSO_DYING, began, 0, file::Op::Truncate(0))));
+    history.push((
+        LIVING,
+        1010,
+        1011,
+        file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None },
+    ));
+    assert!(is_allowed_with_burial::<File>(&history, 1000));
 }
