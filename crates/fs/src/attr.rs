@@ -53,7 +53,7 @@ impl Fs {
             access_guard = Some(Box::pin(self.shared_access(file)).await?);
         };
         // What another node had changed here must be durable before it is shown.
-        if !self.journal.is_durable(locked.tenure.last_swap.get()) {
+        if !self.are_swaps_durable(&locked) {
             let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
             drop(locked);
             return self.await_swaps(&inode).await.map(|_| (attr, None));

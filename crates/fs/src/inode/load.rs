@@ -39,14 +39,15 @@ impl Fs {
         Ok(locked)
     }
 
-    /// [`Fs::shared`], if that needs no waiting.
+    /// [`Fs::shared`], if that needs no waiting and what it shows may be told at once.
     pub(crate) fn shared_at_once(&self, file: FileId) -> Option<Shared> {
         self.expect_unfenced().ok()?;
         let inode = self
             .inodes
             .borrow()
             .get(&file)
-            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())?
+            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())
+            .filter(|inode| self.are_swaps_durable(inode))?
             .clone();
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }

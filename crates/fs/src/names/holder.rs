@@ -221,10 +221,15 @@ impl Fs {
         }
     }
 
+    /// Whether all that other nodes have had changed in `dir` is durable.
+    pub(crate) fn are_swaps_durable(&self, dir: &Inode) -> bool {
+        self.journal.is_durable(dir.tenure.last_swap.get())
+    }
+
     /// Waits until what other nodes had changed in `dir` is durable, and says whether that took a wait.
     /// A holder's own callers must not see it sooner than anyone else's. They wait without the lock.
     pub(crate) async fn await_swaps(&self, dir: &Inode) -> Result<bool> {
-        let is_durable = self.journal.is_durable(dir.tenure.last_swap.get());
+        let is_durable = self.are_swaps_durable(dir);
         if !is_durable {
             env::reached("a holder's own caller waited for a swap");
             Box::pin(self.journal.durable(dir.tenure.last_swap.get())).await?;

@@ -102,7 +102,10 @@ impl Fs {
                 Reach::There(node) => node,
                 Reach::Here(guard) => {
                     let locked = self.load_settled(dir, guard).await?;
-                    return Ok(self.swap_here(&locked, swap, space).await?.is_some());
+                    let swapped = self.swap_here(&locked, swap, space).await.map(|lsn| lsn.is_some());
+                    drop(locked);
+                    // This node may have become the holder meanwhile, and this may rest on another's change.
+                    return self.after_swaps(&[dir], swapped).await;
                 }
             };
             let answer = self.ask::<Option<bool>>(node, peers::SWAP, &(dir, swap)).await;

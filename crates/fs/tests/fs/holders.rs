@@ -7,7 +7,7 @@ use std::time::Duration;
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{sleep, timeout};
-use allmend_fs::{Allocate, Error, FileId, Rename, WriteAt};
+use allmend_fs::{Allocate, Error, FileId, Lookup, Rename, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -252,6 +252,31 @@ fn a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
             assert_eq!(rig.mount().await.run(names).await, seen);
         });
     }
+}
+
+#[test]
+fn a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let modified = async |fs: &allmend_fs::Fs| match fs.lookup(fs.root(), b"hot").await.unwrap() {
+            Lookup::Found(entry) => entry.attr.unwrap().modified,
+            Lookup::Absent { .. } => panic!("the directory has gone"),
+        };
+        holder.run(async move |fs| (modified(fs).await, fs.sync().await.unwrap())).await;
+        let reached = Rc::new(Cell::new(false));
+        let flag = reached.clone();
+        sim::on_failpoint(move |_, step| {
+            let is_due = step == "fs.swap.holder_before_durable" && !flag.replace(true);
+            is_due.then_some(Fault::Delay(Duration::from_secs(1)))
+        });
+        asker.run(async move |fs| change(fs, dir, 1).await);
+        while !reached.get() {
+            allmend_env::yield_now().await;
+        }
+        let seen = holder.run(modified).await;
+        [holder, asker].iter().for_each(|node| rig.kill(node));
+        assert_eq!(rig.mount().await.run(modified).await, seen);
+    });
 }
 
 #[test]
