@@ -85,3 +85,10 @@ Each of these was first made to fail on a real mount ([bugs](bugs.md) has the te
 
 One is left, and is in [semantics](../docs/semantics.md): a retry that *starts* in the moved directory asks about it first, just as a walk does that has moved it.
 We found nothing in the requests that tells the two apart.
+
+## A rename that must not replace a symbolic link
+
+The hour of faults had one such rename lose with `EEXIST`, not `ENOENT`. A lookup of its new name is answered "absent", so that the file system judges; but only
+regular files were, since a link may also be a step on the way. Sending the call back was considered, and fails when the kernel is only checking an old entry, for it then
+swallows the error. So a link now counts as the end if its name is nowhere else in the two paths. The price: if another link on the way *expands* to a busy link of that
+very name, the rename gets a false `ENOENT`. That is reasoned, and has not been seen.
