@@ -5,7 +5,8 @@ use std::io;
 
 use rustix::fs::{AtFlags, OFlags, Stat, Uid, XattrFlags};
 
-use super::client::{Client, Step, stat_at, times};
+use super::client::{Client, Step};
+use super::posix::{stat_at, times};
 use crate::history::{Answer, Call, Chore, Object, Stamp, Via};
 
 const XATTR: &str = "user.stamp";

@@ -9,7 +9,8 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
-use super::client::{Client, Step, absent_as_none, stat_at};
+use super::client::{Client, Step};
+use super::posix::{absent_as_none, stat_at};
 use super::trail::Trail;
 use crate::history::{Answer, Call, Chore};
 use crate::promise::Promise;

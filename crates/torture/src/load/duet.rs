@@ -11,8 +11,9 @@ use std::ops::Range;
 use rand::Rng;
 use rustix::fs::{AtFlags, FallocateFlags, OFlags, SeekFrom, fallocate};
 
-use super::client::{ATOMIC_BYTES, Client, Step, absent_as_none, open_at, read_once, write_once};
+use super::client::{Client, Step, Stop};
 use super::mapping::{MAPPED_BYTES, Mapper, Mapping};
+use super::posix::{ATOMIC_BYTES, absent_as_none, open_at, read_once, write_once};
 use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED};
 use crate::pattern::{Pattern, WORD_BYTES};
@@ -134,7 +135,7 @@ impl Client {
         let answer =
             verdict.map_or_else(|what| Answer::Wrong(format!("{what}, {context}")), |()| Answer::Done);
         let is_right = self.note(self.chores, Call::Verify(promise), span, answer)? == Answer::Done;
-        if is_right { Ok(()) } else { Err(super::Stop) }
+        if is_right { Ok(()) } else { Err(Stop) }
     }
 
     /// Runs `play` on a new file, which is then removed.

@@ -9,8 +9,9 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::Load;
-use super::client::{Client, Step, absent_as_none, open_at, read_whole};
+use super::client::{Client, Step};
 use super::names::HOT_DIRS;
+use super::posix::{absent_as_none, open_at, read_whole};
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
 use crate::pattern::Pattern;
 use crate::promise::Promise;

@@ -8,7 +8,8 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, Mode, OFlags, Uid, XattrFlags};
 
-use super::client::{Client, Step, open_at, stat_at};
+use super::client::{Client, Step};
+use super::posix::{open_at, stat_at};
 use crate::history::{Answer, Call, Object, Stamp, Via};
 use crate::sys;
 

@@ -9,7 +9,8 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::client::{Client, Step, death_after, failed, open_at, read_once, stat_at, write_once};
+use super::client::{Client, Step};
+use super::posix::{death_after, failed, open_at, read_once, stat_at, write_once};
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Stamp, Via};
 use crate::pattern::Pattern;
 

@@ -9,7 +9,8 @@ use rustix::fs::AtFlags;
 
 use super::Share;
 use super::client::{Client, Step};
-use super::names::{done, read_stamp, stat_stamp, to_answer};
+use super::posix::done;
+use super::stamped::{read_stamp, stat_stamp, to_answer};
 use crate::history::{Call, Object};
 
 const DIRS_PER_NODE: u32 = 8;

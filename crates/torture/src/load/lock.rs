@@ -5,7 +5,8 @@
 
 use rustix::fs::{FlockOperation, OFlags};
 
-use super::client::{Client, Step, failed};
+use super::client::{Client, Step};
+use super::posix::failed;
 use crate::history::{Answer, Call, Object};
 
 /// How long a lock is held. A second holder can be seen only within this time.

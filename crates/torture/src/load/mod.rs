@@ -5,9 +5,11 @@
 
 mod ambush;
 mod attribute;
+mod audit;
 mod client;
 mod crowd;
 mod duet;
+mod errand;
 mod frames;
 mod gate;
 mod grown;
@@ -17,22 +19,29 @@ mod mapping;
 mod names;
 mod notes;
 mod overwritten;
+mod posix;
 mod probe;
 mod ring;
 mod roles;
 mod space;
+mod stamped;
+mod steady;
 mod target;
+#[cfg(test)]
+mod tests;
 mod trail;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, Weak};
 use std::thread;
 
 pub use ambush::Ambush;
-pub use client::{Client, Step, Stop};
+pub use audit::Share;
+pub use client::{Client, Step};
+pub use errand::Errand;
 use frames::Frame;
 use notes::Note;
 pub use probe::promises as probed_promises;
@@ -40,19 +49,9 @@ pub use space::Space;
 use target::{Target, Turns};
 use trail::Trail;
 
-use crate::history::{BLANK, Chore, Object, Op, Stamp};
+use crate::history::{BLANK, Op, Stamp};
 use crate::sys;
-use crate::timeline::{Answered, Clock, LifeId, Micros, SECOND};
-
-const WORKERS_PER_NODE: usize = 4;
-const NODES_PER_RELAY: usize = 3;
-const NODES_PER_DUET: usize = 8;
-const LOCKERS: usize = 8;
-const READERS_PER_NODE: usize = 4;
-/// How many times the rate the library's readers may go at, to make up for an outage.
-const CATCH_UP: f64 = 2.0;
-/// Enough ways of looking at an object to take each path once.
-const WAYS: u32 = 16;
+use crate::timeline::{Clock, LifeId, Micros};
 
 /// A node's mount point, for one life of that node.
 #[derive(Clone)]
@@ -79,19 +78,6 @@ pub struct Extras {
     pub probes: bool,
 }
 
-/// One client's part of a job that several do.
-#[derive(Clone, Copy)]
-pub struct Share {
-    pub index: usize,
-    pub clients: usize,
-}
-
-impl Share {
-    fn of(self, count: u32) -> impl Iterator<Item = u32> {
-        (self.index as u32..count).step_by(self.clients)
-    }
-}
-
 /// What the clients of one run share.
 pub struct Load {
     seed: u64,
@@ -115,28 +101,6 @@ pub struct Load {
     /// For each client, when its call in progress began.
     busy: Mutex<Vec<(LifeId, Weak<AtomicU64>)>>,
     recorder: RwLock<Option<Sender<Vec<Op>>>>,
-}
-
-/// Work that a client was given.
-pub struct Errand<T> {
-    receiver: Receiver<T>,
-    result: Option<T>,
-}
-
-impl<T> Errand<T> {
-    pub fn is_done(&mut self) -> bool {
-        match self.receiver.try_recv() {
-            Ok(result) => self.result = Some(result),
-            Err(TryRecvError::Empty) => return self.result.is_some(),
-            Err(TryRecvError::Disconnected) => {}
-        }
-        true
-    }
-
-    /// There is no result if a call failed. That call is in the history.
-    pub fn result(self) -> Option<T> {
-        self.result
-    }
 }
 
 impl Load {
@@ -177,81 +141,6 @@ impl Load {
     /// Moves a node's clients to `mount`, or makes them let go of the one that they have.
     pub fn set_mount(&self, node: usize, mount: Option<Mount>) {
         *self.mounts[node].write().unwrap() = mount;
-    }
-
-    /// Has a new client of `mount` do `work`.
-    pub fn errand<T: Send + 'static>(
-        self: &Arc<Self>,
-        mount: &Mount,
-        work: impl FnOnce(&mut Client) -> Step<T> + Send + 'static,
-    ) -> Errand<T> {
-        let (mount, (sender, receiver)) = (mount.clone(), mpsc::channel());
-        self.spawn(move |load| {
-            if let Ok(result) = Client::attach(load, &mount).and_then(|mut client| work(&mut client)) {
-                let _nobody_waits = sender.send(result);
-            }
-        });
-        Errand { receiver, result: None }
-    }
-
-    /// Starts the steady load, at about `rate` calls a second in all.
-    pub fn start(self: &Arc<Self>, rate: u32) {
-        self.schedule.get_or_init(|| (self.clock.now(), rate));
-        let reader_rate = CATCH_UP * f64::from(rate) / (self.nodes() * READERS_PER_NODE) as f64;
-        let rate = f64::from(rate) / (self.nodes() * WORKERS_PER_NODE) as f64;
-        for node in 0..self.nodes() {
-            (0..WORKERS_PER_NODE).for_each(|_| self.spawn(move |load| roles::worker(load, node, rate)));
-            self.spawn(move |load| roles::bystander(load, node));
-            if node.is_multiple_of(NODES_PER_RELAY) {
-                self.spawn(move |load| roles::relay(load, node));
-            }
-            self.spawn(move |load| roles::scribe(load, node));
-            if node.is_multiple_of(NODES_PER_DUET) {
-                self.spawn(move |load| roles::duettist(load, node));
-            }
-            if node < LOCKERS {
-                self.spawn(move |load| roles::locker(load, node));
-            }
-            if self.trails() > 0 {
-                self.spawn(move |load| roles::walker(load, node));
-            }
-            if self.extras.crowd {
-                self.spawn(move |load| roles::jostler(load, node));
-            }
-            if self.extras.probes {
-                self.spawn(move |load| roles::prober(load, node));
-            }
-            if self.assets() > 0 {
-                (0..READERS_PER_NODE)
-                    .for_each(|_| self.spawn(move |load| roles::reader(load, node, reader_rate)));
-                self.spawn(move |load| roles::librarian(load, node));
-            }
-        }
-    }
-
-    /// The calls that have been answered since the steady load began.
-    pub fn answered(&self) -> Answered {
-        let [all, topped_up] = self.answered.each_ref().map(|count| count.load(Relaxed));
-        Answered { all, topped_up }
-    }
-
-    /// Whether the library's readers have calls to make up. The schedule never slips, and runs a little ahead
-    /// so that the mean does not end just below the rate.
-    pub fn is_behind(&self) -> bool {
-        self.is_short_of(self.clock.now() + SECOND / 2)
-    }
-
-    /// Whether there is a library, and fewer calls have been answered than are due by `time`.
-    pub fn is_short_of(&self, time: Micros) -> bool {
-        let due = |&(start, rate): &(Micros, u32)| time.saturating_sub(start) * u64::from(rate) / SECOND;
-        self.assets() > 0 && self.answered().all < self.schedule.get().map_or(0, due)
-    }
-
-    fn count_answer(&self, object: Object) {
-        if self.schedule.get().is_some() {
-            self.answered[0].fetch_add(1, Relaxed);
-            self.answered[1].fetch_add(matches!(object, Object::Asset(_)).into(), Relaxed);
-        }
     }
 
     /// Asks the steady load to end.
@@ -329,156 +218,5 @@ impl Load {
 
     fn notes(&self) -> MutexGuard<'_, Vec<Note>> {
         self.notes.lock().unwrap()
-    }
-}
-
-impl Client {
-    /// Makes every directory and shared object.
-    pub fn populate(&mut self) -> Step {
-        ["files", "quiet", "frames", "notes", "private"].into_iter().try_for_each(|dir| self.mkdir(dir))?;
-        for node in 0..self.load.nodes() {
-            self.mkdir(&format!("frames/{node}"))?;
-            self.mkdir(&format!("notes/{node}"))?;
-            self.mkdir(&format!("private/{node}"))?;
-        }
-        (0..names::HOT_DIRS).try_for_each(|index| self.make_hot_dir(index))?;
-        self.make_ring()?;
-        for target in (0..self.load.targets()).map(Target) {
-            self.visit(|client| client.make(target));
-        }
-        let root = self.root.clone();
-        self.chore(Chore::Sync, || root.sync_all())?;
-        if self.saw_failure { Err(Stop) } else { Ok(()) }
-    }
-
-    /// Reads everything back, once the load has ended.
-    pub fn audit(&mut self) -> Step {
-        for target in (0..self.load.targets()).map(Target) {
-            self.visit(|client| (0..WAYS).try_for_each(|way| client.look(target, way)));
-        }
-        let frames = self.load.frames().clone();
-        for frame in frames {
-            self.visit(|client| client.read_frame(frame).map(drop));
-        }
-        self.visit(Self::collect_notes);
-        self.count_ring()
-    }
-
-    /// Makes a share of the trails and the library, if the run has them.
-    pub fn populate_extras(&mut self, share: Share) -> Step {
-        if self.load.trails() > 0 {
-            self.set_mode(".", client::OPEN_TO_ALL)?;
-        }
-        share.of(self.load.trails()).try_for_each(|index| self.make_trail(Trail(index)))?;
-        self.make_library(share)
-    }
-
-    /// Reads a share of them back.
-    pub fn audit_extras(&mut self, share: Share) -> Step {
-        for trail in share.of(self.load.trails()).map(Trail) {
-            self.visit(|client| (0..4).try_for_each(|way| client.walk(trail, way)));
-        }
-        self.audit_library(share);
-        Ok(())
-    }
-
-    /// Removes most of a share of them.
-    pub fn empty_extras(&mut self, share: Share) -> Step {
-        share.of(self.load.trails()).try_for_each(|index| self.empty(&Trail(index).base()))?;
-        self.empty_library(share)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-    use std::os::unix::fs::{MetadataExt, PermissionsExt};
-    use std::time::Duration;
-
-    use super::*;
-    use crate::history::{Answer, Call};
-    use crate::promise::Promise;
-    use crate::report::Report;
-    use crate::timeline::{Life, Timeline};
-    use crate::wait::until;
-    use crate::{check, history};
-
-    const NODES: usize = 3;
-    const ALL: Share = Share { index: 0, clients: 1 };
-
-    /// Runs the load on one local directory that poses as every mount, with `meddle` just before the audit.
-    fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
-        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
-        // Before Linux 6.13, two changes of a local directory may leave it the same mtime.
-        let extras = Extras { library: true, trails: true, ..Extras::default() };
-        let (load, batches) = Load::new(NODES, 1, Clock::start(), extras);
-        let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
-        fs::create_dir(mount(0).root()).unwrap();
-        (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));
-        load.errand(&mount(0), Client::populate).receiver.recv().unwrap();
-        load.errand(&mount(0), |client| client.populate_extras(ALL)).receiver.recv().unwrap();
-        load.start(1_000_000);
-        until(Duration::MAX, || load.next_stamp.load(Relaxed) > 50_000);
-        load.stop();
-        until(Duration::MAX, || load.is_idle());
-        meddle(mount(0).root());
-        load.errand(&mount(1), Client::audit).receiver.recv().unwrap();
-        load.errand(&mount(1), |client| client.audit_extras(ALL)).receiver.recv().unwrap();
-        load.close_history();
-        // On tmpfs a long write shows a page at a time. Allmend promises more.
-        let midway = |op: &Op| {
-            matches!(
-                (op.call, &op.answer),
-                (Call::Size(_) | Call::Verify(Promise::WholeWrite), Answer::Wrong(_))
-            )
-        };
-        history::record(dir.path(), batches.into_iter().flatten().filter(|op| !midway(op))).unwrap();
-        check::check(dir.path(), &Timeline { lives: vec![Life::default(); NODES], ..Timeline::default() })
-            .unwrap()
-    }
-
-    #[test]
-    fn a_local_file_system_breaks_no_promise() {
-        let report = rehearse(drop);
-        assert!(report.violated().is_empty() && report.undecided.is_empty(), "{report}");
-        for promise in
-            [Promise::FreshDescriptor, Promise::FreshListing, Promise::OneOrder, Promise::UnlinkedOpen]
-        {
-            assert!(report.observations(promise) > 0, "{report}");
-        }
-    }
-
-    #[test]
-    fn changes_to_deep_paths_behind_the_clients_backs_are_caught() {
-        let report = rehearse(|root| {
-            let gate = root.join("trails/3/3/a/b");
-            let is_open = fs::metadata(&gate).unwrap().uid() % 2 == 1;
-            // The owner stays, so only the walk through the gate can tell.
-            fs::set_permissions(gate, fs::Permissions::from_mode(if is_open { 0o600 } else { 0o711 }))
-                .unwrap();
-            fs::hard_link(root.join("trails/2/2/a/file"), root.join("link")).unwrap();
-            let stub = root.join("trails/4/4/a/b/name.0");
-            fs::remove_dir(&stub).or_else(|_| fs::create_dir(&stub)).unwrap();
-            fs::remove_file(root.join("library/0/0/0/publish/v1/asset.0")).unwrap();
-        });
-        assert_eq!(
-            report.violated(),
-            [Promise::FreshName, Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount],
-            "{report}"
-        );
-    }
-
-    #[test]
-    fn changes_behind_the_clients_backs_are_caught() {
-        let report = rehearse(|root| {
-            fs::copy(root.join("files/overwritten.7"), root.join("files/overwritten.0")).unwrap();
-            fs::remove_file(root.join("hot.0/anchor.9")).unwrap();
-            fs::remove_dir_all(root.join("frames/0")).unwrap();
-        });
-        assert_eq!(
-            report.violated(),
-            [Promise::NoUnwritten, Promise::FreshOpen, Promise::FreshListing],
-            "{report}"
-        );
     }
 }

@@ -6,23 +6,19 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use rand::Rng;
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, RenameFlags};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
 
-use super::client::{Client, Excuse, Step, death_after, failed, open_at, read_once, stat_at, times};
+use super::client::{Client, Step};
+use super::posix::{Excuse, done, failed, list, open_at, stat_at};
+use super::stamped::{read_stamp, stat_stamp, to_answer};
 use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto, Stamp};
-use crate::pattern::{Pattern, stamp_of};
 use crate::promise::Promise;
 
 pub const HOT_DIRS: u32 = 3;
 /// How many names in each hot directory are never touched. They fill more than one reply to a listing.
 const ANCHORS: usize = 150;
-const SIZES_BYTES: [usize; 5] = [64, 2000, 4096, 9000, 40_000];
-const READ_LIMIT_BYTES: usize = 48_000;
-const PATTERN: Pattern = Pattern(3 << 32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Holds {
@@ -63,66 +59,6 @@ impl Group {
     fn path(self, name: u8) -> String {
         format!("{}/{}", self.dir(name), self.entry(name))
     }
-}
-
-fn size_bytes(stamp: Stamp) -> usize {
-    SIZES_BYTES[stamp as usize % SIZES_BYTES.len()]
-}
-
-/// Which write made the file that holds `bytes`.
-fn identify(bytes: &[u8]) -> Result<Stamp, String> {
-    let Some(stamp) = bytes.first_chunk().map(stamp_of) else {
-        return PATTERN.verify(bytes, BLANK, 0).map(|()| BLANK);
-    };
-    PATTERN.verify(bytes, stamp, size_bytes(stamp)).map(|()| stamp)
-}
-
-/// Which write made `file`, if `bytes` are its beginning and its mount died before the rest was read.
-fn cut_short(file: &File, bytes: &[u8], excuse: &mut Excuse) -> Option<Stamp> {
-    let stamp = stamp_of(bytes.first_chunk()?);
-    let is_prefix = stamp > BLANK && bytes.len() < size_bytes(stamp) && PATTERN.author(bytes) == Ok(stamp);
-    *excuse = if is_prefix { death_after(file, bytes.len()) } else { None };
-    excuse.is_some().then_some(stamp)
-}
-
-/// Takes ENOENT and EEXIST for the answers that they are.
-fn named<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
-    result.map_err(Into::into).or_else(|error| match Errno::from_io_error(&error) {
-        Some(Errno::NOENT) => Ok(Answer::Missing),
-        Some(Errno::EXIST) => Ok(Answer::Exists),
-        _ => Err(error),
-    })
-}
-
-pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
-    named(result.map(|_| Answer::Done))
-}
-
-/// Which write made what a path leads to, or why none did.
-type Found = io::Result<Result<Stamp, String>>;
-
-pub fn read_stamp(root: &File, path: &str, excuse: &mut Excuse) -> Found {
-    let file = open_at(root, path, OFlags::RDONLY)?;
-    let bytes = read_once(&file, READ_LIMIT_BYTES)?;
-    Ok(identify(&bytes).or_else(|wrong| cut_short(&file, &bytes, excuse).ok_or(wrong)))
-}
-
-pub fn stat_stamp(root: &File, path: &str) -> Found {
-    stat_at(root, path).map(|stat| match (stat.st_mtime as Stamp, stat.st_size as usize) {
-        (stamp, size) if size == size_bytes(stamp) => Ok(stamp),
-        (_, 0) => Ok(BLANK),
-        (stamp, size) => Err(format!("a size of {size} with an mtime of {stamp}")),
-    })
-}
-
-pub fn to_answer(found: Found) -> io::Result<Answer> {
-    named(found.map(|found| found.map_or_else(Answer::Wrong, Answer::Value)))
-}
-
-pub fn list(root: &File, path: &str) -> io::Result<Vec<String>> {
-    let entries = Dir::new(open_at(root, path, OFlags::RDONLY | OFlags::DIRECTORY)?)?;
-    let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
 }
 
 impl Client {
@@ -201,14 +137,6 @@ impl Client {
         Ok(part)
     }
 
-    /// Makes and closes a file whose bytes, size and mtime all tell of `stamp`.
-    pub fn write_stamped(&mut self, path: &str, stamp: Stamp) -> Step {
-        let file = self.open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        self.chore(Chore::Write, || file.write_all_at(&PATTERN.fill(stamp, size_bytes(stamp)), 0))?;
-        self.chore(Chore::SetTimes, || rustix::fs::futimens(&file, &times(stamp)))?;
-        self.close(file)
-    }
-
     pub fn look_up(&mut self, index: u32, way: u32) -> Step {
         let (group, name, root) = (Group(index), way as u8 % NAMES, self.root.clone());
         let (path, way) = (group.path(name), way / u32::from(NAMES) % 8);
@@ -265,21 +193,5 @@ impl Client {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             opened => opened.map(Some),
         })
-    }
-
-    /// Checks that a file from [`Client::pin`] is still whole.
-    pub fn unpin(&mut self, file: File) -> Step {
-        let stat = self.chore(Chore::Stat, || rustix::fs::fstat(&file))?;
-        let stamp = if stat.st_size == 0 { BLANK } else { stat.st_mtime as Stamp };
-        let promise = if stat.st_nlink == 0 { Promise::UnlinkedOpen } else { Promise::NoUnwritten };
-        self.call_reading(self.chores, Call::Verify(promise), |excuse| {
-            let bytes = read_once(&file, READ_LIMIT_BYTES)?;
-            let verdict = PATTERN.verify(&bytes, stamp, if stamp == BLANK { 0 } else { size_bytes(stamp) });
-            Ok(match verdict {
-                Err(wrong) if cut_short(&file, &bytes, excuse) != Some(stamp) => Answer::Wrong(wrong),
-                _ => Answer::Done,
-            })
-        })?;
-        self.close(file)
     }
 }

@@ -9,7 +9,8 @@ use std::fs::File;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
-use super::client::{ATOMIC_BYTES, Client, Step, absent_as_none, open_at, read_whole, write_once};
+use super::client::{Client, Step};
+use super::posix::{ATOMIC_BYTES, absent_as_none, open_at, read_whole, write_once};
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
 use crate::pattern::Pattern;
 

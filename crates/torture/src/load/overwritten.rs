@@ -7,7 +7,8 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::OFlags;
 
-use super::client::{Client, Step, failed, open_at, read_part, times};
+use super::client::{Client, Step};
+use super::posix::{failed, open_at, read_part, times};
 use crate::history::{Answer, Call, Chore, Object, Via};
 use crate::pattern::{Pattern, stamp_of};
 

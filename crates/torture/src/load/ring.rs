@@ -8,7 +8,7 @@ use rand::Rng;
 use rustix::io::Errno;
 
 use super::client::{Client, Step};
-use super::names::list;
+use super::posix::list;
 use crate::history::Chore;
 use crate::promise::Promise;
 

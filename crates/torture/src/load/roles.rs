@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
-use super::client::{Client, Step, stat_at};
+use super::client::{Client, Step};
 use super::mapping::Mapper;
 use super::notes::Notebook;
+use super::posix::stat_at;
 use super::target::Target;
 use super::trail::Trail;
 use super::{Load, Mount};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use rustix::fs::{AtFlags, OFlags};
 
 use super::client::{Client, Step};
-use super::names::list;
+use super::posix::list;
 use crate::history::Chore;
 use crate::pattern::Pattern;
 

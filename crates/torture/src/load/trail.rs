@@ -8,9 +8,10 @@ use std::io;
 use rand::Rng;
 use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
 
-use super::client::{Client, Excuse, Step, open_at, stat_at};
+use super::client::{Client, Step};
 use super::gate::Latch;
-use super::names::{done, read_stamp, stat_stamp, to_answer};
+use super::posix::{Excuse, done, open_at, stat_at};
+use super::stamped::{read_stamp, stat_stamp, to_answer};
 use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto};
 
 /// What is under a directory that moves.

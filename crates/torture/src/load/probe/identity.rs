@@ -6,7 +6,7 @@ use std::io;
 use rustix::fs::{AtFlags, Dir, OFlags, linkat, readlinkat, renameat, symlinkat};
 
 use super::{FILE, Played, Probe, TURNS};
-use crate::load::client::{open_at, stat_at};
+use crate::load::posix::{open_at, stat_at};
 
 const ALIAS: &str = "alias";
 const NEXT: &str = "next";

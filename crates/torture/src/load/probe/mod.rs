@@ -19,7 +19,8 @@ use rand::rngs::SmallRng;
 use rustix::fs::{AtFlags, OFlags};
 use rustix::io::Errno;
 
-use super::client::{Client, OPEN_TO_ALL, Step, Stop, open_at};
+use super::client::{Client, OPEN_TO_ALL, Step, Stop};
+use super::posix::open_at;
 use crate::history::{Answer, Call, Chore};
 use crate::promise::Promise;
 

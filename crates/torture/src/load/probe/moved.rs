@@ -7,8 +7,8 @@ use rustix::fs::{AtFlags, OFlags, fstat, mkdirat, renameat, unlinkat};
 use rustix::io::Errno;
 
 use super::{Played, Probe, TURNS};
-use crate::load::client::{OPEN_TO_ALL, open_at, stat_at};
-use crate::load::names::list;
+use crate::load::client::OPEN_TO_ALL;
+use crate::load::posix::{list, open_at, stat_at};
 
 const PLACES: [&str; 4] = ["one", "other", "below/one", "below/other"];
 const CHILD: &str = "child";

@@ -10,8 +10,8 @@ use rustix::fs::{chmodat, chownat, fallocate, fsetxattr, openat};
 use rustix::io::Errno;
 
 use super::{FILE, Played, Probe, TURNS};
-use crate::load::client::{open_at, stat_at};
 use crate::load::gate::{ACL, STRANGER, acl};
+use crate::load::posix::{open_at, stat_at};
 use crate::sys;
 
 const READ: u16 = 4;
