@@ -56,7 +56,7 @@ readers of a large, quiet tree, on a schedule that never slips. A first run reac
 time 38% went on copying pages after each `fork` for a mapping, nearly all in flushing other cores' TLBs. With those forks moved to
 a small process of their own it takes 3 to 6 cores, and the next run reached 40,006. Both shared the machine with builds.
 
-**A third reader** added *trails* (`--deep-paths`). Their first two minutes found a permission check that used an old mode, which
+**A third reader** added *deep paths* (`--deep-paths`). Their first two minutes found a permission check that used an old mode, which
 `stat` of the same directory never showed: the kernel hands `stat` the node's answer, but checks permissions against its own copy.
 Link counts are read without looking up the names that they count, since even tmpfs raises the count before the name appears.
 

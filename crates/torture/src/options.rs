@@ -94,19 +94,20 @@ impl Options {
 
     /// The promises that need a fault or a client which this run does not have.
     pub(crate) fn out_of_reach(&self) -> Vec<Promise> {
-        let tested_by =
-            |faults: &[Fault], promise: &Promise| faults.iter().any(|fault| fault.tests().contains(promise));
+        let tested_by = |faults: &[Fault], promise: &Promise| {
+            faults.iter().any(|fault| fault.promises_tested().contains(promise))
+        };
         let faults = self.faults();
         let needs_another =
             |promise: &&Promise| tested_by(Fault::value_variants(), promise) && !tested_by(&faults, promise);
-        let of_trails = [Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount];
-        let without_trails = of_trails.into_iter().filter(|_| !self.deep_paths);
+        let of_deep_paths = [Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount];
+        let without_deep_paths = of_deep_paths.into_iter().filter(|_| !self.deep_paths);
         let without_crowd = (!self.crowd).then_some(Promise::FreshWhenHot);
         Promise::ALL
             .iter()
             .filter(needs_another)
             .copied()
-            .chain(without_trails)
+            .chain(without_deep_paths)
             .chain(without_crowd)
             .chain(probed_promises().filter(|_| !self.fine_print))
             .collect()

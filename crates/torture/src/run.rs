@@ -19,7 +19,7 @@ use crate::{check, faults, history};
 /// What an emptied volume may be short of a new one, for each slot: lists and tables that grew and stay.
 /// Only fsck can tell those from a leak.
 const RESIDUE_BYTES: u64 = 256 << 10;
-/// How many clients make, read back and remove the trails and the library.
+/// How many clients make, read back and remove the deep paths and the library.
 const SHARES: usize = 32;
 
 /// Runs a cluster under load and faults, and judges it. Returns the verdict, and where the record was kept.
@@ -56,7 +56,7 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     let clock = Clock::start();
     let extras = Extras {
         library: options.top_up,
-        trails: options.deep_paths,
+        deep_paths: options.deep_paths,
         crowd: options.crowd,
         probes: options.fine_print,
     };
@@ -87,7 +87,7 @@ fn torture(rig: &mut Rig) -> Result<()> {
     fs::create_dir(first.root()).context("cannot make a directory on a new volume")?;
     let new = rig.errand(&first, Client::space)?.context("cannot ask a new volume for its size")?;
     rig.errand(&first, Client::populate)?.context("cannot make the shared files")?;
-    ensure!(share_out(rig, Client::populate_extras)?, "cannot make the trails or the library");
+    ensure!(share_out(rig, Client::populate_extras)?, "cannot make the deep paths or the library");
 
     let start = rig.clock.now();
     rig.load.start(rig.options.rate);

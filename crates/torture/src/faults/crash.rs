@@ -23,7 +23,7 @@ impl Nemesis<'_> {
         self.strike("kill", &self.victims(1))?;
         self.rig.await_recoveries()?;
         // Long enough for its clients to try the dead mount again.
-        self.dawdle(300..600)
+        self.idle_some_ms(300..600)
     }
 
     pub(super) fn remount_race(&mut self) -> Result<()> {
@@ -31,15 +31,15 @@ impl Nemesis<'_> {
         self.strike("kill, and remount at once", &self.victims(1))?;
         // A recovery begins after about one lease, so these fall before it, in it and after it.
         for _ in 0..self.rng.random_range(0..3) {
-            self.dawdle(0..700)?;
+            self.idle_some_ms(0..700)?;
             let life = [self.rig.start(node)?];
-            self.dawdle(0..700)?;
+            self.idle_some_ms(0..700)?;
             self.announce("  kill as it mounts", &life);
             self.rig.kill(&life);
             self.rig.await_exits(&life, Promise::NoHang)?;
         }
         let latest = if self.rng.random() { 10 } else { 900 };
-        self.dawdle(0..latest)?;
+        self.idle_some_ms(0..latest)?;
         self.rig.revive()
     }
 
@@ -49,7 +49,7 @@ impl Nemesis<'_> {
             return self.strike("kill together", &victims);
         }
         self.strike("kill", &victims[..1])?;
-        self.dawdle(0..900)?;
+        self.idle_some_ms(0..900)?;
         self.announce("  and kill", &victims[1..]);
         self.rig.kill(&victims[1..]);
         self.rig.await_exits(&victims, Promise::NoHang)

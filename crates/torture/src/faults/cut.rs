@@ -121,7 +121,7 @@ impl Nemesis<'_> {
         self.rig.fence(victim.node)?;
         let fenced = Fenced::count(self.rig, &victim)?;
         await_fence(self.rig, victim.life, &ambush)?;
-        fenced.see_out(self.rig)
+        fenced.check_until_exit(self.rig)
     }
 
     pub(super) fn unplug(&mut self) -> Result<()> {
@@ -136,6 +136,6 @@ impl Nemesis<'_> {
             let fenced = Fenced::count(rig, &victim)?;
             rig.network.heal().map(|()| fenced)
         })?;
-        fenced.see_out(self.rig)
+        fenced.check_until_exit(self.rig)
     }
 }

@@ -62,7 +62,7 @@ pub enum Fault {
 
 impl Fault {
     /// The promises that only a fault can put to the test, and this one does.
-    pub(crate) fn tests(self) -> Vec<Promise> {
+    pub(crate) fn promises_tested(self) -> Vec<Promise> {
         use Promise::*;
         let crash = [
             Durable,
@@ -166,7 +166,7 @@ impl Nemesis<'_> {
         self.rig.say(format!("{what} {}", names.join(" ")).trim_end());
     }
 
-    fn dawdle(&mut self, millis: Range<u64>) -> Result<()> {
+    fn idle_some_ms(&mut self, millis: Range<u64>) -> Result<()> {
         self.rig.idle(Duration::from_millis(self.rng.random_range(millis)))
     }
 

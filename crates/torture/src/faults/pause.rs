@@ -52,7 +52,7 @@ impl Fenced {
     }
 
     /// Lets the node find out, and checks that it changed nothing on its way.
-    pub(super) fn see_out(self, rig: &mut Rig) -> Result<()> {
+    pub(super) fn check_until_exit(self, rig: &mut Rig) -> Result<()> {
         rig.wait(PATIENCE, |rig| !rig.is_running(self.life))?;
         let now = rig.accepted_writes(rig.timeline.life(self.life).node)?;
         ensure!(!self.writes.is_empty(), "the disk's counters show no session from a node's address");
@@ -96,7 +96,7 @@ impl Nemesis<'_> {
             }
             Ok(fenced)
         })?;
-        fenced.see_out(self.rig)
+        fenced.check_until_exit(self.rig)
     }
 
     pub(super) fn disk_stall(&mut self) -> Result<()> {
@@ -114,7 +114,7 @@ impl Nemesis<'_> {
     pub(super) fn storm(&mut self) -> Result<()> {
         let (dead, sleeper) = (self.mounts[0].life, self.mounts[1].life);
         self.strike("storm: kill", &[dead])?;
-        self.dawdle(0..700)?;
+        self.idle_some_ms(0..700)?;
         self.announce("  stop", &[sleeper]);
         let [before, outage] =
             [0..700, 0..2000].map(|millis| Duration::from_millis(self.rng.random_range(millis)));

@@ -12,14 +12,14 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::client::{Client, Step};
+use super::deep_path::DeepPath;
 use super::target::Target;
-use super::trail::Trail;
 use super::{Load, Mount};
 use crate::wait::until;
 
 const WATCHERS: usize = 10;
-/// How many more watch trails, if the run has any.
-const TRAIL_WATCHERS: usize = 8;
+/// How many more watch deep paths, if the run has any.
+const DEEP_PATH_WATCHERS: usize = 8;
 const WRITERS: usize = 3;
 /// A writer gives up on a fault that does not come.
 const WRITER_VISITS: usize = 200;
@@ -38,7 +38,7 @@ pub struct Ambush {
 impl Ambush {
     /// Returns once the victim's caches are warm and its writers are busy.
     pub fn lay(load: &Arc<Load>, victim: &Mount, witness: &Mount) -> Arc<Self> {
-        let watchers = WATCHERS + TRAIL_WATCHERS.min(load.trails() as usize);
+        let watchers = WATCHERS + DEEP_PATH_WATCHERS.min(load.deep_paths() as usize);
         let ambush = Arc::new(Self { cold: watchers.into(), unchanged: watchers.into(), ..Self::default() });
         for index in 0..watchers + WRITERS {
             let (ambush, victim, witness) = (ambush.clone(), victim.clone(), witness.clone());
@@ -48,7 +48,7 @@ impl Ambush {
                         None if index < WATCHERS => {
                             ambush.watch_target(victim, Client::attach(load, &witness)?)
                         }
-                        None => ambush.watch_trail(victim, Client::attach(load, &witness)?),
+                        None => ambush.watch_deep_path(victim, Client::attach(load, &witness)?),
                         Some(writer) => ambush.write(victim, writer),
                     });
             });
@@ -75,12 +75,18 @@ impl Ambush {
         self.watch(victim, |victim| victim.look(target, way), witness, |witness| witness.change(target))
     }
 
-    fn watch_trail(&self, mut victim: Client, witness: Client) -> Step {
-        let trails = victim.load.trails();
-        let (trail, way) = (Trail(victim.rng.random_range(trails / 3..trails)), victim.rng.random());
+    fn watch_deep_path(&self, mut victim: Client, witness: Client) -> Step {
+        let deep_paths = victim.load.deep_paths();
+        let (deep_path, way) =
+            (DeepPath(victim.rng.random_range(deep_paths / 3..deep_paths)), victim.rng.random());
         // A first walk may be answered without leave to cache it.
-        victim.visit(|victim| victim.walk(trail, way));
-        self.watch(victim, |victim| victim.walk(trail, way), witness, |witness| witness.divert(trail))
+        victim.visit(|victim| victim.walk(deep_path, way));
+        self.watch(
+            victim,
+            |victim| victim.walk(deep_path, way),
+            witness,
+            |witness| witness.change_deep_path(deep_path),
+        )
     }
 
     fn watch(

@@ -3,9 +3,9 @@
 //! These calls are recorded and judged like any others, so a loss that no client happened to see shows here.
 
 use super::client::{self, Client, Step, Stop};
+use super::deep_path::DeepPath;
 use super::names;
 use super::target::Target;
-use super::trail::Trail;
 use crate::history::Chore;
 
 /// Enough ways of looking at an object to take each path once.
@@ -56,19 +56,19 @@ impl Client {
         self.count_ring()
     }
 
-    /// Makes a share of the trails and the library, if the run has them.
+    /// Makes a share of the deep paths and the library, if the run has them.
     pub fn populate_extras(&mut self, share: Share) -> Step {
-        if self.load.trails() > 0 {
+        if self.load.deep_paths() > 0 {
             self.set_mode(".", client::OPEN_TO_ALL)?;
         }
-        share.of(self.load.trails()).try_for_each(|index| self.make_trail(Trail(index)))?;
+        share.of(self.load.deep_paths()).try_for_each(|index| self.make_deep_path(DeepPath(index)))?;
         self.make_library(share)
     }
 
     /// Reads a share of them back.
     pub fn audit_extras(&mut self, share: Share) -> Step {
-        for trail in share.of(self.load.trails()).map(Trail) {
-            self.visit(|client| (0..4).try_for_each(|way| client.walk(trail, way)));
+        for deep_path in share.of(self.load.deep_paths()).map(DeepPath) {
+            self.visit(|client| (0..4).try_for_each(|way| client.walk(deep_path, way)));
         }
         self.audit_library(share);
         Ok(())
@@ -76,7 +76,7 @@ impl Client {
 
     /// Removes most of a share of them.
     pub fn empty_extras(&mut self, share: Share) -> Step {
-        share.of(self.load.trails()).try_for_each(|index| self.empty(&Trail(index).base()))?;
+        share.of(self.load.deep_paths()).try_for_each(|index| self.empty(&DeepPath(index).base()))?;
         self.empty_library(share)
     }
 }

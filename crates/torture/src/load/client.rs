@@ -102,7 +102,7 @@ impl Client {
     }
 
     /// Records a call that was made during `span`.
-    pub fn note(
+    pub fn record(
         &mut self,
         object: Object,
         call: Call,
@@ -131,7 +131,7 @@ impl Client {
         action: impl FnOnce() -> io::Result<Answer>,
     ) -> Step<Answer> {
         let (result, span) = self.timed(action);
-        self.note(object, call, span, result.unwrap_or_else(|error| failed(&error)))
+        self.record(object, call, span, result.unwrap_or_else(|error| failed(&error)))
     }
 
     /// As [`Client::call`], for a read that may be cut short. The error that excuses it is recorded as a failed
@@ -144,8 +144,8 @@ impl Client {
     ) -> Step {
         let mut excuse = None;
         let (result, span) = self.timed(|| action(&mut excuse));
-        self.note(object, call, span, result.unwrap_or_else(|error| failed(&error)))?;
-        excuse.map_or(Ok(()), |error| self.note(object, call, span, failed(&error)).map(drop))
+        self.record(object, call, span, result.unwrap_or_else(|error| failed(&error)))?;
+        excuse.map_or(Ok(()), |error| self.record(object, call, span, failed(&error)).map(drop))
     }
 
     /// Makes and records a call that need only succeed.
@@ -156,7 +156,7 @@ impl Client {
     ) -> Step<T> {
         let (result, span) = self.timed(|| action().map_err(Into::into));
         let answer = result.as_ref().map_or_else(failed, |_| Answer::Done);
-        self.note(self.chores, Call::Chore(chore), span, answer)?;
+        self.record(self.chores, Call::Chore(chore), span, answer)?;
         result.map_err(|_| Stop)
     }
 

@@ -1,6 +1,6 @@
-//! Makes one trail's directory hot after another, since a hot directory is served in a way of its own.
+//! Makes one deep path's directory hot after another, since a hot directory is served in a way of its own.
 //!
-//! All nodes make and remove files in it at once, while it is walked and changed as any trail is. Each file is
+//! All nodes make and remove files in it at once, while it is walked and changed as any deep path is. Each file is
 //! also a check: nobody else knows its name, so its two nodes know what they should see of it.
 
 use std::fs::File;
@@ -10,8 +10,8 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::client::{Client, Step};
+use super::deep_path::DeepPath;
 use super::posix::{absent_as_none, stat_at};
-use super::trail::Trail;
 use crate::history::{Answer, Call, Chore};
 use crate::promise::Promise;
 use crate::timeline::{Micros, SECOND};
@@ -24,14 +24,14 @@ fn mtime(root: &File, path: &str) -> io::Result<impl PartialEq + use<>> {
 }
 
 impl Client {
-    /// The trail where the crowd is now.
-    pub fn crowded_trail(&self) -> Trail {
-        Trail::among_last(self.load.trails(), (self.load.clock.now() / STAY) as u32)
+    /// The deep path where the crowd is now.
+    pub fn crowded_deep_path(&self) -> DeepPath {
+        DeepPath::among_last(self.load.deep_paths(), (self.load.clock.now() / STAY) as u32)
     }
 
-    /// Has `maker` make a file beside the names of `trail`, and removes it.
-    pub fn jostle(&mut self, maker: &mut Client, trail: Trail) -> Step {
-        let (dir, root, makers_root) = (trail.dir(0), self.root.clone(), maker.root.clone());
+    /// Has `maker` make a file beside the names of `deep_path`, and removes it.
+    pub fn jostle(&mut self, maker: &mut Client, deep_path: DeepPath) -> Step {
+        let (dir, root, makers_root) = (deep_path.dir(0), self.root.clone(), maker.root.clone());
         let (path, way) = (format!("{dir}/crowd.{}", self.load.stamp()), self.rng.random());
         let find = || absent_as_none(stat_at(&makers_root, &path)).map(|found| found.is_some());
 
@@ -60,7 +60,7 @@ impl Client {
                 Answer::Wrong(format!("{path}, made on node{}: {what}", maker.node))
             }
         };
-        self.note(self.chores, Call::Verify(Promise::FreshWhenHot), (start, start), answer)?;
-        self.walk(trail, way)
+        self.record(self.chores, Call::Verify(Promise::FreshWhenHot), (start, start), answer)?;
+        self.walk(deep_path, way)
     }
 }

@@ -28,13 +28,13 @@ const PATTERN: Pattern = Pattern(7 << 32);
 type Finding = (Promise, (Micros, Micros), Result<(), String>);
 
 /// One node's hold on the file.
-struct Part<'a> {
+struct Player<'a> {
     client: &'a mut Client,
     file: File,
     mapping: Mapping,
 }
 
-impl<'a> Part<'a> {
+impl<'a> Player<'a> {
     fn new(client: &'a mut Client, file: File, mapper: &Mapper) -> Step<Self> {
         let mapping = client.chore(Chore::Map, || mapper.map(&file))?;
         Ok(Self { client, file, mapping })
@@ -102,9 +102,9 @@ impl<'a> Part<'a> {
         if resized {
             ways.reverse();
         }
-        let first = client.find(ways[0].0, ways[0].1)?;
+        let first = client.hold_finding(ways[0].0, ways[0].1)?;
         // Past the end of a file that a crash has shortened, the mapping would give a SIGBUS.
-        let second = if first.2.is_ok() { client.find(ways[1].0, ways[1].1)? } else { first.clone() };
+        let second = if first.2.is_ok() { client.hold_finding(ways[1].0, ways[1].1)? } else { first.clone() };
         Ok([first, second])
     }
 }
@@ -120,7 +120,7 @@ fn compare(got: &[u8], due: &[u8]) -> Result<(), String> {
 }
 
 impl Client {
-    fn find(
+    fn hold_finding(
         &mut self,
         promise: Promise,
         read: impl FnOnce() -> io::Result<Result<(), String>>,
@@ -131,10 +131,10 @@ impl Client {
         Ok((promise, (start, self.load.clock.now()), verdict))
     }
 
-    fn publish(&mut self, (promise, span, verdict): Finding, context: &str) -> Step {
+    fn record_finding(&mut self, (promise, span, verdict): Finding, context: &str) -> Step {
         let answer =
             verdict.map_or_else(|what| Answer::Wrong(format!("{what}, {context}")), |()| Answer::Done);
-        let is_right = self.note(self.chores, Call::Verify(promise), span, answer)? == Answer::Done;
+        let is_right = self.record(self.chores, Call::Verify(promise), span, answer)? == Answer::Done;
         if is_right { Ok(()) } else { Err(Stop) }
     }
 
@@ -152,7 +152,7 @@ impl Client {
         self.with_new_file(|client, path, file| {
             let theirs = partner.open(path, OFlags::RDWR)?;
             let (mut writer, mut reader) =
-                (Part::new(client, file, mapper)?, Part::new(partner, theirs, mapper)?);
+                (Player::new(client, file, mapper)?, Player::new(partner, theirs, mapper)?);
             let mut due = Vec::new();
             for _ in 0..TURNS {
                 let (mut changes, mut resized) = (Vec::new(), false);
@@ -166,7 +166,9 @@ impl Client {
                 reader.client.sync(&reader.file)?;
                 let context =
                     format!("in {path}, after node{} did: {}", writer.client.node, changes.join("; "));
-                findings.into_iter().try_for_each(|finding| reader.client.publish(finding, &context))?;
+                findings
+                    .into_iter()
+                    .try_for_each(|finding| reader.client.record_finding(finding, &context))?;
                 if writer.client.rng.random() {
                     std::mem::swap(&mut writer, &mut reader);
                 }
@@ -178,7 +180,7 @@ impl Client {
 
     /// Has both `rivals` overwrite a file at once with the longest atomic write, and reads it past the page
     /// cache meanwhile and afterwards. Each read must show one write.
-    pub fn referee(&mut self, rivals: [&Mount; 2]) -> Step {
+    pub fn race_long_writes(&mut self, rivals: [&Mount; 2]) -> Step {
         self.with_new_file(|client, path, _| {
             let root = client.root.clone();
             let file = client.chore(Chore::Open, || open_at(&root, path, OFlags::RDONLY | OFlags::DIRECT))?;
@@ -190,7 +192,7 @@ impl Client {
             while !ended {
                 ended =
                     crate::wait::until(super::roles::IDLE / 8, || errands.iter_mut().all(Errand::is_done));
-                findings.push(client.find(Promise::WholeWrite, || {
+                findings.push(client.hold_finding(Promise::WholeWrite, || {
                     let bytes = read_once(&file, ATOMIC_BYTES)?;
                     Ok(match (bytes.len(), PATTERN.author(&bytes)) {
                         (_, Ok(MIXED)) => Err("parts of two writes".into()),
@@ -204,7 +206,7 @@ impl Client {
             if errands.into_iter().any(|errand| errand.result().is_none()) {
                 return Ok(());
             }
-            findings.into_iter().try_for_each(|finding| client.publish(finding, &format!("in {path}")))
+            findings.into_iter().try_for_each(|finding| client.record_finding(finding, &format!("in {path}")))
         })
     }
 

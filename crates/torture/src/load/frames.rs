@@ -67,7 +67,7 @@ impl Client {
         frame.closed = self.write_and_close(frame).is_ok();
         if frame.closed {
             let span = (start, self.load.clock.now() + 1);
-            self.note(Object::Frame(frame.stamp), Call::Set(frame.stamp), span, Answer::Done)?;
+            self.record(Object::Frame(frame.stamp), Call::Set(frame.stamp), span, Answer::Done)?;
             self.confirm();
         }
         self.load.frames().push(frame);
@@ -86,7 +86,7 @@ impl Client {
     }
 
     /// Reads a frame back, and removes it if there are too many.
-    pub fn tend_frame(&mut self) -> Step {
+    pub fn read_and_prune_frame(&mut self) -> Step {
         let (frame, crowded) = {
             let mut frames = self.load.frames();
             let count = frames.len();

@@ -158,11 +158,11 @@ impl Client {
             // The part that a dying mount returned must be as fresh as any other.
             Ok(Reading::CutShort(authors, error)) => {
                 let call = Call::ReadFirst { via, pieces: authors.len() as u32 };
-                self.note(object, call, span, Answer::Pieces(authors))?;
+                self.record(object, call, span, Answer::Pieces(authors))?;
                 failed(&error)
             }
             Err(error) => failed(&error),
         };
-        self.note(object, Call::Read(via), span, answer)
+        self.record(object, Call::Read(via), span, answer)
     }
 }

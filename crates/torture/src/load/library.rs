@@ -57,12 +57,12 @@ impl Client {
     }
 
     /// The first asset of each directory in `share`.
-    fn shelves(&self, share: Share) -> Vec<Asset> {
+    fn first_assets(&self, share: Share) -> Vec<Asset> {
         share.of(self.load.assets() / ASSETS_PER_DIR).map(|index| self.asset(index)).collect()
     }
 
     pub fn make_library(&mut self, share: Share) -> Step {
-        for first in self.shelves(share) {
+        for first in self.first_assets(share) {
             self.make_dirs(&first.dir(PUBLISHED))?;
             self.make_dirs(&first.dir(OVERRIDE))?;
             let dirs = self.load.assets() / ASSETS_PER_DIR;
@@ -84,11 +84,11 @@ impl Client {
     }
 
     pub fn empty_library(&mut self, share: Share) -> Step {
-        self.shelves(share).into_iter().try_for_each(|first| self.empty(&first.base()))
+        self.first_assets(share).into_iter().try_for_each(|first| self.empty(&first.base()))
     }
 
     /// Makes one call: a stat, an open and a read, or a lookup that is likely to fail.
-    pub fn browse(&mut self) -> Step {
+    pub fn read_asset(&mut self) -> Step {
         let asset = self.popular_asset();
         match self.rng.random_range(0..17) {
             0..8 => self.find_asset(asset, PUBLISHED, false),
@@ -98,7 +98,7 @@ impl Client {
     }
 
     /// Replaces an asset, or overrides it for the length of `rest`.
-    pub fn revise(&mut self, rest: impl FnOnce()) -> Step {
+    pub fn change_asset(&mut self, rest: impl FnOnce()) -> Step {
         let (asset, load, root) = (self.popular_asset(), self.load.clone(), self.root.clone());
         let Some(_turn) = load.asset_turns[asset.index as usize].take(1) else { return Ok(()) };
         if self.rng.random_ratio(3, 4) {

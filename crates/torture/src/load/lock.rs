@@ -25,10 +25,10 @@ impl Client {
         })?;
         std::thread::sleep(HOLD);
         match self.timed(|| set(FlockOperation::Unlock)) {
-            (Ok(()), span) => self.note(object, Call::Remove { name: 0 }, span, Answer::Done)?,
+            (Ok(()), span) => self.record(object, Call::Remove { name: 0 }, span, Answer::Done)?,
             // A node that died lost the lock at some moment since it asked for it.
             (Err(errno), (_, end)) => {
-                self.note(object, Call::Remove { name: 0 }, (asked, end), failed(&errno.into()))?
+                self.record(object, Call::Remove { name: 0 }, (asked, end), failed(&errno.into()))?
             }
         };
         self.close(file)

@@ -36,7 +36,7 @@ impl Mapper {
     /// This thread must have no file open on a mount.
     pub fn new() -> io::Result<Self> {
         let ((socket, theirs), mut buffer) = (UnixStream::pair()?, vec![0; MAPPED_BYTES]);
-        let (process, socket) = sys::fork(socket, || drop(breed(&theirs, &mut buffer)))?;
+        let (process, socket) = sys::fork(socket, || drop(fork_children(&theirs, &mut buffer)))?;
         Ok(Self { socket, process })
     }
 
@@ -116,7 +116,7 @@ fn take_over(socket: &UnixStream) -> io::Result<OwnedFd> {
 }
 
 /// The mapper's life. It must not allocate.
-fn breed(orders: &UnixStream, buffer: &mut [u8]) -> io::Result<()> {
+fn fork_children(orders: &UnixStream, buffer: &mut [u8]) -> io::Result<()> {
     loop {
         let socket = UnixStream::from(take_over(orders)?);
         sys::fork(orders.as_fd(), || drop(serve(&socket, buffer)))?;

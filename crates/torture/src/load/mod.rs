@@ -8,6 +8,7 @@ mod attribute;
 mod audit;
 mod client;
 mod crowd;
+mod deep_path;
 mod duet;
 mod errand;
 mod frames;
@@ -29,7 +30,6 @@ mod steady;
 mod target;
 #[cfg(test)]
 mod tests;
-mod trail;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -41,13 +41,13 @@ use std::thread;
 pub use ambush::Ambush;
 pub use audit::Share;
 pub use client::{Client, Step};
+use deep_path::DeepPath;
 pub use errand::Errand;
 use frames::Frame;
 use notes::Note;
 pub use probe::promises as probed_promises;
 pub use space::Space;
 use target::{Target, Turns};
-use trail::Trail;
 
 use crate::history::{BLANK, Op, Stamp};
 use crate::sys;
@@ -72,8 +72,8 @@ impl Mount {
 #[derive(Clone, Copy, Default)]
 pub struct Extras {
     pub library: bool,
-    pub trails: bool,
-    /// It needs the trails.
+    pub deep_paths: bool,
+    /// It needs the deep paths.
     pub crowd: bool,
     pub probes: bool,
 }
@@ -84,7 +84,7 @@ pub struct Load {
     clock: Clock,
     mounts: Vec<RwLock<Option<Mount>>>,
     turns: Vec<Turns>,
-    trail_turns: Vec<Turns>,
+    deep_path_turns: Vec<Turns>,
     asset_turns: Vec<Turns>,
     extras: Extras,
     /// When the steady load began, and its rate.
@@ -113,7 +113,7 @@ impl Load {
             clock,
             mounts: (0..nodes).map(|_| RwLock::default()).collect(),
             turns: turns(Target::count(nodes)),
-            trail_turns: turns(if extras.trails { Trail::count(nodes) } else { 0 }),
+            deep_path_turns: turns(if extras.deep_paths { DeepPath::count(nodes) } else { 0 }),
             asset_turns: turns(if extras.library { library::count(nodes) } else { 0 }),
             extras,
             schedule: OnceLock::new(),
@@ -204,8 +204,8 @@ impl Load {
         self.turns.len() as u32
     }
 
-    fn trails(&self) -> u32 {
-        self.trail_turns.len() as u32
+    fn deep_paths(&self) -> u32 {
+        self.deep_path_turns.len() as u32
     }
 
     fn assets(&self) -> u32 {

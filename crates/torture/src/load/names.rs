@@ -165,7 +165,7 @@ impl Client {
                 Ok(_) => Answer::Missing,
                 Err(error) => failed(error),
             };
-            self.note(Object::Names(group.0), Call::Listed { name }, span, answer)?;
+            self.record(Object::Names(group.0), Call::Listed { name }, span, answer)?;
         }
         if let (true, Ok(mut anchors)) = (group.is_hot(), listing) {
             anchors.retain(|name| name.starts_with("anchor."));
@@ -178,7 +178,7 @@ impl Client {
                     Answer::Wrong(format!("{dir}: {listed} entries for {distinct} of {ANCHORS} anchors"))
                 }
             };
-            self.note(self.chores, Call::Verify(Promise::FreshListing), span, answer)?;
+            self.record(self.chores, Call::Verify(Promise::FreshListing), span, answer)?;
         }
         Ok(())
     }

@@ -41,8 +41,8 @@ impl Client {
         self.with_writer(&path(index), |client, file| {
             let (result, span) = client.timed(|| file.write_all_at(&bytes, 0));
             let answer = result.map_or_else(|error| failed(&error), |()| Answer::Done);
-            let head = client.note(Object::Head(index), Call::Set(stamp), span, answer.clone());
-            client.note(Object::Tail(index), Call::Set(stamp), span, answer).and(head)?;
+            let head = client.record(Object::Head(index), Call::Set(stamp), span, answer.clone());
+            client.record(Object::Tail(index), Call::Set(stamp), span, answer).and(head)?;
             if index.is_multiple_of(2) {
                 client.chore(Chore::SetTimes, || rustix::fs::futimens(file, &times(RESTORED_MTIME)))?;
             }
@@ -72,7 +72,7 @@ impl Client {
             Err(error) => [failed(&error), failed(&error)],
         };
         let call = Call::Get(if held.is_some() { Via::Descriptor } else { Via::Open });
-        self.note(Object::Head(index), call, span, head)?;
-        self.note(Object::Tail(index), call, span, tail).map(drop)
+        self.record(Object::Head(index), call, span, head)?;
+        self.record(Object::Tail(index), call, span, tail).map(drop)
     }
 }

@@ -23,7 +23,7 @@ const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno
 pub type Excuse = Option<io::Error>;
 
 /// Takes ENOENT and EEXIST for the answers that they are.
-pub fn named<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
+pub fn name_answer<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
     result.map_err(Into::into).or_else(|error| match Errno::from_io_error(&error) {
         Some(Errno::NOENT) => Ok(Answer::Missing),
         Some(Errno::EXIST) => Ok(Answer::Exists),
@@ -32,7 +32,7 @@ pub fn named<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer
 }
 
 pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
-    named(result.map(|_| Answer::Done))
+    name_answer(result.map(|_| Answer::Done))
 }
 
 pub fn failed(error: &io::Error) -> Answer {

@@ -42,7 +42,7 @@ impl Client {
         (0..DIRS).try_for_each(|index| self.mkdir(&format!("ring/{index}")))
     }
 
-    pub fn turn_ring(&mut self) -> Step {
+    pub fn move_in_ring(&mut self) -> Step {
         let (root, moved, target) =
             (self.root.clone(), self.rng.random_range(1..=DIRS), self.rng.random_range(0..=DIRS));
         let turn = || {

@@ -11,11 +11,11 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::client::{Client, Step};
+use super::deep_path::DeepPath;
 use super::mapping::Mapper;
 use super::notes::Notebook;
 use super::posix::stat_at;
 use super::target::Target;
-use super::trail::Trail;
 use super::{Load, Mount};
 use crate::history::{Chore, Object};
 use crate::wait::until;
@@ -25,7 +25,7 @@ pub const IDLE: Duration = Duration::from_millis(20);
 const BETWEEN_NOTES: Duration = Duration::from_millis(200);
 /// A change that fails may or may not have happened, and many of those at once are costly to check.
 const AFTER_FAILURE: Duration = Duration::from_millis(200);
-const BETWEEN_DIVERSIONS: Duration = Duration::from_millis(100);
+const BETWEEN_WALKS: Duration = Duration::from_millis(100);
 /// On all nodes together.
 const BETWEEN_JOSTLES: Duration = Duration::from_millis(4);
 /// On all nodes together.
@@ -131,16 +131,17 @@ pub fn relay(load: &Arc<Load>, node: usize) {
     });
 }
 
-/// Does for trails what a relay does for the shared objects, and now and then walks one that it saw long ago.
+/// Does for deep paths what a relay does for the shared objects, and now and then walks one that it saw long ago.
 pub fn walker(load: &Arc<Load>, node: usize) {
-    in_pairs(load, node, BETWEEN_DIVERSIONS, |walker, other| {
-        let mut draw = || Trail((walker.rng.random::<f64>().powi(3) * f64::from(load.trails())) as u32);
-        let (trail, earlier, way) = (draw(), draw(), walker.rng.random());
+    in_pairs(load, node, BETWEEN_WALKS, |walker, other| {
+        let mut draw =
+            || DeepPath((walker.rng.random::<f64>().powi(3) * f64::from(load.deep_paths())) as u32);
+        let (deep_path, earlier, way) = (draw(), draw(), walker.rng.random());
         walker.visit(|walker| {
-            [earlier, trail, trail].into_iter().try_for_each(|trail| walker.walk(trail, way))
+            [earlier, deep_path, deep_path].into_iter().try_for_each(|deep_path| walker.walk(deep_path, way))
         });
-        other.visit(|other| other.divert(trail));
-        walker.visit(|walker| walker.walk(trail, way));
+        other.visit(|other| other.change_deep_path(deep_path));
+        walker.visit(|walker| walker.walk(deep_path, way));
     });
 }
 
@@ -148,11 +149,11 @@ pub fn walker(load: &Arc<Load>, node: usize) {
 pub fn jostler(load: &Arc<Load>, node: usize) {
     let rest = BETWEEN_JOSTLES * load.nodes() as u32;
     in_pairs(load, node, rest, |client, other| {
-        let (trail, way) = (client.crowded_trail(), client.rng.random());
-        client.visit(|client| client.jostle(other, trail));
+        let (deep_path, way) = (client.crowded_deep_path(), client.rng.random());
+        client.visit(|client| client.jostle(other, deep_path));
         if client.rng.random_ratio(1, 4) {
-            other.visit(|other| other.divert(trail));
-            client.visit(|client| client.walk(trail, way));
+            other.visit(|other| other.change_deep_path(deep_path));
+            client.visit(|client| client.walk(deep_path, way));
         }
     });
 }
@@ -170,7 +171,7 @@ pub fn reader(load: &Arc<Load>, node: usize, rate_limit: f64) {
     on_each_life(load, node, |mut client| {
         while client.is_current() {
             if load.is_behind() {
-                client.visit(|client| (0..READER_BURST).try_for_each(|_| client.browse()));
+                client.visit(|client| (0..READER_BURST).try_for_each(|_| client.read_asset()));
             }
             pace.wait(READER_BURST);
             if client.saw_failure {
@@ -186,7 +187,7 @@ pub fn librarian(load: &Arc<Load>, node: usize) {
         while client.is_current() {
             let rest = BETWEEN_REVISIONS.mul_f64(2.0 * client.rng.random::<f64>());
             if !until(rest, || !client.is_current()) {
-                client.visit(|client| client.revise(|| sleep(AFTER_FAILURE)));
+                client.visit(|client| client.change_asset(|| sleep(AFTER_FAILURE)));
             }
         }
     });
@@ -221,7 +222,7 @@ pub fn duettist(load: &Arc<Load>, node: usize) {
         client.visit(|client| client.duet(&mut partner, &mapper, || sleep(2 * IDLE)));
         if let Some(third) = client.other_mount() {
             let rival = if third.node == other.node { own } else { third };
-            client.visit(|client| client.referee([&other, &rival]));
+            client.visit(|client| client.race_long_writes([&other, &rival]));
         }
         sleep(AFTER_FAILURE);
     });
@@ -241,8 +242,8 @@ impl Client {
     fn work(&mut self, pinned: &mut VecDeque<File>) -> Step {
         match self.rng.random_range(0..100) {
             0..4 => self.write_frame(),
-            4..12 => self.tend_frame(),
-            12 => self.turn_ring(),
+            4..12 => self.read_and_prune_frame(),
+            12 => self.move_in_ring(),
             13..16 if pinned.len() == PINNED_LIMIT => {
                 pinned.pop_front().map_or(Ok(()), |file| self.unpin(file))
             }

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::OFlags;
 
 use super::client::{Client, Step};
-use super::posix::{Excuse, death_after, named, open_at, read_once, stat_at, times};
+use super::posix::{Excuse, death_after, name_answer, open_at, read_once, stat_at, times};
 use crate::history::{Answer, BLANK, Call, Chore, Stamp};
 use crate::pattern::{Pattern, stamp_of};
 use crate::promise::Promise;
@@ -56,7 +56,7 @@ pub fn stat_stamp(root: &File, path: &str) -> Found {
 }
 
 pub fn to_answer(found: Found) -> io::Result<Answer> {
-    named(found.map(|found| found.map_or_else(Answer::Wrong, Answer::Value)))
+    name_answer(found.map(|found| found.map_or_else(Answer::Wrong, Answer::Value)))
 }
 
 impl Client {

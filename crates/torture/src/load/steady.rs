@@ -35,7 +35,7 @@ impl Load {
             if node < LOCKERS {
                 self.spawn(move |load| roles::locker(load, node));
             }
-            if self.trails() > 0 {
+            if self.deep_paths() > 0 {
                 self.spawn(move |load| roles::walker(load, node));
             }
             if self.extras.crowd {

@@ -19,7 +19,7 @@ const ALL: Share = Share { index: 0, clients: 1 };
 fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
     let dir = tempfile::tempdir_in("/dev/shm").unwrap();
     // Before Linux 6.13, two changes of a local directory may leave it the same mtime.
-    let extras = Extras { library: true, trails: true, ..Extras::default() };
+    let extras = Extras { library: true, deep_paths: true, ..Extras::default() };
     let (load, batches) = Load::new(NODES, 1, Clock::start(), extras);
     let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
     fs::create_dir(mount(0).root()).unwrap();

@@ -146,7 +146,7 @@ impl Client {
             Err(Halt::Failed) => return Err(Stop),
         };
         probe.sides.into_iter().try_for_each(|(client, dir)| client.chore(Chore::Sync, || dir.sync_all()))?;
-        self.note(self.chores, Call::Verify(promise), (start, start), answer)?;
+        self.record(self.chores, Call::Verify(promise), (start, start), answer)?;
         self.empty(&path)?;
         self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &path, AtFlags::REMOVEDIR))
     }

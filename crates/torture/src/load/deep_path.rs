@@ -1,7 +1,7 @@
 //! Deep paths that are walked often and changed seldom, so that kernels have every step of them cached.
 //!
 //! What changes is in the middle of the path: a permission, a directory that is moved with all that is under
-//! it, or one that is removed. Other trails end in a file or a directory whose links are counted.
+//! it, or one that is removed. Other deep paths end in a file or a directory whose links are counted.
 
 use std::io;
 
@@ -19,7 +19,7 @@ const BRANCH: &str = "d/e";
 
 /// One deep path. The first are walked most.
 #[derive(Clone, Copy)]
-pub struct Trail(pub u32);
+pub struct DeepPath(pub u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -45,18 +45,18 @@ const KINDS: [Kind; 8] = [
     Kind::CountedStubs,
 ];
 
-impl Trail {
-    /// How many trails a cluster of `nodes` has.
+impl DeepPath {
+    /// How many deep paths a cluster of `nodes` has.
     pub fn count(nodes: usize) -> u32 {
         KINDS.len() as u32 * (8 + 2 * nodes as u32)
     }
 
-    /// One of the last of `count` trails, of each kind in turn.
+    /// One of the last of `count` deep paths, of each kind in turn.
     pub fn among_last(count: u32, turn: u32) -> Self {
         Self(count - 1 - turn % KINDS.len() as u32)
     }
 
-    /// The directory that holds this trail and nothing else.
+    /// The directory that holds this deep path and nothing else.
     pub fn base(self) -> String {
         format!("trails/{}/{}", self.0 % 16, self.0)
     }
@@ -95,28 +95,28 @@ fn moved(result: rustix::io::Result<()>) -> io::Result<Answer> {
 }
 
 impl Client {
-    pub fn make_trail(&mut self, trail: Trail) -> Step {
-        if let Kind::Gate(latch) = trail.kind() {
-            return self.make_gate(trail.object(), latch, &trail.dir(0));
+    pub fn make_deep_path(&mut self, deep_path: DeepPath) -> Step {
+        if let Kind::Gate(latch) = deep_path.kind() {
+            return self.make_gate(deep_path.object(), latch, &deep_path.dir(0));
         }
-        self.make_dirs(&trail.dir(0))?;
-        self.make_dirs(&trail.dir(NAMES - 1))?;
-        if trail.kind() == Kind::Links {
-            self.write_stamped(&trail.file(), self.load.stamp())?;
+        self.make_dirs(&deep_path.dir(0))?;
+        self.make_dirs(&deep_path.dir(NAMES - 1))?;
+        if deep_path.kind() == Kind::Links {
+            self.write_stamped(&deep_path.file(), self.load.stamp())?;
         }
         Ok(())
     }
 
-    /// Changes `trail`, unless too many others are doing so.
-    pub fn divert(&mut self, trail: Trail) -> Step {
+    /// Changes `deep_path`, unless too many others are doing so.
+    pub fn change_deep_path(&mut self, deep_path: DeepPath) -> Step {
         let (load, root, name) = (self.load.clone(), self.root.clone(), self.rng.random_range(0..NAMES));
-        let Some(_turn) = load.trail_turns[trail.0 as usize].take(1) else { return Ok(()) };
-        let (object, path) = (trail.object(), trail.path(name));
+        let Some(_turn) = load.deep_path_turns[deep_path.0 as usize].take(1) else { return Ok(()) };
+        let (object, path) = (deep_path.object(), deep_path.path(name));
         let (create, remove) = (Call::Create { name, stamp: BLANK }, Call::Remove { name });
-        let (make, removal) = match trail.kind() {
-            Kind::Gate(latch) => return self.set_gate(object, latch, &trail.dir(0)),
-            Kind::Trees => return self.change_tree(trail, name),
-            Kind::Links => (Some(trail.file()), AtFlags::empty()),
+        let (make, removal) = match deep_path.kind() {
+            Kind::Gate(latch) => return self.set_gate(object, latch, &deep_path.dir(0)),
+            Kind::Trees => return self.change_tree(deep_path, name),
+            Kind::Links => (Some(deep_path.file()), AtFlags::empty()),
             Kind::Stubs | Kind::CountedStubs => (None, AtFlags::REMOVEDIR),
         };
         let answer = self.call(object, create, || match &make {
@@ -127,17 +127,17 @@ impl Client {
             self.call(object, remove, || done(rustix::fs::unlinkat(&root, &path, removal)))?;
         }
         if self.rng.random_ratio(1, 4) {
-            self.sync_dir(&trail.dir(name))?;
+            self.sync_dir(&deep_path.dir(name))?;
             self.confirm();
         }
         Ok(())
     }
 
     /// Plants, moves, exchanges or fells a tree. Each is one rename, to the checker and to a walker.
-    fn change_tree(&mut self, trail: Trail, name: u8) -> Step {
-        let (object, path, root) = (trail.object(), trail.path(name), self.root.clone());
+    fn change_tree(&mut self, deep_path: DeepPath, name: u8) -> Step {
+        let (object, path, root) = (deep_path.object(), deep_path.path(name), self.root.clone());
         let (stamp, to) = (self.load.stamp(), (name + self.rng.random_range(1..NAMES)) % NAMES);
-        let aside = format!("{}/{stamp}.aside", trail.dir(name));
+        let aside = format!("{}/{stamp}.aside", deep_path.dir(name));
         let rename =
             |from: &str, to: &str, flags| moved(rustix::fs::renameat_with(&root, from, &root, to, flags));
         let is_aside = match self.rng.random_range(0..8) {
@@ -159,12 +159,12 @@ impl Client {
                     _ => (Onto::Refuse, RenameFlags::empty()),
                 };
                 let call = Call::Rename { from: name, to, onto };
-                return self.call(object, call, || rename(&path, &trail.path(to), flags)).map(drop);
+                return self.call(object, call, || rename(&path, &deep_path.path(to), flags)).map(drop);
             }
         };
         if is_aside {
             // Or a crash could bring the name back, and leave it with nothing under it.
-            self.sync_dir(&trail.dir(name))?;
+            self.sync_dir(&deep_path.dir(name))?;
             self.confirm();
             self.empty(&aside)?;
             self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &aside, AtFlags::REMOVEDIR))?;
@@ -172,17 +172,17 @@ impl Client {
         Ok(())
     }
 
-    /// Walks `trail` to each of its ends. The same `way` takes the same path through the caches.
-    pub fn walk(&mut self, trail: Trail, way: u32) -> Step {
-        let (object, root) = (trail.object(), self.root.clone());
-        let (counted, own_links) = match trail.kind() {
-            Kind::Gate(latch) => return self.try_gate(object, latch, &trail.dir(0), way),
+    /// Walks `deep_path` to each of its ends. The same `way` takes the same path through the caches.
+    pub fn walk(&mut self, deep_path: DeepPath, way: u32) -> Step {
+        let (object, root) = (deep_path.object(), self.root.clone());
+        let (counted, own_links) = match deep_path.kind() {
+            Kind::Gate(latch) => return self.try_gate(object, latch, &deep_path.dir(0), way),
             Kind::Trees | Kind::Stubs => {
                 let mut names = (0..NAMES).map(|name| (name + (way / 2) as u8 % NAMES) % NAMES);
-                return names.try_for_each(|name| self.find_end(trail, name, way.is_multiple_of(2)));
+                return names.try_for_each(|name| self.find_end(deep_path, name, way.is_multiple_of(2)));
             }
-            Kind::CountedStubs => (trail.dir(0), 2),
-            Kind::Links => (trail.file(), 1),
+            Kind::CountedStubs => (deep_path.dir(0), 2),
+            Kind::Links => (deep_path.file(), 1),
         };
         let held = if way.is_multiple_of(4) { Some(self.held_as(&counted, OFlags::RDONLY)?) } else { None };
         let count = || {
@@ -192,15 +192,15 @@ impl Client {
         self.call(object, Call::Count, count).map(drop)
     }
 
-    fn find_end(&mut self, trail: Trail, name: u8, by_opening: bool) -> Step {
-        let (root, path) = (self.root.clone(), trail.path(name));
+    fn find_end(&mut self, deep_path: DeepPath, name: u8, by_opening: bool) -> Step {
+        let (root, path) = (self.root.clone(), deep_path.path(name));
         let (leaf, inside) = (format!("{path}/{BRANCH}/leaf"), format!("{path}/."));
-        let find = |excuse: &mut Excuse| match (trail.kind(), by_opening) {
+        let find = |excuse: &mut Excuse| match (deep_path.kind(), by_opening) {
             (Kind::Trees, true) => read_stamp(&root, &leaf, excuse),
             (Kind::Trees, false) => stat_stamp(&root, &leaf),
             (_, true) => open_at(&root, &inside, OFlags::RDONLY).map(|_| Ok(BLANK)),
             (_, false) => stat_at(&root, &inside).map(|_| Ok(BLANK)),
         };
-        self.call_reading(trail.object(), Call::Lookup { name }, |excuse| to_answer(find(excuse)))
+        self.call_reading(deep_path.object(), Call::Lookup { name }, |excuse| to_answer(find(excuse)))
     }
 }
