@@ -6,11 +6,28 @@ use crate::history::{MIXED, NOTHING, Stamp};
 /// The size of a word, of which every length and offset is a multiple.
 pub const WORD_BYTES: usize = 8;
 
+/// The kinds of file that hold patterns. Each hashes its words differently.
+#[derive(Clone, Copy)]
+pub enum Family {
+    Overwritten = 1,
+    Grown = 2,
+    Stamped = 3,
+    Frame = 4,
+    Filler = 5,
+    Note = 6,
+    Duet = 7,
+}
+
 /// Tells one file's words from another's.
 #[derive(Clone, Copy)]
-pub struct Pattern(pub u64);
+pub struct Pattern(u64);
 
 impl Pattern {
+    /// The pattern of the file at `index` in its family. Files that their stamps tell apart share index 0.
+    pub const fn new(family: Family, index: u32) -> Self {
+        Self((family as u64) << 32 | index as u64)
+    }
+
     fn word(self, stamp: Stamp, index: usize) -> u64 {
         let place = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ (u64::from(stamp) << 32 | index as u64);
         let hash = (place ^ place >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32;

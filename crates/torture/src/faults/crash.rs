@@ -64,11 +64,7 @@ impl Nemesis<'_> {
     pub(super) fn disk_crash(&mut self) -> Result<()> {
         let outage = Duration::from_millis(self.rng.random_range(0..4000));
         self.announce(&format!("kill the disk for {outage:.1?}"), &[]);
-        self.rig.during(Condition::DiskDown, |rig| {
-            rig.kill_disk();
-            rig.idle(outage)?;
-            rig.start_disk()
-        })
+        self.rig.crash_disk(outage)
     }
 
     pub(super) fn blackout(&mut self) -> Result<()> {

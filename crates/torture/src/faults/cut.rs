@@ -10,11 +10,13 @@ use super::Nemesis;
 use super::pause::{Fenced, await_fence};
 use crate::load::Mount;
 use crate::promise::Promise;
-use crate::rig::{Threat, network};
+use crate::rig::{Rig, Threat, network};
 use crate::timeline::{Condition, Micros, SECOND};
 
 /// How long after a cut has healed a node may still be fenced for it.
 const AFTERMATH: Duration = Duration::from_secs(4);
+/// The same, when the cut has already cost a node its mount.
+const SETTLED_AFTERMATH: Duration = Duration::from_millis(500);
 /// A partition that is shorter than this is promised to cost nothing.
 const HARMLESS: Micros = 2 * SECOND;
 /// How long a cut between two nodes stays if both do. A call that it holds up has hung by then.
@@ -42,17 +44,16 @@ impl Nemesis<'_> {
 
         // Of two equal sides, either may lose.
         let at_risk = self.victims(if few.len() == many.len() { nodes } else { count });
-        at_risk.iter().for_each(|&life| self.rig.threaten(life, Some(Threat::Fenceable)));
+        self.rig.threaten(&at_risk, Some(Threat::Fenceable));
         let limit = Duration::from_millis(if brief { self.rng.random_range(100..2000) } else { 30_000 });
         let mut resolved = false;
         self.rig.during(Condition::Partitioned, |rig| {
             rig.network.cut(links)?;
             ambush.spring();
-            let is_gone =
-                |rig: &crate::rig::Rig, side: &[Mount]| side.iter().all(|mount| !rig.is_running(mount.life));
+            let is_gone = |rig: &Rig, side: &[Mount]| side.iter().all(|mount| !rig.is_running(mount.life));
             resolved = rig.wait(limit, |rig| is_gone(rig, few) || is_gone(rig, many))?;
             rig.network.heal()?;
-            rig.idle(if resolved { Duration::from_millis(500) } else { AFTERMATH })
+            rig.idle(if resolved { SETTLED_AFTERMATH } else { AFTERMATH })
         })?;
         let is_whole = |side: &[Mount]| side.iter().all(|mount| self.rig.is_running(mount.life));
         let went_on = is_whole(many) || few.len() == many.len() && is_whole(few);
@@ -60,7 +61,7 @@ impl Nemesis<'_> {
             let what = if went_on { "was not settled in 30 s" } else { "cost the largest side a node" };
             format!("a partition of {} nodes from {} {what}", few.len(), many.len())
         });
-        at_risk.iter().for_each(|&life| self.rig.threaten(life, None));
+        self.rig.threaten(&at_risk, None);
         Ok(())
     }
 
@@ -68,17 +69,17 @@ impl Nemesis<'_> {
         let (pair, ways, ambush) = (self.victims(2), self.rng.random_range(1..=2), self.ambush());
         self.announce(if ways == 1 { "cut one way between" } else { "cut between" }, &pair);
         let (one, other) = (addresses(&self.mounts[..1]), addresses(&self.mounts[1..2]));
-        pair.iter().for_each(|&life| self.rig.threaten(life, Some(Threat::Fenceable)));
+        self.rig.threaten(&pair, Some(Threat::Fenceable));
         self.rig.during(Condition::Partitioned, |rig| {
             rig.network.cut(&[(&one[..], &other[..]), (&other[..], &one[..])][..ways])?;
             ambush.spring();
             let resolved = rig.wait(LINK_LIMIT, |rig| pair.iter().any(|life| !rig.is_running(*life)))?;
             rig.network.heal()?;
-            rig.idle(if resolved { Duration::from_millis(500) } else { AFTERMATH })
+            rig.idle(if resolved { SETTLED_AFTERMATH } else { AFTERMATH })
         })?;
         let one_is_left = pair.iter().any(|life| self.rig.is_running(*life));
         self.rig.remark(Promise::OneOfTwo, one_is_left, |_| "a cut between two nodes cost both".into());
-        pair.iter().for_each(|&life| self.rig.threaten(life, None));
+        self.rig.threaten(&pair, None);
         Ok(())
     }
 
@@ -91,7 +92,7 @@ impl Nemesis<'_> {
         let (few, many) = (addresses(&self.mounts[..count]), addresses(&self.mounts[count..]));
         let lives = self.victims(nodes);
         let at_risk = &lives[..if few.len() == many.len() { nodes } else { count }];
-        at_risk.iter().for_each(|&life| self.rig.threaten(life, Some(Threat::Fenceable)));
+        self.rig.threaten(at_risk, Some(Threat::Fenceable));
         let lasted = self.rig.during(Condition::Partitioned, |rig| {
             let start = rig.clock.now();
             rig.network.cut(&[(&few[..], &many[..]), (&many[..], &few[..])][..ways])?;
@@ -108,7 +109,7 @@ impl Nemesis<'_> {
                 format!("a partition of at most {} ms cost {lost} nodes their mounts", lasted / 1000)
             });
         }
-        at_risk.iter().for_each(|&life| self.rig.threaten(life, None));
+        self.rig.threaten(at_risk, None);
         Ok(())
     }
 
@@ -117,7 +118,7 @@ impl Nemesis<'_> {
         let victim = self.mounts[0].clone();
         self.announce("fence by hand", &[victim.life]);
         let ambush = self.ambush();
-        self.rig.threaten(victim.life, Some(Threat::Fenceable));
+        self.rig.threaten(&[victim.life], Some(Threat::Fenceable));
         self.rig.fence(victim.node)?;
         let fenced = Fenced::count(self.rig, &victim)?;
         await_fence(self.rig, victim.life, &ambush)?;
@@ -129,7 +130,7 @@ impl Nemesis<'_> {
         self.announce("cut off from the disk", &[victim.life]);
         let path = [network::disk_path(victim.node)];
         let ambush = self.ambush();
-        self.rig.threaten(victim.life, Some(Threat::Fenceable));
+        self.rig.threaten(&[victim.life], Some(Threat::Fenceable));
         let fenced = self.rig.during(Condition::Stopped(victim.life), |rig| {
             rig.network.cut(&[(&path, &path)])?;
             await_fence(rig, victim.life, &ambush)?;

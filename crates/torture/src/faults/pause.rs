@@ -86,7 +86,7 @@ impl Nemesis<'_> {
             &[victim.life],
         );
         let ambush = self.ambush();
-        self.rig.threaten(victim.life, Some(Threat::Fenceable));
+        self.rig.threaten(&[victim.life], Some(Threat::Fenceable));
         let fenced = stopped(self.rig, victim.life, |rig| {
             await_fence(rig, victim.life, &ambush)?;
             let fenced = Fenced::count(rig, &victim)?;
@@ -118,15 +118,11 @@ impl Nemesis<'_> {
         self.announce("  stop", &[sleeper]);
         let [before, outage] =
             [0..700, 0..2000].map(|millis| Duration::from_millis(self.rng.random_range(millis)));
-        self.rig.threaten(sleeper, Some(Threat::Fenceable));
+        self.rig.threaten(&[sleeper], Some(Threat::Fenceable));
         stopped(self.rig, sleeper, |rig| {
             rig.idle(before)?;
             rig.say("  kill the disk");
-            rig.during(Condition::DiskDown, |rig| {
-                rig.kill_disk();
-                rig.idle(outage)?;
-                rig.start_disk()
-            })?;
+            rig.crash_disk(outage)?;
             await_fence(rig, sleeper, &Ambush::default())
         })?;
         self.rig.await_exits(&[sleeper], Promise::FencedStops)

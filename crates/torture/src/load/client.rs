@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::posix::{Excuse, done, failed, open_at};
+use super::posix::{Excuse, absent_as_none, done, failed, open_at};
 use super::{Load, Mount};
 use crate::history::{Answer, Call, Chore, Object, Op};
 use crate::promise::Promise;
@@ -179,6 +179,23 @@ impl Client {
         let root = self.root.clone();
         let chore = if flags.contains(OFlags::CREATE) { Chore::Create } else { Chore::Open };
         self.chore(chore, || open_at(&root, path, flags))
+    }
+
+    /// Makes a file that must not exist, and opens it for writing.
+    pub fn create(&mut self, path: &str) -> Step<File> {
+        self.open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
+    }
+
+    pub fn remove(&mut self, path: &str, flags: AtFlags) -> Step {
+        let root = self.root.clone();
+        self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, path, flags))
+    }
+
+    /// The same for a name that may be absent. Returns whether it was there.
+    pub fn remove_if_present(&mut self, path: &str, flags: AtFlags) -> Step<bool> {
+        let root = self.root.clone();
+        let remove = || rustix::fs::unlinkat(&root, path, flags).map_err(Into::into);
+        Ok(self.chore(Chore::Remove, || absent_as_none(remove()))?.is_some())
     }
 
     pub fn mkdir(&mut self, path: &str) -> Step {

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 
 use rand::Rng;
-use rustix::fs::{AtFlags, OFlags};
+use rustix::fs::AtFlags;
 
 use super::client::{Client, Step};
 use super::deep_path::DeepPath;
@@ -37,12 +37,11 @@ impl Client {
 
         let start = self.load.clock.now();
         let before = self.chore(Chore::Stat, || mtime(&root, &dir))?;
-        let file = maker.open(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = maker.create(&path)?;
         maker.close(file)?;
         let moved = self.chore(Chore::Stat, || mtime(&root, &dir))? != before;
         let found = maker.chore(Chore::Stat, find)?;
-        let remove = || rustix::fs::unlinkat(&root, &path, AtFlags::empty()).map_err(Into::into);
-        let removed = self.chore(Chore::Remove, || absent_as_none(remove()))?.is_some();
+        let removed = self.remove_if_present(&path, AtFlags::empty())?;
         let gone = !maker.chore(Chore::Stat, find)?;
 
         let wrong = [

@@ -12,7 +12,7 @@ use super::client::{Client, Step};
 use super::gate::Latch;
 use super::posix::{Excuse, done, open_at, stat_at};
 use super::stamped::{read_stamp, stat_stamp, to_answer};
-use crate::history::{Answer, BLANK, Call, Chore, NAMES, Object, Onto};
+use crate::history::{Answer, BLANK, Call, NAMES, Object, Onto};
 
 /// What is under a directory that moves.
 const BRANCH: &str = "d/e";
@@ -167,7 +167,7 @@ impl Client {
             self.sync_dir(&deep_path.dir(name))?;
             self.confirm();
             self.empty(&aside)?;
-            self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &aside, AtFlags::REMOVEDIR))?;
+            self.remove(&aside, AtFlags::REMOVEDIR)?;
         }
         Ok(())
     }

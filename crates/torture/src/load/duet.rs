@@ -13,16 +13,16 @@ use rustix::fs::{AtFlags, FallocateFlags, OFlags, SeekFrom, fallocate};
 
 use super::client::{Client, Step, Stop};
 use super::mapping::{MAPPED_BYTES, Mapper, Mapping};
-use super::posix::{ATOMIC_BYTES, absent_as_none, open_at, read_once, write_once};
+use super::posix::{ATOMIC_BYTES, open_at, read_once, write_once};
 use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED};
-use crate::pattern::{Pattern, WORD_BYTES};
+use crate::pattern::{Family, Pattern, WORD_BYTES};
 use crate::promise::Promise;
 use crate::timeline::Micros;
 
 const LIMIT_BYTES: usize = MAPPED_BYTES;
 const TURNS: usize = 30;
-const PATTERN: Pattern = Pattern(7 << 32);
+const PATTERN: Pattern = Pattern::new(Family::Duet, 0);
 
 /// An answer that is not recorded yet.
 type Finding = (Promise, (Micros, Micros), Result<(), String>);
@@ -140,11 +140,10 @@ impl Client {
 
     /// Runs `play` on a new file, which is then removed.
     fn with_new_file(&mut self, play: impl FnOnce(&mut Self, &str, File) -> Step) -> Step {
-        let (path, root) = (format!("notes/{}/duet.{}", self.node, self.load.stamp()), self.root.clone());
+        let path = format!("notes/{}/duet.{}", self.node, self.load.stamp());
         let file = self.open(&path, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)?;
         let played = self.sync(&file).and_then(|()| play(self, &path, file));
-        let remove = || rustix::fs::unlinkat(&root, &path, AtFlags::empty()).map_err(Into::into);
-        self.chore(Chore::Remove, || absent_as_none(remove())).and(played)
+        self.remove_if_present(&path, AtFlags::empty()).and(played)
     }
 
     /// Takes turns with `partner`, with a call of `rest` after each.

@@ -13,12 +13,12 @@ use super::client::{Client, Step};
 use super::names::HOT_DIRS;
 use super::posix::{absent_as_none, open_at, read_whole};
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
-use crate::pattern::Pattern;
+use crate::pattern::{Family, Pattern};
 use crate::promise::Promise;
 
 const SIZES_BYTES: [usize; 5] = [512, 4096, 20_480, 65_536, 262_144];
 const WRITE_BYTES: usize = 65_536;
-const PATTERN: Pattern = Pattern(4 << 32);
+const PATTERN: Pattern = Pattern::new(Family::Frame, 0);
 /// How many frames are kept for each node.
 const KEPT_PER_NODE: usize = 100;
 
@@ -78,7 +78,7 @@ impl Client {
         if frame.is_nested() {
             self.mkdir(&frame.dir())?;
         }
-        let file = self.open(&frame.path(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.create(&frame.path())?;
         for (index, chunk) in PATTERN.fill(frame.stamp, frame.size_bytes()).chunks(WRITE_BYTES).enumerate() {
             self.chore(Chore::Write, || file.write_all_at(chunk, (index * WRITE_BYTES) as u64))?;
         }
@@ -100,12 +100,9 @@ impl Client {
             self.load.frames().push(frame);
             return read.map(drop);
         }
-        let root = self.root.clone();
-        let remove =
-            |path, flags| absent_as_none(rustix::fs::unlinkat(&root, path, flags).map_err(Into::into));
-        self.chore(Chore::Remove, || remove(frame.path(), AtFlags::empty()))?;
+        self.remove_if_present(&frame.path(), AtFlags::empty())?;
         if frame.is_nested() {
-            self.chore(Chore::Remove, || remove(frame.dir(), AtFlags::REMOVEDIR))?;
+            self.remove_if_present(&frame.dir(), AtFlags::REMOVEDIR)?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 use super::client::{Client, Step};
 use super::posix::{death_after, failed, open_at, read_once, stat_at, write_once};
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Stamp, Via};
-use crate::pattern::Pattern;
+use crate::pattern::{Family, Pattern};
 
 /// Pieces of the first three sizes straddle pages. The kernel splits a positioned write of such a piece in
 /// two, so those files are logs: only appended to and emptied.
@@ -44,7 +44,7 @@ impl Grown {
     }
 
     fn pattern(self) -> Pattern {
-        Pattern(2 << 32 | u64::from(self.0))
+        Pattern::new(Family::Grown, self.0)
     }
 
     fn size(self, len_bytes: i64) -> Answer {

@@ -89,8 +89,10 @@ pub struct Load {
     extras: Extras,
     /// When the steady load began, and its rate.
     schedule: OnceLock<(Micros, u32)>,
-    /// How many calls have been answered since then, and how many of those were on assets.
-    answered: [AtomicU64; 2],
+    /// How many calls have been answered since then.
+    answered: AtomicU64,
+    /// How many of those were on assets.
+    topped_up: AtomicU64,
     frames: Mutex<Vec<Frame>>,
     /// The notes that were open when their mounts ended.
     notes: Mutex<Vec<Note>>,
@@ -117,7 +119,8 @@ impl Load {
             asset_turns: turns(if extras.library { library::count(nodes) } else { 0 }),
             extras,
             schedule: OnceLock::new(),
-            answered: Default::default(),
+            answered: AtomicU64::new(0),
+            topped_up: AtomicU64::new(0),
             frames: Mutex::default(),
             notes: Mutex::default(),
             next_stamp: AtomicU32::new(BLANK + 1),

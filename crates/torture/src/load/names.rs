@@ -99,7 +99,7 @@ impl Client {
                 let part = self.prepare(group, name, stamp)?;
                 let link = || done(rustix::fs::linkat(&root, &part, &root, &path, AtFlags::empty()));
                 let answer = self.call(object, Call::Create { name, stamp }, link);
-                self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &part, AtFlags::empty())).and(answer)
+                self.remove(&part, AtFlags::empty()).and(answer)
             }
             _ => {
                 let part = self.prepare(group, name, stamp)?;

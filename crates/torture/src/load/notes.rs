@@ -12,12 +12,12 @@ use rustix::fs::{AtFlags, OFlags};
 use super::client::{Client, Step};
 use super::posix::{ATOMIC_BYTES, absent_as_none, open_at, read_whole, write_once};
 use crate::history::{Answer, Call, Chore, NOTHING, Object, Stamp, Via};
-use crate::pattern::Pattern;
+use crate::pattern::{Family, Pattern};
 
 const SIZES_BYTES: [usize; 5] = [104, 3000, 4096, 20_000, 70_000];
 /// One note in so many is as long as an atomic write can be.
 const LONG_EVERY: Stamp = 23;
-const PATTERN: Pattern = Pattern(6 << 32);
+const PATTERN: Pattern = Pattern::new(Family::Note, 0);
 /// How many notes a node keeps open.
 const OPEN_LIMIT: usize = 20;
 
@@ -48,7 +48,7 @@ impl Client {
     pub fn write_note(&mut self, book: &mut Notebook, witness: Option<&mut Client>) -> Step {
         let note = Note { stamp: self.load.stamp(), node: self.node };
         let (object, bytes) = (Object::Note(note.stamp), PATTERN.fill(note.stamp, note.size_bytes()));
-        let file = self.open(&note.path(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.create(&note.path())?;
         let access = if self.rng.random() { OFlags::RDONLY } else { OFlags::RDWR };
         // A failure is the witness's own, and recorded as such. The note may be gone with a dead writer.
         let witness = witness.and_then(|witness| {
@@ -106,8 +106,6 @@ impl Client {
     }
 
     fn remove_note(&mut self, note: Note) -> Step {
-        let root = self.root.clone();
-        let remove = || rustix::fs::unlinkat(&root, note.path(), AtFlags::empty()).map_err(Into::into);
-        self.chore(Chore::Remove, || absent_as_none(remove())).map(drop)
+        self.remove_if_present(&note.path(), AtFlags::empty()).map(drop)
     }
 }

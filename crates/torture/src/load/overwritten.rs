@@ -10,7 +10,7 @@ use rustix::fs::OFlags;
 use super::client::{Client, Step};
 use super::posix::{failed, open_at, read_part, times};
 use crate::history::{Answer, Call, Chore, Object, Via};
-use crate::pattern::{Pattern, stamp_of};
+use crate::pattern::{Family, Pattern, stamp_of};
 
 /// From a size that fits in an inode to one that takes many pages.
 const SIZES_BYTES: [usize; 7] = [200, 4096, 12_288, 3000, 8000, 70_000, 160_000];
@@ -21,7 +21,7 @@ fn size_bytes(index: u32) -> usize {
 }
 
 fn pattern(index: u32) -> Pattern {
-    Pattern(1 << 32 | u64::from(index))
+    Pattern::new(Family::Overwritten, index)
 }
 
 fn path(index: u32) -> String {

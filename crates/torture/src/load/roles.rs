@@ -21,6 +21,8 @@ use crate::history::{Chore, Object};
 use crate::wait::until;
 
 const PINNED_LIMIT: usize = 3;
+/// How many rounds two clients play together before one of them is drawn anew.
+const ROUNDS_PER_PAIR: usize = 50;
 pub const IDLE: Duration = Duration::from_millis(20);
 const BETWEEN_NOTES: Duration = Duration::from_millis(200);
 /// A change that fails may or may not have happened, and many of those at once are costly to check.
@@ -50,7 +52,7 @@ fn in_pairs(load: &Arc<Load>, node: usize, rest: Duration, round: impl Fn(&mut C
         let Some(mut other) = client.other_mount().and_then(|mount| Client::attach(load, &mount).ok()) else {
             return;
         };
-        for _ in 0..50 {
+        for _ in 0..ROUNDS_PER_PAIR {
             if !client.is_current() || !other.is_current() || client.saw_failure || other.saw_failure {
                 break;
             }
@@ -68,6 +70,10 @@ struct Pace {
 }
 
 impl Pace {
+    fn new(calls_per_second: f64) -> Self {
+        Self { due: Instant::now(), per_call: Duration::from_secs_f64(1.0 / calls_per_second) }
+    }
+
     fn wait(&mut self, calls: usize) {
         let now = Instant::now();
         self.due = self.due.max(now - Duration::from_secs(1)) + self.per_call * calls as u32;
@@ -77,7 +83,7 @@ impl Pace {
 
 /// Visits shared objects and frames from one node, at `rate` calls a second.
 pub fn worker(load: &Arc<Load>, node: usize, rate: f64) {
-    let mut pace = Pace { due: Instant::now(), per_call: Duration::from_secs_f64(1.0 / rate) };
+    let mut pace = Pace::new(rate);
     on_each_life(load, node, |mut client| {
         let mut pinned = VecDeque::new();
         while client.is_current() {
@@ -118,7 +124,7 @@ pub fn relay(load: &Arc<Load>, node: usize) {
     on_each_life(load, node, |mut reader| {
         let Some(mount) = load.mount(reader.rng.random_range(0..load.nodes())) else { return };
         let Ok(mut writer) = Client::attach(load, &mount) else { return };
-        for _ in 0..50 {
+        for _ in 0..ROUNDS_PER_PAIR {
             if !reader.is_current() || !writer.is_current() || writer.saw_failure {
                 break;
             }
@@ -134,8 +140,7 @@ pub fn relay(load: &Arc<Load>, node: usize) {
 /// Does for deep paths what a relay does for the shared objects, and now and then walks one that it saw long ago.
 pub fn walker(load: &Arc<Load>, node: usize) {
     in_pairs(load, node, BETWEEN_WALKS, |walker, other| {
-        let mut draw =
-            || DeepPath((walker.rng.random::<f64>().powi(3) * f64::from(load.deep_paths())) as u32);
+        let mut draw = || DeepPath(walker.draw_skewed(load.deep_paths()));
         let (deep_path, earlier, way) = (draw(), draw(), walker.rng.random());
         walker.visit(|walker| {
             [earlier, deep_path, deep_path].into_iter().try_for_each(|deep_path| walker.walk(deep_path, way))
@@ -167,7 +172,7 @@ pub fn prober(load: &Arc<Load>, node: usize) {
 
 /// Reads the library, at no more than `rate_limit` calls a second, whenever the load is behind its schedule.
 pub fn reader(load: &Arc<Load>, node: usize, rate_limit: f64) {
-    let mut pace = Pace { due: Instant::now(), per_call: Duration::from_secs_f64(1.0 / rate_limit) };
+    let mut pace = Pace::new(rate_limit);
     on_each_life(load, node, |mut client| {
         while client.is_current() {
             if load.is_behind() {
@@ -235,6 +240,11 @@ impl Client {
         self.load.mount((self.node + self.rng.random_range(1..nodes)) % nodes)
     }
 
+    /// Draws an index below `count`. Half of all draws fall in the first eighth.
+    fn draw_skewed(&mut self, count: u32) -> u32 {
+        (self.rng.random::<f64>().powi(3) * f64::from(count)) as u32
+    }
+
     fn is_current(&self) -> bool {
         self.load.is_running() && self.load.is_mounted(self.node, self.life)
     }
@@ -252,8 +262,7 @@ impl Client {
                 self.pin(group).map(|file| pinned.extend(file))
             }
             _ => {
-                let target =
-                    Target((self.rng.random::<f64>().powi(3) * f64::from(self.load.targets())) as u32);
+                let target = Target(self.draw_skewed(self.load.targets()));
                 let way = self.rng.random();
                 if self.rng.random_bool(target.change_share()) {
                     self.change(target)
@@ -266,10 +275,10 @@ impl Client {
 
     fn work_alone(&mut self) -> Step {
         let (name, dir) = (self.load.stamp().to_string(), self.root.clone());
-        let file = self.open(&name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.create(&name)?;
         self.chore(Chore::Write, || file.write_all_at(&[1; 8192], 0))?;
         self.close(file)?;
         self.chore(Chore::Stat, || stat_at(&dir, &name))?;
-        self.chore(Chore::Remove, || rustix::fs::unlinkat(&dir, &name, AtFlags::empty()))
+        self.remove(&name, AtFlags::empty())
     }
 }

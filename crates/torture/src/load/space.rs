@@ -5,12 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use rustix::fs::{AtFlags, OFlags};
+use rustix::fs::AtFlags;
 
 use super::client::{Client, Step};
 use super::posix::list;
 use crate::history::Chore;
-use crate::pattern::Pattern;
+use crate::pattern::{Family, Pattern};
 
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -31,8 +31,8 @@ impl Client {
     /// Opens a new file with no name, whose space is held for as long as it is open.
     pub fn orphan(&mut self) -> Step<File> {
         let (path, root) = (format!("orphan.{}", self.load.stamp()), self.root.clone());
-        let file = self.open(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &path, AtFlags::empty()))?;
+        let file = self.create(&path)?;
+        self.remove(&path, AtFlags::empty())?;
         self.chore(Chore::Sync, || root.sync_all())?;
         Ok(file)
     }
@@ -40,7 +40,7 @@ impl Client {
     /// Writes to the end of `file` until it has `limit_bytes` or a write is refused, and keeps `len_bytes` true.
     pub fn fill(&mut self, file: &File, len_bytes: &AtomicU64, limit_bytes: u64) -> Step {
         // Not zeros: a block that is reused without being written must show.
-        let bytes = Pattern(5 << 32).fill(self.load.stamp(), WRITE_BYTES);
+        let bytes = Pattern::new(Family::Filler, 0).fill(self.load.stamp(), WRITE_BYTES);
         while len_bytes.load(SeqCst) < limit_bytes {
             let write = || file.write_at(&bytes, len_bytes.load(SeqCst));
             let Ok(written) = self.chore(Chore::Write, write) else { break };
@@ -61,7 +61,7 @@ impl Client {
                 })?;
             if is_dir {
                 self.empty(&child)?;
-                self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &child, AtFlags::REMOVEDIR))?;
+                self.remove(&child, AtFlags::REMOVEDIR)?;
             }
         }
         Ok(())

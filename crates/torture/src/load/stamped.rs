@@ -11,12 +11,12 @@ use rustix::fs::OFlags;
 use super::client::{Client, Step};
 use super::posix::{Excuse, death_after, name_answer, open_at, read_once, stat_at, times};
 use crate::history::{Answer, BLANK, Call, Chore, Stamp};
-use crate::pattern::{Pattern, stamp_of};
+use crate::pattern::{Family, Pattern, stamp_of};
 use crate::promise::Promise;
 
 const SIZES_BYTES: [usize; 5] = [64, 2000, 4096, 9000, 40_000];
 const READ_LIMIT_BYTES: usize = 48_000;
-const PATTERN: Pattern = Pattern(3 << 32);
+const PATTERN: Pattern = Pattern::new(Family::Stamped, 0);
 
 fn size_bytes(stamp: Stamp) -> usize {
     SIZES_BYTES[stamp as usize % SIZES_BYTES.len()]
@@ -62,7 +62,7 @@ pub fn to_answer(found: Found) -> io::Result<Answer> {
 impl Client {
     /// Makes and closes a file whose bytes, size and mtime all tell of `stamp`.
     pub fn write_stamped(&mut self, path: &str, stamp: Stamp) -> Step {
-        let file = self.open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.create(path)?;
         self.chore(Chore::Write, || file.write_all_at(&PATTERN.fill(stamp, size_bytes(stamp)), 0))?;
         self.chore(Chore::SetTimes, || rustix::fs::futimens(&file, &times(stamp)))?;
         self.close(file)

@@ -54,8 +54,7 @@ impl Load {
 
     /// The calls that have been answered since the steady load began.
     pub fn answered(&self) -> Answered {
-        let [all, topped_up] = self.answered.each_ref().map(|count| count.load(Relaxed));
-        Answered { all, topped_up }
+        Answered { all: self.answered.load(Relaxed), topped_up: self.topped_up.load(Relaxed) }
     }
 
     /// Whether the library's readers have calls to make up. The schedule never slips, and runs a little ahead
@@ -72,8 +71,8 @@ impl Load {
 
     pub(super) fn count_answer(&self, object: Object) {
         if self.schedule.get().is_some() {
-            self.answered[0].fetch_add(1, Relaxed);
-            self.answered[1].fetch_add(matches!(object, Object::Asset(_)).into(), Relaxed);
+            self.answered.fetch_add(1, Relaxed);
+            self.topped_up.fetch_add(matches!(object, Object::Asset(_)).into(), Relaxed);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -9,6 +10,7 @@ use serde::Deserialize;
 
 use super::process::Process;
 use super::{PATIENCE, Rig, network};
+use crate::timeline::Condition;
 
 #[derive(Deserialize)]
 struct Stats {
@@ -62,6 +64,15 @@ impl Rig {
 
     pub fn kill_disk(&mut self) {
         self.disk = None;
+    }
+
+    /// Kills the disk, and starts it again after `outage`.
+    pub fn crash_disk(&mut self, outage: Duration) -> Result<()> {
+        self.during(Condition::DiskDown, |rig| {
+            rig.kill_disk();
+            rig.idle(outage)?;
+            rig.start_disk()
+        })
     }
 
     pub fn signal_disk(&mut self, signal: Signal) {

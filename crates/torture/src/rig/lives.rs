@@ -106,11 +106,13 @@ impl Rig {
         self.timeline.life(life).recovered.is_some()
     }
 
-    /// Says what may end `life` from now on, or that nothing may. An earlier threat keeps its date.
-    pub fn threaten(&mut self, life: LifeId, threat: Option<Threat>) {
-        let now = self.clock.now();
-        if let Some(node) = self.running.get_mut(&life) {
-            node.threat = threat.map(|threat| (threat, node.threat.map_or(now, |(_, since)| since)));
+    /// Says what may end `lives` from now on, or that nothing may. An earlier threat keeps its date.
+    pub fn threaten(&mut self, lives: &[LifeId], threat: Option<Threat>) {
+        for life in lives {
+            let now = self.clock.now();
+            if let Some(node) = self.running.get_mut(life) {
+                node.threat = threat.map(|threat| (threat, node.threat.map_or(now, |(_, since)| since)));
+            }
         }
     }
 
@@ -122,13 +124,13 @@ impl Rig {
 
     /// Sends SIGKILL to `lives`, all at once.
     pub fn kill(&mut self, lives: &[LifeId]) {
-        lives.iter().for_each(|&life| self.threaten(life, Some(Threat::Killed)));
+        self.threaten(lives, Some(Threat::Killed));
         lives.iter().for_each(|&life| self.signal(life, Signal::KILL));
     }
 
     /// Asks `lives` to unmount, and waits until they have.
     pub fn dismiss(&mut self, lives: &[LifeId]) -> Result<()> {
-        lives.iter().for_each(|&life| self.threaten(life, Some(Threat::AskedToLeave)));
+        self.threaten(lives, Some(Threat::AskedToLeave));
         lives.iter().for_each(|&life| self.signal(life, Signal::TERM));
         self.await_exits(lives, Promise::Rejoins)
     }

@@ -130,10 +130,10 @@ impl Client {
     /// Plays one of the scripts with `partner`, in a new directory.
     pub fn probe(&mut self, partner: &mut Client) -> Step {
         let (promise, script) = SCRIPTS[self.rng.random_range(0..SCRIPTS.len())];
-        let (path, root) = (format!("notes/{}/probe.{}", self.node, self.load.stamp()), self.root.clone());
+        let path = format!("notes/{}/probe.{}", self.node, self.load.stamp());
         self.mkdir(&path)?;
         self.set_mode(&path, OPEN_TO_ALL)?;
-        let file = self.open(&format!("{path}/{FILE}"), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.create(&format!("{path}/{FILE}"))?;
         self.sync(&file)?;
         self.close(file)?;
         let (ours, theirs) = (self.open(&path, OFlags::RDONLY)?, partner.open(&path, OFlags::RDONLY)?);
@@ -148,7 +148,7 @@ impl Client {
         probe.sides.into_iter().try_for_each(|(client, dir)| client.chore(Chore::Sync, || dir.sync_all()))?;
         self.record(self.chores, Call::Verify(promise), (start, start), answer)?;
         self.empty(&path)?;
-        self.chore(Chore::Remove, || rustix::fs::unlinkat(&root, &path, AtFlags::REMOVEDIR))
+        self.remove(&path, AtFlags::REMOVEDIR)
     }
 }
 
