@@ -1,4 +1,6 @@
 //! What a run can be asked for.
+//!
+//! The faults and flags also decide which promises are out of a run's reach. It must observe all the others.
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,4 +1,6 @@
 //! The verdict: a line for each promise, with the number of observations behind it.
+//!
+//! A promise that was within reach and never observed fails the run, as a broken one does.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,6 @@
 //! One run, from an empty disk to a verdict.
+//!
+//! A run that cannot go on is abandoned. What it had recorded is still judged, and it fails.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -52,6 +54,7 @@ pub fn recheck(dir: &Path) -> Result<Report> {
     check::check(dir, &serde_json::from_slice(&timeline)?)
 }
 
+/// Runs the cluster, writes the history under `dir`, and leaves no process or mount behind.
 fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     let clock = Clock::start();
     let extras = Extras {
@@ -79,6 +82,7 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     })
 }
 
+/// The course of a run. An error abandons it.
 fn torture(rig: &mut Rig) -> Result<()> {
     rig.start_disk()?;
     rig.format()?;
@@ -128,6 +132,7 @@ fn share_out(rig: &mut Rig, work: fn(&mut Client, Share) -> Step) -> Result<bool
     Ok(errands.into_iter().all(|errand| errand.result().is_some()))
 }
 
+/// Checks that the emptied volume comes to have about as much free as it had when new.
 fn await_space(rig: &mut Rig, mount: &Mount, new_bytes: u64) -> Result<()> {
     let enough = new_bytes.saturating_sub(RESIDUE_BYTES * rig.options.slots());
     let free = rig.errand(mount, move |client| {

@@ -49,6 +49,7 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     }
     let healthy_until = op.end.min(life.troubled.unwrap_or(op.end));
     let mut wait = healthy_until - op.start;
+    // Taking out the time without a disk costs a search of the timeline, which a short wait does not need.
     if wait > SECOND / 10 {
         wait = timeline.working_time(op.life, op.start, healthy_until);
     }

@@ -5,8 +5,9 @@
 //! - **Late changes.** Changes take effect only when some call ends, and only on the way to that call's own
 //!   effect. Any other can wait, in the same order: it is still running, the reads that it would have explained
 //!   are too, and meanwhile shadows only fade, which hinders nothing.
-//! - **Twins.** Of equal failed changes by mute nodes, only the first to expire is tried. An order that takes
-//!   another now is still an order with the two exchanged, since both have begun and the other expires later.
+//! - **Twins.** Of equal failed changes by nodes that get no more answers ([`Rules::is_mute`]), only the first
+//!   to expire is tried. An order that takes another now is still an order with the two exchanged, since both
+//!   have begun and the other expires later.
 //! - **Dominance.** Of two worlds that are otherwise alike, the one that has no other unexplained reads and has
 //!   spent no other failed changes can take every step of the other, and let the rest of its changes expire.
 
@@ -33,7 +34,7 @@ pub struct Effort {
 }
 
 impl Effort {
-    /// Appends without end would make states without end.
+    /// Whether `failed` may take effect again. An append never may, or there would be no end of states.
     fn repeats(self, failed: &Op) -> bool {
         self.is_generous && !matches!(failed.call, Call::Append(_))
     }

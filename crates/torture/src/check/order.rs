@@ -2,7 +2,8 @@
 //!
 //! The search walks the history and carries the worlds that are still possible. There are usually few, but when
 //! all nodes die together, dozens of failed changes may each have happened, in any order. Hardly any did, so
-//! the walk carries only the worlds that need the least luck, and where they all end it goes back for more.
+//! the walk carries only the worlds that need the least *luck*: the fewest failed changes that took effect, and
+//! the fewest nodes that lost changes. Where all of those end, it goes back for more.
 //!
 //! That guess decides how soon the verdict comes, and never what it is. A history is *explained* only by a world
 //! that has taken every step by the rules, and *contradicted* only by a walk that has left no world out.
@@ -106,7 +107,7 @@ impl<'a> Walk<'a> {
 
     /// Walks with few worlds. Each time that it fails to get further it goes further back, and takes more.
     fn thrifty(&self, widths: &[usize]) -> Outcome {
-        // Places to go back to, about as far apart as a failed change can be pending.
+        // A camp is a place to go back to. They are about as far apart as a failed change can be pending.
         let mut camps = vec![(0, self.start.clone())];
         let (mut at, mut frontier) = camps[0].clone();
         let (mut furthest, mut retries) = (0, 0);

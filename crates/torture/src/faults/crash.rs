@@ -1,4 +1,7 @@
 //! Faults in which processes end: nodes, the disk, or all of them.
+//!
+//! Each waits until the nodes that it ended are gone. Waiting for their recovery is left to the caller, unless
+//! the fault itself needs it.
 
 use std::time::Duration;
 

@@ -1,4 +1,6 @@
 //! Faults of the network: between nodes, and between a node and the disk.
+//!
+//! Only a node that is threatened for a cut may lose its mount. Any other exit is a needless death.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;

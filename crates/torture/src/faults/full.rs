@@ -1,4 +1,6 @@
 //! The full volume: two nodes die holding unlinked open files, while everyone else starves for that space.
+//!
+//! ENOSPC must not come early, and the survivors must be able to write most of what the dead held.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};

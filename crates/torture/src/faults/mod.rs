@@ -97,7 +97,7 @@ impl Fault {
     }
 }
 
-/// One fault in the making.
+/// Injects one fault. It has random numbers of its own, so what it draws does not shift the later faults.
 struct Nemesis<'a> {
     rig: &'a mut Rig,
     rng: SmallRng,
@@ -166,6 +166,7 @@ impl Nemesis<'_> {
         self.rig.say(format!("{what} {}", names.join(" ")).trim_end());
     }
 
+    /// Waits for a random time in `millis`.
     fn idle_some_ms(&mut self, millis: Range<u64>) -> Result<()> {
         self.rig.idle(Duration::from_millis(self.rng.random_range(millis)))
     }

@@ -1,4 +1,6 @@
 //! Faults in which a process is stopped, and later goes on as if nothing had happened.
+//!
+//! A node that was fenced meanwhile must end by itself once it runs again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

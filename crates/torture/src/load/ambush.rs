@@ -27,8 +27,9 @@ const WRITER_VISITS: usize = 200;
 /// The clients that lie in wait for one fault.
 #[derive(Default)]
 pub struct Ambush {
-    /// How many watchers have yet to read on the victim, and to change on the witness.
+    /// How many watchers have yet to read on the victim.
     cold: AtomicUsize,
+    /// How many have yet to make their change on the witness.
     unchanged: AtomicUsize,
     /// How many visits the writers have made.
     written: AtomicUsize,
@@ -79,7 +80,7 @@ impl Ambush {
         let deep_paths = victim.load.deep_paths();
         let (deep_path, way) =
             (DeepPath(victim.rng.random_range(deep_paths / 3..deep_paths)), victim.rng.random());
-        // A first walk may be answered without leave to cache it.
+        // The kernel may be told not to cache the answers to a first walk, so there are two.
         victim.visit(|victim| victim.walk(deep_path, way));
         self.watch(
             victim,

@@ -1,4 +1,6 @@
 //! Shared files of which only an attribute changes: the modification time, the owner or an extended attribute.
+//!
+//! Each change sets the attribute to its own stamp, so each read says which change it saw.
 
 use std::fs::File;
 use std::io;

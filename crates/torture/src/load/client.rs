@@ -2,6 +2,9 @@
 //!
 //! A client reaches files from a descriptor of the load's root, never by an absolute path: when a mount is
 //! gone its calls must fail, not find the empty directory beneath.
+//!
+//! A *visit* is a few calls that belong together, such as an open, a write and a close. The first to fail ends
+//! it. A `way` is a random number that picks how to read, such as by name or through a held descriptor.
 
 use std::fs::File;
 use std::io;
@@ -46,7 +49,7 @@ pub struct Client {
     ops: Vec<Op>,
     /// Where in `ops` this visit began.
     visit: usize,
-    /// Whether the last call has yet to be counted.
+    /// Whether the last call has yet to count towards the rate. It counts once, however often it is recorded.
     is_uncounted: bool,
     /// When the call in progress began, or zero.
     busy_since: Arc<AtomicU64>,
@@ -230,6 +233,7 @@ impl Client {
         self.chore(Chore::Close, || sys::close(file))
     }
 
+    /// Calls `fsync`, or one time in three `fdatasync`.
     pub fn sync(&mut self, file: &File) -> Step {
         let data_only = self.rng.random_ratio(1, 3);
         self.chore(Chore::Sync, || if data_only { file.sync_data() } else { file.sync_all() })
@@ -240,7 +244,8 @@ impl Client {
         self.held_as(path, OFlags::RDWR)
     }
 
-    /// The same for a reader. A file system may cache for one kind of descriptor and not for the other.
+    /// A held descriptor for reading `path`, which one `way` in four may also write. A file system may cache
+    /// for one kind of descriptor and not for the other.
     pub fn held_reader(&mut self, path: &str, way: u32) -> Step<Arc<File>> {
         self.held_as(path, if way % 16 < 4 { OFlags::RDWR } else { OFlags::RDONLY })
     }
@@ -263,7 +268,7 @@ impl Client {
         if self.rng.random_ratio(1, 10) {
             let file = self.open(path, OFlags::RDWR | OFlags::DSYNC)?;
             change(self, &file)?;
-            // The flag covers writes and nothing else.
+            // O_DSYNC makes a write durable when it returns. A truncate is confirmed only by the close.
             let writes = self.ops[self.visit..]
                 .iter_mut()
                 .filter(|op| matches!(op.call, Call::Set(_) | Call::Put { .. }));

@@ -1,6 +1,6 @@
-//! Makes one deep path's directory hot after another, since a hot directory is served in a way of its own.
+//! Makes a directory hot in one deep path after another, since a hot directory is served in a way of its own.
 //!
-//! All nodes make and remove files in it at once, while it is walked and changed as any deep path is. Each file is
+//! All nodes make and remove files in it at once, while the path is walked and changed as usual. Each file is
 //! also a check: nobody else knows its name, so its two nodes know what they should see of it.
 
 use std::fs::File;

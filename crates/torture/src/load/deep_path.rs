@@ -89,7 +89,7 @@ impl DeepPath {
     }
 }
 
-/// Takes a rename's refusal to replace a directory that is not empty for the answer that it is.
+/// The answer to a rename of a directory. ENOTEMPTY says that its target exists, and is no failure.
 fn moved(result: rustix::io::Result<()>) -> io::Result<Answer> {
     if result == Err(rustix::io::Errno::NOTEMPTY) { Ok(Answer::Exists) } else { done(result) }
 }
@@ -133,7 +133,8 @@ impl Client {
         Ok(())
     }
 
-    /// Plants, moves, exchanges or fells a tree. Each is one rename, to the checker and to a walker.
+    /// Adds, moves, exchanges or removes a tree. It is built and taken apart under another name, so that a
+    /// walker and the checker see each change as one rename.
     fn change_tree(&mut self, deep_path: DeepPath, name: u8) -> Step {
         let (object, path, root) = (deep_path.object(), deep_path.path(name), self.root.clone());
         let (stamp, to) = (self.load.stamp(), (name + self.rng.random_range(1..NAMES)) % NAMES);
@@ -163,7 +164,7 @@ impl Client {
             }
         };
         if is_aside {
-            // Or a crash could bring the name back, and leave it with nothing under it.
+            // Without this sync a crash could bring the name back, with nothing left under it.
             self.sync_dir(&deep_path.dir(name))?;
             self.confirm();
             self.empty(&aside)?;

@@ -120,6 +120,7 @@ fn compare(got: &[u8], due: &[u8]) -> Result<(), String> {
 }
 
 impl Client {
+    /// Reads now, and holds the verdict back until no crash can excuse it.
     fn hold_finding(
         &mut self,
         promise: Promise,
@@ -131,6 +132,7 @@ impl Client {
         Ok((promise, (start, self.load.clock.now()), verdict))
     }
 
+    /// Records a verdict that was held back. A wrong answer ends the visit.
     fn record_finding(&mut self, (promise, span, verdict): Finding, context: &str) -> Step {
         let answer =
             verdict.map_or_else(|what| Answer::Wrong(format!("{what}, {context}")), |()| Answer::Done);

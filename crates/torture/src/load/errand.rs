@@ -13,6 +13,7 @@ pub struct Errand<T> {
 }
 
 impl<T> Errand<T> {
+    /// Whether the work has ended, in success or not.
     pub fn is_done(&mut self) -> bool {
         match self.receiver.try_recv() {
             Ok(result) => self.result = Some(result),

@@ -2,6 +2,22 @@
 //!
 //! Each runs on a thread with descriptors of its own. A call into a dead mount may never return, so nobody
 //! joins such a thread without a time limit.
+//!
+//! A `client` makes and records calls. `steady` starts a thread for each of the `roles`, an `ambush` adds more
+//! around one fault, and the `audit` reads everything back. What they work on, and what that can catch:
+//!
+//! | Module | Works on | Catches |
+//! |---|---|---|
+//! | `target` | `overwritten`, `grown`, `attribute` and `names`, from all nodes | stale answers, lost races |
+//! | `frames` | files that are written once and closed | the loss of what was closed |
+//! | `notes` | files that are written once and left open | a loss that no crash excuses |
+//! | `duet` | a file that two nodes change in turn, and map | wrong bytes, holes and sizes |
+//! | `ring` | directories that are moved into each other | a loop |
+//! | `lock` | two locked files | two holders |
+//! | `space` | the whole volume | a false ENOSPC, space that never returns |
+//! | `deep_path` | long cached paths, with a `gate` or a `crowd` | old permissions and old paths |
+//! | `library` | a large, quiet tree | stale answers, at the full rate |
+//! | `probe` | short scripts for two nodes | breaches of the fine print |
 
 mod ambush;
 mod attribute;
@@ -71,10 +87,13 @@ impl Mount {
 /// The clients that a run has only if it asks for them.
 #[derive(Clone, Copy, Default)]
 pub struct Extras {
+    /// For `--top-up`.
     pub library: bool,
+    /// For `--deep-paths`.
     pub deep_paths: bool,
-    /// It needs the deep paths.
+    /// For `--crowd`. It needs the deep paths.
     pub crowd: bool,
+    /// For `--fine-print`.
     pub probes: bool,
 }
 
@@ -83,6 +102,7 @@ pub struct Load {
     seed: u64,
     clock: Clock,
     mounts: Vec<RwLock<Option<Mount>>>,
+    /// Who is changing each target, deep path and asset. The lengths say how many of each there are.
     turns: Vec<Turns>,
     deep_path_turns: Vec<Turns>,
     asset_turns: Vec<Turns>,
@@ -93,6 +113,7 @@ pub struct Load {
     answered: AtomicU64,
     /// How many of those were on assets.
     topped_up: AtomicU64,
+    /// The frames that are waiting to be read back.
     frames: Mutex<Vec<Frame>>,
     /// The notes that were open when their mounts ended.
     notes: Mutex<Vec<Note>>,
@@ -179,6 +200,7 @@ impl Load {
         });
     }
 
+    /// Gives a new client its number, and the cell in which it says when its call in progress began.
     fn enrol(&self, life: LifeId) -> (u32, Arc<AtomicU64>) {
         let busy_since = Arc::default();
         self.busy.lock().unwrap().push((life, Arc::downgrade(&busy_since)));
@@ -199,6 +221,7 @@ impl Load {
         self.running.load(SeqCst)
     }
 
+    /// A stamp that no other write of the run has.
     fn stamp(&self) -> Stamp {
         self.next_stamp.fetch_add(1, Relaxed)
     }

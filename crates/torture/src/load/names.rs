@@ -27,6 +27,7 @@ enum Holds {
     Directories,
 }
 
+/// A few names that are judged together, since a rename changes two.
 #[derive(Clone, Copy)]
 struct Group(u32);
 

@@ -22,7 +22,7 @@ const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno
 /// How the mount failed just after a read came short, if it did.
 pub type Excuse = Option<io::Error>;
 
-/// Takes ENOENT and EEXIST for the answers that they are.
+/// Turns ENOENT and EEXIST into answers, since they say whether a name exists. Any other error is a failure.
 pub fn name_answer<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<Answer> {
     result.map_err(Into::into).or_else(|error| match Errno::from_io_error(&error) {
         Some(Errno::NOENT) => Ok(Answer::Missing),
@@ -31,6 +31,7 @@ pub fn name_answer<E: Into<io::Error>>(result: Result<Answer, E>) -> io::Result<
     })
 }
 
+/// As [`name_answer`], for a call that has no answer but success.
 pub fn done<T, E: Into<io::Error>>(result: Result<T, E>) -> io::Result<Answer> {
     name_answer(result.map(|_| Answer::Done))
 }
@@ -82,7 +83,8 @@ pub fn read_part(
     Ok((bytes, death))
 }
 
-/// The same for a file that is written only once, so that the part cannot be stale.
+/// As [`read_part`], but a read that was cut short fails. It is for files that are written only once, where
+/// the part that was returned cannot be stale.
 pub fn read_whole(file: &File, size_bytes: usize, pattern: Pattern) -> io::Result<Vec<u8>> {
     let (bytes, death) = read_part(file, size_bytes, pattern)?;
     death.map_or(Ok(bytes), Err)
@@ -102,6 +104,7 @@ pub fn times(seconds: u32) -> Timestamps {
     Timestamps { last_access: time, last_modification: time }
 }
 
+/// The names in a directory, without `.` and `..`.
 pub fn list(root: &File, path: &str) -> io::Result<Vec<String>> {
     let entries = Dir::new(open_at(root, path, OFlags::RDONLY | OFlags::DIRECTORY)?)?;
     let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));

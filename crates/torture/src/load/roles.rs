@@ -1,4 +1,6 @@
-//! What the threads that run from the start of the load to its end do.
+//! The threads of the steady load, a function for each kind. `steady` says how many of each a node gets.
+//!
+//! Each follows its node from one life to the next, and goes on after a failed call until the load is stopped.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -20,15 +22,16 @@ use super::{Load, Mount};
 use crate::history::{Chore, Object};
 use crate::wait::until;
 
+/// How many files a worker holds open in the hope that another node removes them.
 const PINNED_LIMIT: usize = 3;
 /// How many rounds two clients play together before one of them is drawn anew.
 const ROUNDS_PER_PAIR: usize = 50;
 pub const IDLE: Duration = Duration::from_millis(20);
 const BETWEEN_NOTES: Duration = Duration::from_millis(200);
-/// A change that fails may or may not have happened, and many of those at once are costly to check.
+/// The rest after a failed call. A failed change may or may not have happened, and many are costly to check.
 const AFTER_FAILURE: Duration = Duration::from_millis(200);
 const BETWEEN_WALKS: Duration = Duration::from_millis(100);
-/// On all nodes together.
+/// On all nodes together: each rests this long for every node in the cluster.
 const BETWEEN_JOSTLES: Duration = Duration::from_millis(4);
 /// On all nodes together.
 const BETWEEN_PROBES: Duration = Duration::from_millis(30);
@@ -137,7 +140,8 @@ pub fn relay(load: &Arc<Load>, node: usize) {
     });
 }
 
-/// Does for deep paths what a relay does for the shared objects, and now and then walks one that it saw long ago.
+/// Walks a deep path, has another node change it, and at once walks it again. Each round first walks another
+/// path, which may have been cached long ago.
 pub fn walker(load: &Arc<Load>, node: usize) {
     in_pairs(load, node, BETWEEN_WALKS, |walker, other| {
         let mut draw = || DeepPath(walker.draw_skewed(load.deep_paths()));
@@ -150,7 +154,7 @@ pub fn walker(load: &Arc<Load>, node: usize) {
     });
 }
 
-/// Joins the crowd, from this node and another.
+/// Makes and removes files in the crowded directory, from this node and another.
 pub fn jostler(load: &Arc<Load>, node: usize) {
     let rest = BETWEEN_JOSTLES * load.nodes() as u32;
     in_pairs(load, node, rest, |client, other| {
@@ -245,10 +249,13 @@ impl Client {
         (self.rng.random::<f64>().powi(3) * f64::from(count)) as u32
     }
 
+    /// Whether the load is still running, and this client's mount is still its node's.
     fn is_current(&self) -> bool {
         self.load.is_running() && self.load.is_mounted(self.node, self.life)
     }
 
+    /// One visit of a worker. Of a hundred, 12 are to frames, 1 to the ring, 3 to pinned files and the rest to
+    /// a target.
     fn work(&mut self, pinned: &mut VecDeque<File>) -> Step {
         match self.rng.random_range(0..100) {
             0..4 => self.write_frame(),

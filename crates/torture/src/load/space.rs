@@ -1,4 +1,4 @@
-//! Filling the volume and emptying it.
+//! Filling the volume and emptying it. `faults::full` and the end of a run judge the figures.
 
 use std::fs::File;
 use std::io;

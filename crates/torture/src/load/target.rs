@@ -9,7 +9,10 @@ use rand::Rng;
 
 use super::client::{Client, Step};
 
+/// How many clients may change one object at once.
 const RACERS: u8 = 3;
+/// Targets come in rows of this many: one overwritten file, one attribute, two grown files and two groups of
+/// names.
 const KINDS: u32 = 6;
 
 /// One of the shared objects. The first are the hottest.

@@ -23,7 +23,8 @@ impl Rig {
         let life = LifeId(self.timeline.lives.len() as u32);
         let port = self.port_for(node);
         self.timeline.lives.push(Life { node, port, started: self.clock.now(), ..Life::default() });
-        // A dead mount is left for its successor to clear. One whose process is only stopped is still in use.
+        // A dead mount is left for its successor to clear. A stopped process still uses its mount point, so
+        // each node has a second.
         let places = [format!("mnt/{node}"), format!("mnt/{node}b")].map(|place| self.dir.join(place));
         let is_free = |dir: &PathBuf| self.running.values().all(|node| node.mount.dir != *dir);
         let dir = places.into_iter().find(is_free).context("a node has three lives at once")?;
@@ -38,8 +39,8 @@ impl Rig {
         Ok(life)
     }
 
-    /// Every other node comes back on the port that it had, as one with a fixed `--listen` does. A port is how
-    /// a life's slot is found, so it is not used again after a life whose slot is unknown.
+    /// An odd-numbered node comes back on the port that it had, as one with a fixed `--listen` does. A life's
+    /// slot is found by its port, so a port is not used again after a life whose slot is unknown.
     fn port_for(&self, node: usize) -> u16 {
         let lives = &self.timeline.lives;
         match lives.iter().rfind(|life| life.node == node) {

@@ -30,10 +30,12 @@ impl Rig {
         health.map(|()| finished)
     }
 
+    /// Lets `time` pass, and keeps watch meanwhile.
     pub fn idle(&mut self, time: Duration) -> Result<()> {
         self.wait(time, |_| false).map(drop)
     }
 
+    /// Notes what has happened since the last look. Fails if the run cannot go on.
     fn observe(&mut self) -> Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         let exits = self.running.iter_mut().filter_map(|(life, node)| Some((*life, node.process.exit()?)));
@@ -75,6 +77,7 @@ impl Rig {
         }
     }
 
+    /// Whether a dead node has yet to be recovered, or a running one may yet be fenced.
     fn awaits_recovery(&self) -> bool {
         let at_risk = |node: &Node| matches!(node.threat, Some((Threat::Fenceable, _)));
         let is_dead = |life: &Life| life.crashed && life.seat.is_some() && life.recovered.is_none();
