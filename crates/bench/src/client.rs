@@ -11,9 +11,10 @@ use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir};
 use rustix::io::Errno;
 
 use crate::call::Call;
-use crate::node::{DirId, Incarnation, Mount, Node};
+use crate::node::{DirId, Incarnation, Mount};
 use crate::random::Dice;
-use crate::recorder::{Observation, Recorder};
+use crate::recorder::Observation;
+use crate::site::Site;
 
 /// A step's calls are due this far apart. They run as soon as they can, and each is charged its own
 /// time or the time since it was due, whichever is longer. So a stall is charged to the rest of
@@ -27,12 +28,6 @@ const LISTING_BUFFER_BYTES: usize = 32 << 10;
 pub struct Abandoned;
 
 pub type Outcome<T = ()> = Result<T, Abandoned>;
-
-/// What all the threads of a run share.
-pub struct Site {
-    pub nodes: Vec<Arc<Node>>,
-    pub recorder: Recorder,
-}
 
 /// What one thread keeps from step to step.
 pub struct Worker {

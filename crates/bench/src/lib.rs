@@ -7,7 +7,9 @@
 
 mod call;
 mod client;
+mod config;
 mod content;
+mod file;
 mod histogram;
 mod ledger;
 mod log;
@@ -20,10 +22,12 @@ mod recorder;
 mod report;
 mod run;
 mod shelf;
+mod site;
 mod svg;
 mod table;
 pub mod workload;
 
+pub use config::{Config, Part};
 pub use record::Record;
 pub use report::Report;
-pub use run::{Config, Part, Progress, run};
+pub use run::{Progress, run};

@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::client::{Client, Site, Worker};
+use crate::client::{Client, Worker};
+use crate::site::Site;
 use crate::workload::{Layout, Step, Workload};
 
 /// How many workers should be asleep with a ticket: more are called up below, and retire above.

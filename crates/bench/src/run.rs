@@ -4,78 +4,38 @@
 //! it makes no call into a mount, so it ends the run even if a mount hangs.
 
 use std::fs;
-use std::io::ErrorKind;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::client::{Client, Site, Worker};
+use crate::client::{Client, Worker};
+use crate::config::Config;
 use crate::marks::{Event, Marks};
 use crate::node::{Node, unix_seconds};
 use crate::pool::{Pool, Schedule};
 use crate::record::{Record, TICKS_PER_SECOND};
-use crate::recorder::{HUNG, Recorder};
-use crate::workload::crowd::{Crowd, Shape};
+use crate::recorder::HUNG;
+use crate::site::{Site, make_room_for_files, meet, open_site};
 use crate::workload::farm::Farm;
 use crate::workload::hotdir::Hotdir;
 use crate::workload::logs::Logs;
+use crate::workload::population::{Population, Shape};
 use crate::workload::private::Private;
 use crate::workload::search::Search;
 use crate::workload::stream::Stream;
 use crate::workload::trees::Trees;
 use crate::workload::{Kind, Layout, Workload};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-const OPEN_FILES_MAX: u64 = 1 << 15;
 const CHORE_THREADS_PER_NODE: usize = 4;
 
 /// How long a setup or audit may go without finishing a unit, and how long other drivers may take.
-const CHORE_PATIENCE: Duration = Duration::from_secs(600);
-
-/// Which of several drivers this is. Each has the same number of nodes.
-#[derive(Clone, Copy, Debug)]
-pub struct Part {
-    /// From 0.
-    pub index: usize,
-    /// How many drivers there are.
-    pub count: usize,
-}
-
-/// What to run.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// One directory a node, all showing the same files.
-    pub mounts: Vec<PathBuf>,
-    /// The directory to make and work in, under each of them.
-    pub name: String,
-    /// The shape of the load.
-    pub workload: Kind,
-    /// Metadata operations a second over all drivers; `None` for flat out.
-    pub rate: Option<f64>,
-    /// Threads for each node when flat out; `None` for the workload's default.
-    pub threads_per_node: Option<usize>,
-    /// Load that is checked but not timed.
-    pub warm_up: Duration,
-    /// How long to measure.
-    pub duration: Duration,
-    /// Multiplies the numbers of jobs and files.
-    pub scale: f64,
-    /// Decides all names, sizes and contents.
-    pub seed: u64,
-    /// This driver's share.
-    pub part: Part,
-    /// The file in which faults are announced.
-    pub marks: Option<PathBuf>,
-    /// Whether to leave the files behind. Several drivers always do.
-    pub keep: bool,
-}
+pub const CHORE_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Where a run has got to.
 #[derive(Clone, Copy, Debug)]
@@ -118,9 +78,9 @@ pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record
         Kind::Search => drive(config, layout, Search::new(layout), progress),
         Kind::Logs => drive(config, layout, Logs::new(layout), progress),
         Kind::Trees => drive(config, layout, Trees::new(layout), progress),
-        Kind::Many => drive(config, layout, Crowd::new(layout, Shape::Many), progress),
-        Kind::Wide => drive(config, layout, Crowd::new(layout, Shape::Wide), progress),
-        Kind::Walk => drive(config, layout, Crowd::new(layout, Shape::Walk), progress),
+        Kind::Many => drive(config, layout, Population::new(layout, Shape::Many), progress),
+        Kind::Wide => drive(config, layout, Population::new(layout, Shape::Wide), progress),
+        Kind::Walk => drive(config, layout, Population::new(layout, Shape::Walk), progress),
     }
 }
 
@@ -153,67 +113,6 @@ fn drive<W: Workload>(
         run.clean_up()?;
     }
     Ok(record)
-}
-
-/// Each time the kernel grows a process's descriptor table, every open in every thread waits about
-/// 20 ms for a grace period. That would be charged to the file system, so grow it once, now.
-fn make_room_for_files() -> rustix::io::Result<()> {
-    let limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
-    let highest = limit.map_or(OPEN_FILES_MAX, |limit| limit.min(OPEN_FILES_MAX)) - 1;
-    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32).ok();
-    Ok(())
-}
-
-/// Makes the run's directory and its upper levels, and opens it on every node.
-fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
-    let root = config.mounts[0].join(&config.name);
-    if config.part.index == 0 {
-        match fs::create_dir(&root) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                bail!("{} is left from an earlier run: remove it, or give another --name", root.display())
-            }
-            made => {
-                made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?
-            }
-        }
-        workload.skeleton().iter().try_for_each(|path| fs::create_dir(root.join(path)))?;
-    }
-    meet(config, "opened")?;
-
-    let mut nodes = Vec::new();
-    for (index, mount) in config.mounts.iter().enumerate() {
-        let node = Node::new(index, mount.join(&config.name), workload.directories());
-        node.attach(false).with_context(|| {
-            format!("{} does not show {}: name mounts of one file system", mount.display(), root.display())
-        })?;
-        nodes.push(node);
-    }
-    Ok(Site { nodes, recorder: Recorder::new(config.duration) })
-}
-
-/// Waits for all the drivers to get this far. They meet in the file system under test.
-fn meet(config: &Config, stage: &str) -> Result<()> {
-    if config.part.count == 1 {
-        return Ok(());
-    }
-    let root = config.mounts[0].join(&config.name);
-    let deadline = Instant::now() + CHORE_PATIENCE;
-    let wait_for = |path: PathBuf| {
-        while !path.exists() {
-            ensure!(
-                Instant::now() < deadline,
-                "{} never appeared: start every --part of the run",
-                path.display()
-            );
-            thread::sleep(4 * POLL_INTERVAL);
-        }
-        Ok(())
-    };
-    wait_for(root.clone())?;
-    fs::File::create_new(root.join(format!("{stage}.{}", config.part.index)))
-        .with_context(|| format!("cannot join the run in {}: give all parts a new --name", root.display()))?;
-    (0..config.part.count).try_for_each(|part| wait_for(root.join(format!("{stage}.{part}"))))
 }
 
 struct Run<'a, W> {

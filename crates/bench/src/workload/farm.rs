@@ -4,11 +4,12 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
+use crate::file::{Sizes, read_file, write_file};
 use crate::ledger::FIRST_VERSION;
 use crate::log::Log;
 use crate::node::DirId;
 use crate::random::{Dice, Zipf, mix};
-use crate::shelf::{self, Shelf, Sizes};
+use crate::shelf::Shelf;
 
 const JOBS: usize = 3000;
 const SHOTS: usize = 200;
@@ -221,9 +222,9 @@ impl Shot {
         if nested {
             client.mkdir(&stem)?;
         }
-        shelf::write_file(client, &path, key, FIRST_VERSION, SCRATCH_BYTES)?;
+        write_file(client, &path, key, FIRST_VERSION, SCRATCH_BYTES)?;
         if client.dice.chance(READ_SCRATCH)
-            && shelf::read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none()
+            && read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none()
         {
             return Err(client.wrong(&path, format_args!("is missing")));
         }

@@ -3,7 +3,8 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
-use crate::shelf::{Shelf, Sizes};
+use crate::file::Sizes;
+use crate::shelf::Shelf;
 
 const FILES: usize = 1000;
 const FILE_BYTES: u64 = 4096;

@@ -4,10 +4,10 @@
 //! calls in one directory. No step waits for another, even of the same job, so a stall in one
 //! directory is never charged to calls in a different one.
 
-pub(crate) mod crowd;
 pub(crate) mod farm;
 pub(crate) mod hotdir;
 pub(crate) mod logs;
+pub(crate) mod population;
 pub(crate) mod private;
 pub(crate) mod search;
 pub(crate) mod stream;
@@ -17,10 +17,10 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::client::{Client, Outcome};
+use crate::config::Part;
 use crate::ledger::Entry;
 use crate::node::DirId;
 use crate::random::{Dice, mix};
-use crate::run::Part;
 
 /// A workload, by name.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -4,8 +4,9 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
+use crate::file::Sizes;
 use crate::ledger::Entry;
-use crate::shelf::{Shelf, Sizes};
+use crate::shelf::Shelf;
 
 const DIRECTORIES_PER_NODE: usize = 8;
 const NAMES: usize = 64;

@@ -4,8 +4,9 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
+use crate::file::Sizes;
 use crate::random::Zipf;
-use crate::shelf::{Shelf, Sizes};
+use crate::shelf::Shelf;
 
 const DIRECTORIES: usize = 12;
 const NAMES: usize = 2000;

@@ -3,8 +3,9 @@
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
 use crate::content::WORD_BYTES;
+use crate::file::Sizes;
 use crate::ledger::Entry;
-use crate::shelf::{Shelf, Sizes};
+use crate::shelf::Shelf;
 
 const FRAME_BYTES: usize = 64 << 20;
 

@@ -2,9 +2,9 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
+use crate::file::{Sizes, read_file, write_file};
 use crate::ledger::FIRST_VERSION;
 use crate::random::mix;
-use crate::shelf::{Sizes, read_file, write_file};
 
 const BRANCHES: usize = 4;
 const FILES_PER_BRANCH: u64 = 8;

@@ -7,10 +7,10 @@
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
 use crate::content::WORD_BYTES;
+use crate::file::write_file;
 use crate::ledger::FIRST_VERSION;
 use crate::node::DirId;
 use crate::random::mix;
-use crate::shelf::write_file;
 
 const BATCHES: usize = 100;
 const FILES_PER_BATCH: usize = 1000;
@@ -24,15 +24,15 @@ pub enum Shape {
     Walk,
 }
 
-pub struct Crowd {
+pub struct Population {
     layout: Layout,
     shape: Shape,
     batches: usize,
 }
 
-impl Crowd {
-    pub fn new(layout: Layout, shape: Shape) -> Crowd {
-        Crowd { layout, shape, batches: layout.scaled(BATCHES) }
+impl Population {
+    pub fn new(layout: Layout, shape: Shape) -> Population {
+        Population { layout, shape, batches: layout.scaled(BATCHES) }
     }
 
     fn directory(&self, batch: usize) -> DirId {
@@ -59,7 +59,7 @@ impl Crowd {
     }
 }
 
-impl Workload for Crowd {
+impl Workload for Population {
     type Action = usize;
 
     const THREADS_PER_NODE: usize = 1;

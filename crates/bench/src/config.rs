@@ -1,0 +1,44 @@
+//! What a run can be asked for. Drivers that run together are given the same, but for their mounts and part.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::workload::Kind;
+
+/// Which of several drivers this is. Each has the same number of nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// From 0.
+    pub index: usize,
+    /// How many drivers there are.
+    pub count: usize,
+}
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// One directory a node, all showing the same files.
+    pub mounts: Vec<PathBuf>,
+    /// The directory to make and work in, under each of them.
+    pub name: String,
+    /// The shape of the load.
+    pub workload: Kind,
+    /// Metadata operations a second over all drivers; `None` for flat out.
+    pub rate: Option<f64>,
+    /// Threads for each node when flat out; `None` for the workload's default.
+    pub threads_per_node: Option<usize>,
+    /// Load that is checked but not timed.
+    pub warm_up: Duration,
+    /// How long to measure.
+    pub duration: Duration,
+    /// Multiplies the numbers of jobs and files.
+    pub scale: f64,
+    /// Decides all names, sizes and contents.
+    pub seed: u64,
+    /// This driver's share.
+    pub part: Part,
+    /// The file in which faults are announced.
+    pub marks: Option<PathBuf>,
+    /// Whether to leave the files behind. Several drivers always do.
+    pub keep: bool,
+}

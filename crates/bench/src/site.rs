@@ -1,0 +1,88 @@
+//! Where a run takes place: its directory, opened on every node, and the other drivers that share it.
+//!
+//! A run never starts in a directory that an earlier one left, and every mount must show the new one.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::config::Config;
+use crate::node::Node;
+use crate::recorder::Recorder;
+use crate::run::{CHORE_PATIENCE, POLL_INTERVAL};
+use crate::workload::Workload;
+
+const OPEN_FILES_MAX: u64 = 1 << 15;
+
+/// What all the threads of a run share.
+pub struct Site {
+    pub nodes: Vec<Arc<Node>>,
+    pub recorder: Recorder,
+}
+
+/// Each time the kernel grows a process's descriptor table, every open in every thread waits about
+/// 20 ms for a grace period. That would be charged to the file system, so grow it once, now.
+pub fn make_room_for_files() -> rustix::io::Result<()> {
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+    let highest = limit.map_or(OPEN_FILES_MAX, |limit| limit.min(OPEN_FILES_MAX)) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32).ok();
+    Ok(())
+}
+
+/// Makes the run's directory and its upper levels, and opens it on every node.
+pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
+    let root = config.mounts[0].join(&config.name);
+    if config.part.index == 0 {
+        match fs::create_dir(&root) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                bail!("{} is left from an earlier run: remove it, or give another --name", root.display())
+            }
+            made => {
+                made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?
+            }
+        }
+        workload.skeleton().iter().try_for_each(|path| fs::create_dir(root.join(path)))?;
+    }
+    meet(config, "opened")?;
+
+    let mut nodes = Vec::new();
+    for (index, mount) in config.mounts.iter().enumerate() {
+        let node = Node::new(index, mount.join(&config.name), workload.directories());
+        node.attach(false).with_context(|| {
+            format!("{} does not show {}: name mounts of one file system", mount.display(), root.display())
+        })?;
+        nodes.push(node);
+    }
+    Ok(Site { nodes, recorder: Recorder::new(config.duration) })
+}
+
+/// Waits for all the drivers to get this far. They meet in the file system under test.
+pub fn meet(config: &Config, stage: &str) -> Result<()> {
+    if config.part.count == 1 {
+        return Ok(());
+    }
+    let root = config.mounts[0].join(&config.name);
+    let deadline = Instant::now() + CHORE_PATIENCE;
+    let wait_for = |path: PathBuf| {
+        while !path.exists() {
+            ensure!(
+                Instant::now() < deadline,
+                "{} never appeared: start every --part of the run",
+                path.display()
+            );
+            thread::sleep(4 * POLL_INTERVAL);
+        }
+        Ok(())
+    };
+    wait_for(root.clone())?;
+    fs::File::create_new(root.join(format!("{stage}.{}", config.part.index)))
+        .with_context(|| format!("cannot join the run in {}: give all parts a new --name", root.display()))?;
+    (0..config.part.count).try_for_each(|part| wait_for(root.join(format!("{stage}.{part}"))))
+}
