@@ -83,6 +83,11 @@ impl<'a> Client<'a> {
         Abandoned
     }
 
+    /// Counts the wrong answer that `path` does not exist.
+    pub fn missing(&self, path: &str) -> Abandoned {
+        self.wrong(path, format_args!("is missing"))
+    }
+
     /// Makes a call, for which a missing name is an answer.
     fn attempt<T>(
         &mut self,

@@ -40,7 +40,9 @@ pub struct Entry {
     absence: Version,
     pub completed_by: Incarnation,
     started_by: Incarnation,
+    /// Whether a change is under way.
     busy: bool,
+    /// The ledger's clock when a change last began or ended.
     changed_at: u64,
 }
 
@@ -90,7 +92,7 @@ impl Entry {
         }
     }
 
-    /// Notes that `reader` saw `version`. A node may show another's version only once it is safe.
+    /// Notes that `reader` saw `version`. Once a node other than its writer has, no crash may take it back.
     pub fn shown(&mut self, version: Version, reader: Incarnation) {
         if reader != self.completed_by && reader != self.started_by {
             self.safe = self.safe.max(version);

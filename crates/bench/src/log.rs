@@ -14,12 +14,16 @@ use crate::node::{DirId, Incarnation};
 const LINE_BYTES: usize = 128;
 const FOLLOW_BYTES_MAX: u64 = 64 << 10;
 
-/// Lengths of the log in bytes, with the meanings that a ledger gives to versions.
+/// What is known of the log's length, in bytes.
 #[derive(Clone, Copy)]
 struct Lengths {
+    /// The furthest that any append has begun to write.
     started: u64,
+    /// The end of the last append that returned.
     completed: u64,
+    /// What another node has seen, and so no crash may take back.
     safe: u64,
+    /// What the follower has read.
     followed: u64,
     writer: Incarnation,
     appending: bool,
@@ -63,7 +67,7 @@ impl Log {
             None => {
                 let end = if self.lengths.lock().started == 0 { 0 } else { self.stat(client)? };
                 let file = client.open(&self.path, OFlags::WRONLY | OFlags::APPEND)?;
-                (file.ok_or_else(|| client.wrong(&self.path, format_args!("is missing")))?, end)
+                (file.ok_or_else(|| client.missing(&self.path))?, end)
             }
         };
         {
@@ -80,8 +84,7 @@ impl Log {
 
     fn stat(&self, client: &mut Client) -> Outcome<u64> {
         let before = *self.lengths.lock();
-        let size =
-            client.stat(&self.path)?.ok_or_else(|| client.wrong(&self.path, format_args!("is missing")))?;
+        let size = client.stat(&self.path)?.ok_or_else(|| client.missing(&self.path))?;
         let possible = (before.safe..=self.lengths.lock().started).contains(&size);
         if !possible || (size < before.completed && !client.may_have_lost(before.writer)) {
             let expected = before.completed.max(before.safe);
@@ -104,7 +107,7 @@ impl Log {
         let from = self.lengths.lock().followed;
         let to = self.stat(client)?.clamp(from, from + FOLLOW_BYTES_MAX);
         let file = client.open(&self.path, OFlags::RDONLY)?;
-        let file = file.ok_or_else(|| client.wrong(&self.path, format_args!("is missing")))?;
+        let file = file.ok_or_else(|| client.missing(&self.path))?;
         if to > from {
             let lines = client.read(&self.path, &file, from, (to - from) as usize)?;
             if lines.len() as u64 != to - from || !content::matches(self.key, from, lines) {

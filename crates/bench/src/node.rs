@@ -51,6 +51,7 @@ pub struct Mount {
 }
 
 impl Mount {
+    /// Notes that this mount has made a call in `directory`.
     pub fn touch(&self, directory: DirId) {
         let (word, bit) = (&self.touched[directory / 64], 1 << (directory % 64));
         if word.load(Relaxed) & bit == 0 {

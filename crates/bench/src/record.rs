@@ -82,6 +82,11 @@ pub struct Counts {
 }
 
 impl Counts {
+    /// Whether no answer was wrong, no call failed on a live mount, and none hung.
+    pub fn is_clean(&self) -> bool {
+        self.wrong_answers + self.errors + self.hung_calls == 0
+    }
+
     fn merge(&mut self, other: &Counts) {
         self.wrong_answers += other.wrong_answers;
         self.errors += other.errors;

@@ -17,6 +17,7 @@ const EXAMPLES_KEPT: usize = 8;
 /// A call that takes longer than a dead node's recovery may is counted as hung.
 pub const HUNG: Duration = Duration::from_secs(30);
 
+/// One call. Its `wait` counts from when it was due, if that was before it began.
 pub struct Observation {
     pub call: Call,
     pub directory: DirId,

@@ -169,7 +169,7 @@ impl Report {
 
     /// Whether no answer was wrong, no call failed on a live mount, and none hung.
     pub fn is_clean(&self) -> bool {
-        self.counts.wrong_answers + self.counts.errors + self.counts.hung_calls == 0
+        self.counts.is_clean()
     }
 
     /// Counts a sample towards the fault that it follows, as touched or untouched.

@@ -97,6 +97,7 @@ fn drive<W: Workload>(
         Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
     run.set_up()?;
     let mut record = run.measure()?;
+    // A mount that has hung would hang the audit too.
     if run.site.recorder.counts().hung_calls == 0 {
         run.audit()?;
     }
@@ -108,13 +109,13 @@ fn drive<W: Workload>(
     record.notes = run.notes.drain(..).map(|(at, text)| (at - record.start_unix_s, text)).collect();
 
     // After a failure the files are the evidence.
-    let failures = record.counts.wrong_answers + record.counts.errors + record.counts.hung_calls;
-    if !config.keep && config.part.count == 1 && failures == 0 {
+    if !config.keep && config.part.count == 1 && record.counts.is_clean() {
         run.clean_up()?;
     }
     Ok(record)
 }
 
+/// A run in progress.
 struct Run<'a, W> {
     config: &'a Config,
     layout: Layout,
@@ -142,6 +143,7 @@ impl<W: Workload> Run<'_, W> {
         meet(self.config, "ready")
     }
 
+    /// Runs the load through the warm-up and the measured time, and waits for its last steps.
     fn measure(&mut self) -> Result<Record> {
         let (config, site) = (self.config, self.site.clone());
         let start = Instant::now() + config.warm_up;
@@ -161,17 +163,7 @@ impl<W: Workload> Run<'_, W> {
         let cpu_before = cpu_time();
         for second in 0..=config.duration.as_secs() {
             self.watch(start + Duration::from_secs(second), || false)?;
-            let ticks = second.saturating_sub(1) * TICKS_PER_SECOND..second * TICKS_PER_SECOND;
-            let ticks: Vec<_> = ticks.map(|tick| site.recorder.tick(tick as usize)).collect();
-            let counts = site.recorder.counts();
-            (self.progress)(Progress::Measuring {
-                second,
-                operations: ticks.iter().map(|tick| tick.operations).sum(),
-                longest: Duration::from_micros(
-                    ticks.iter().map(|tick| tick.longest_us).max().unwrap_or(0).into(),
-                ),
-                problems: counts.wrong_answers + counts.errors,
-            });
+            self.report_second(second);
         }
         self.watch(end, || false)?;
         let cpu = cpu_time() - cpu_before;
@@ -193,6 +185,22 @@ impl<W: Workload> Run<'_, W> {
             start_unix_s,
             ..site.recorder.timings()
         })
+    }
+
+    /// Reports the figures of the second that has just ended.
+    fn report_second(&mut self, second: u64) {
+        let recorder = &self.site.recorder;
+        let ticks = second.saturating_sub(1) * TICKS_PER_SECOND..second * TICKS_PER_SECOND;
+        let ticks: Vec<_> = ticks.map(|tick| recorder.tick(tick as usize)).collect();
+        let counts = recorder.counts();
+        (self.progress)(Progress::Measuring {
+            second,
+            operations: ticks.iter().map(|tick| tick.operations).sum(),
+            longest: Duration::from_micros(
+                ticks.iter().map(|tick| tick.longest_us).max().unwrap_or(0).into(),
+            ),
+            problems: counts.wrong_answers + counts.errors,
+        });
     }
 
     fn audit(&mut self) -> Result<()> {

@@ -1,4 +1,6 @@
 //! A directory of versioned files: the calls that change and read them, checked against a [`Ledger`].
+//!
+//! A name has one writer at a time, and the ledger is never locked across a call.
 
 use parking_lot::Mutex;
 
@@ -66,8 +68,9 @@ impl Shelf {
         Some((index, ledger.entries[index], ledger.start(index, present, client.me())))
     }
 
+    /// Ends the change that [`Shelf::claim`] started.
     fn finish(&self, client: &Client, index: usize, before: &Entry, outcome: Outcome) -> Outcome {
-        // To replace another node's version is to have been shown it, unless that node died first.
+        // Replacing another node's version counts as seeing it, which makes it safe, unless that node died first.
         let writer = before.completed_by;
         let nodes = &client.site.nodes;
         let shown = writer != client.me()
@@ -105,7 +108,7 @@ impl Shelf {
         let Some((index, before, version)) = self.claim(client, start, free, true) else { return Ok(()) };
         let name = self.name(index);
         if before.completed_by != client.me() && before.safe < before.completed {
-            client.try_unlink(&name)?; // The node's last mount may have died with the unlink.
+            client.try_unlink(&name)?; // A crash may have undone the last unlink of this name.
         }
         self.write(client, &name, index, version)?;
         let outcome = client.expect_size(&name, Some(self.sizes.of(self.key(index), version)));
@@ -151,7 +154,8 @@ impl Shelf {
         Ok(())
     }
 
-    /// Returns a version that the answer shows the name to have reached.
+    /// Checks `seen` against the entry as it was `before` the call and is `after` it. Returns a version that
+    /// the name has surely reached.
     fn judge(
         &self,
         client: &mut Client,

@@ -226,7 +226,7 @@ impl Shot {
         if client.dice.chance(READ_SCRATCH)
             && read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none()
         {
-            return Err(client.wrong(&path, format_args!("is missing")));
+            return Err(client.missing(&path));
         }
         client.unlink(&path)?;
         if nested { client.rmdir(&stem) } else { Ok(()) }

@@ -36,7 +36,7 @@ fn fell(client: &mut Client, branch: &str, key: u64) -> Outcome {
     for file in 0..FILES_PER_BRANCH {
         let path = format!("{branch}/{file}.o");
         if read_file(client, &path, mix(key, file), Sizes::Fixed(FILE_BYTES))?.is_none() {
-            return Err(client.wrong(&path, format_args!("is missing")));
+            return Err(client.missing(&path));
         }
         client.unlink(&path)?;
     }
