@@ -111,3 +111,5 @@ What it was, what found it, and why earlier tests had not.
 - **Data: a node whose buffer the fence had refused still handed the file's lock on,** if its journal had nothing to release. Another node then appended at an offset that the first had just returned, before that one had stopped. The lock now waits for the replay. Found by the simulation, one seed in a million (23298058), which is its only test.
 - **The simulation's search gave up among several unanswered changes** ([tangled-histories](tangled-histories.md)). Found by three seeds in two million; its tests had one such change at a time. Tests: `changes_may_be_lost_from_before_a_crowd_of_unanswered_ones`, `a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen`.
 - **Names: a holder's own callers could see another node's change before it was durable, in two ways.** A lookup of the held directory itself took its attributes by a shortcut, and a create that had set out to ask a holder found that its own node had become one. The holder then died, and the change was undone and made again. Found by the simulation, 4 seeds in 2 million; the earlier test looked only at names. Test of the first: `a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`. The second has only its seeds, 24795468 and 25631899.
+- **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a link led it through another that was named like its target,** or for a file in that place, which is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_...` and `..._cannot_pass_through_a_file_...`.
+- **FUSE: on a busy machine the loser of a claim by `RENAME_NOREPLACE` could still get `EEXIST`,** if it had known the file under the target's name. Found by an old test, once that ran beside heavy load. Test: `a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target`.

@@ -90,5 +90,20 @@ We found nothing in the requests that tells the two apart.
 
 The hour of faults had one such rename lose with `EEXIST`, not `ENOENT`. A lookup of its new name is answered "absent", so that the file system judges; but only
 regular files were, since a link may also be a step on the way. Sending the call back was considered, and fails when the kernel is only checking an old entry, for it then
-swallows the error. So a link now counts as the end if its name is nowhere else in the two paths. The price: if another link on the way *expands* to a busy link of that
-very name, the rename gets a false `ENOENT`. That is reasoned, and has not been seen.
+swallows the error. So a link came to count as the end if its name was nowhere else in the two paths.
+
+That traded a lawful error for a wrong one: if another link on the way *expands* to a link of that very name, a rename that should succeed got `ENOENT`. We had
+written that down as reasoned and never seen. A test of five lines showed it every time.
+
+| to tell the end of a path from a step on the way | |
+|---|---|
+| By the names in the paths | Wrong, as above. |
+| Walk both paths ourselves | A second path walk, with mounts and foreign links, which can disagree with the kernel's in just the races that matter. Not built. |
+| Have another thread open the parents | They are locked by the caller, who waits for us. |
+| **Read the caller's stack in `/proc`** | Chosen. The kernel looks the last names up in a function of its own. If a kernel shows neither that nor the walk, we tell the truth, and the worst is `EEXIST`. |
+
+It serves directories too. It cannot tell the old name from the new, so equal last names still go by a restart.
+
+**A wrong guess:** running those tests beside a load of 64 nodes made an old one fail, and we took it for the new code's fault. The old code failed too. It relied on a
+*glance* at the caller, which is skipped after a slow one. Our first mend, to record the source's name on the real inode, passed a new test that held each step and still failed the
+old one: a log showed the kernel forgetting the inode between its two lookups of the target. The file is now remembered by the thread that is after it (`Claims`).

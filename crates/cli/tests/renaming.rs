@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
 use std::thread;
+use std::time::Duration;
 
 use common::{Farm, in_parallel, wait_until};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -27,6 +28,9 @@ const PASTS: [&str; 6] = [
 
 /// Two for each name, at the most.
 const LOOKUPS_MAX: usize = 4;
+
+/// After this long a node no longer takes a directory that another has changed to be busy.
+const TURMOIL_FORGOTTEN: Duration = Duration::from_secs(1);
 
 /// For every past and every lookup: holds a rename with `flags` there, and lets a plain one on another node pass it.
 fn overtake_at_each_lookup(flags: RenameFlags) {
@@ -76,7 +80,7 @@ fn an_exchange_that_is_overtaken_at_any_of_its_lookups_loses() {
 
 #[test]
 fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
-    for make in ["touch", "ln -s nowhere", "mkfifo"] {
+    for make in ["touch", "ln -s nowhere", "mkfifo", "mkdir"] {
         let farm = Farm::new(2);
         farm.shell(&format!("{make} 0/source"));
         farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
@@ -84,7 +88,7 @@ fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_
             let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
             let rename = scope.spawn(|| renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE));
             farm.node(1).wait_for_failpoint("fuse.lookup.begin");
-            farm.shell(&format!("rm 0/source; {make} 0/target"));
+            farm.shell(&format!("rm -r 0/source; {make} 0/target"));
             farm.node(1).set_failpoints("");
             rename.join().unwrap()
         });
@@ -99,6 +103,38 @@ fn a_rename_that_must_not_replace_may_pass_through_a_link_that_is_called_like_it
     farm.shell("ls 1; cd 0; mkdir dir; touch dir/source; ln -s dir target");
     let [from, to] = ["target/source", "target/target"].map(|name| farm.path(1, name));
     assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_rename_that_must_not_replace_may_be_led_by_another_link_through_one_that_is_called_like_its_target() {
+    let farm = Farm::new(2);
+    farm.shell("ls 1; cd 0; mkdir dir; touch dir/source; ln -s dir target; ln -s target way");
+    let [from, to] = ["way/source", "way/target"].map(|name| farm.path(1, name));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_rename_that_must_not_replace_cannot_pass_through_a_file_that_is_called_like_its_target() {
+    let farm = Farm::new(2);
+    farm.shell("ls 1; touch 0/source 0/target");
+    let [from, to] = ["source", "target/target"].map(|name| farm.path(1, name));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(rustix::io::Errno::NOTDIR));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_is_in_the_way_of_a_rename_keeps_its_path_for_those_who_have_it_open() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 1/target");
+    let open = File::open(farm.path(1, "target")).unwrap();
+    farm.shell("touch 0/source 0/target/file");
+    let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(rustix::io::Errno::EXIST));
+    let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
+    assert!(path.ends_with("target"), "{path:?}");
+    drop(open);
     farm.finish();
 }
 
@@ -171,6 +207,34 @@ fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
         assert!(round == (won, lost) || round == (lost, won), "{round:?}");
     }
     farm.finish();
+}
+
+#[test]
+fn a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target() {
+    for (make, is_open) in [("touch", true), ("touch", false), ("ln -s nowhere", true), ("mkdir", true)] {
+        let farm = Farm::new(2);
+        farm.shell(&format!("{make} 0/taken; stat 1/taken"));
+        let claim = |node| {
+            let [todo, taken] = ["todo", "taken"].map(|name| farm.path(node, name));
+            renameat_with(CWD, todo, CWD, taken, RenameFlags::NOREPLACE)
+        };
+        // This keeps the loser's kernel from forgetting the name that it first met.
+        let flags = rustix::fs::OFlags::PATH | rustix::fs::OFlags::NOFOLLOW;
+        let pin = is_open.then(|| rustix::fs::open(farm.path(1, "taken"), flags, 0.into()).unwrap());
+        fs::rename(farm.path(0, "taken"), farm.path(0, "todo")).unwrap();
+        farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
+        let outcomes = thread::scope(|scope| {
+            let slow = scope.spawn(|| claim(1));
+            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+            let quick = claim(0);
+            thread::sleep(TURMOIL_FORGOTTEN);
+            farm.node(1).set_failpoints("");
+            [quick, slow.join().unwrap()]
+        });
+        assert_eq!(outcomes, [Ok(()), Err(rustix::io::Errno::NOENT)], "{make}");
+        drop(pin);
+        farm.finish();
+    }
 }
 
 #[test]

@@ -22,6 +22,7 @@ use rustix::io::Errno;
 use tokio::sync::Notify;
 
 use self::advisory::LockWaits;
+use self::moved::Claims;
 use self::retries::{Retries, START_AGAIN};
 use crate::cache::nodes::Node;
 use crate::cache::{Cache, count};
@@ -41,6 +42,7 @@ pub struct Calls {
     open: RefCell<FxHashMap<u64, Open>>,
     last_handle: Cell<u64>,
     retries: Retries,
+    claims: Claims,
     callers: Callers,
     lock_waits: LockWaits,
     counts: [Cell<u64>; OPCODES_MAX],
@@ -91,6 +93,7 @@ impl Calls {
             open: RefCell::default(),
             last_handle: Cell::default(),
             retries: Retries::default(),
+            claims: Claims::new(),
             callers: Callers::new(),
             lock_waits: LockWaits::default(),
             counts: [const { Cell::new(0) }; OPCODES_MAX],

@@ -13,8 +13,11 @@
 //! validity. Links and removals use the real inode only through its original name, and every other name is
 //! looked up afresh each time. If the original is removed under a `link`, `ENOENT` is true.
 
-use allmend_fs::{Entry, FileKind};
+use std::cell::RefCell;
+
+use allmend_fs::{Entry, FileId, FileKind};
 use bytes::Bytes;
+use hashlink::LruCache;
 use rustix::io::Errno;
 
 use super::Calls;
@@ -22,6 +25,9 @@ use super::retries::START_AGAIN;
 use crate::cache::nodes::{Directory, Node};
 use crate::kernel::caller::{Call, Invocation};
 use crate::kernel::request::Request;
+
+/// A rename that the kernel refuses by itself leaves its claim behind, so the oldest make way.
+const CLAIMS_MAX: usize = 4096;
 
 /// How to answer a lookup that has found such a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,38 +44,63 @@ impl Tell {
     }
 }
 
+/// A lookup, and what it has found.
+#[derive(Clone, Copy)]
+pub struct Finding<'a> {
+    pub request: &'a Request,
+    pub parent: &'a Node,
+    pub name: &'a Bytes,
+    pub found: &'a Entry,
+}
+
+/// The file that each thread in a `RENAME_NOREPLACE` was last found to be after.
+///
+/// Its next lookup may meet that file again, and nothing else would show it: a stand-in leaves no trace on
+/// the real inode, and the kernel forgets an inode that has been called absent before it asks a second time.
+pub struct Claims(RefCell<LruCache<u32, FileId>>);
+
+impl Claims {
+    pub fn new() -> Self {
+        Self(RefCell::new(LruCache::new(CLAIMS_MAX)))
+    }
+
+    fn note(&self, finding: Finding) {
+        self.0.borrow_mut().insert(finding.request.header.thread, finding.found.file);
+    }
+
+    pub fn take(&self, request: &Request) -> Option<FileId> {
+        self.0.borrow_mut().remove(&request.header.thread)
+    }
+}
+
 impl Calls {
-    /// Whether the kernel may have what was `found` under another name than `name` in `parent`.
-    pub(super) fn seems_moved(&self, found: &Entry, parent: &Node, name: &Bytes) -> bool {
+    /// Whether the kernel may have what was found under another name.
+    pub(super) fn seems_moved(&self, Finding { parent, name, found, .. }: Finding) -> bool {
         self.cache.find(found.file).is_some_and(|node| node.naming().has_other_than(&node.name(parent, name)))
     }
 
-    /// Whether what was `found` may be in the way of a `RENAME_NOREPLACE` whose source went before it came.
-    pub(super) fn seems_late(&self, found: &Entry, parent: &Node, request: &Request) -> bool {
-        found.kind != FileKind::Directory
-            && found.attr.is_none_or(|attr| attr.contended)
+    /// Whether what was found may be in the way of a `RENAME_NOREPLACE` whose source went before it came.
+    pub(super) fn seems_late(&self, finding: Finding) -> bool {
+        let Finding { request, parent, found, .. } = finding;
+        let is_fresh = found.attr.is_none_or(|attr| attr.contended)
             && !parent.directory().is_some_and(Directory::is_quiet)
-            && self.callers.glance(request.header.thread) == Call::RenameToVacant
+            // To call a directory absent would take its entry from under those who work in it.
+            && (found.kind != FileKind::Directory || self.cache.find(found.file).is_none());
+        self.claims.take(request) == Some(found.file)
+            || is_fresh && self.callers.glance(request.header.thread) == Call::RenameToVacant
     }
 
-    /// How to tell the caller of `found`, which seems to have moved to `name` or to have come late.
-    pub(super) async fn judge_moved(
-        &self,
-        found: &Entry,
-        parent: &Node,
-        name: &Bytes,
-        request: &Request,
-    ) -> Result<Tell, Errno> {
+    /// How to tell the caller of a file that seems to have moved or to have come late.
+    pub(super) async fn judge_moved(&self, finding: Finding<'_>) -> Result<Tell, Errno> {
+        let Finding { request, parent, name, found } = finding;
         let invocation = self.callers.invocation(request.header.thread).await;
         Ok(match Call::of(invocation) {
-            Call::Rename => Tell::stand_in_if(self.seems_moved(found, parent, name)),
-            Call::RenameToVacant => return self.judge_vacancy(found, parent, name, request).await,
+            Call::Rename => Tell::stand_in_if(self.seems_moved(finding)),
+            Call::RenameToVacant => return self.judge_vacancy(finding).await,
             call if found.kind == FileKind::Directory && call.makes_a_name() => {
-                Tell::stand_in_if(self.seems_moved(found, parent, name))
+                Tell::stand_in_if(self.seems_moved(finding))
             }
-            _ if found.kind == FileKind::Directory => {
-                self.judge_directory(found, parent, name, request, invocation).await
-            }
+            _ if found.kind == FileKind::Directory => self.judge_directory(finding, invocation).await,
             call @ (Call::Link | Call::Remove) => {
                 let Some(node) = self.cache.find(found.file) else { return Ok(Tell::Truth) };
                 let naming = node.naming();
@@ -84,39 +115,42 @@ impl Calls {
     }
 
     /// The kernel would say by itself that a rename's new name exists, though the old one is gone.
-    async fn judge_vacancy(
-        &self,
-        found: &Entry,
-        parent: &Node,
-        name: &Bytes,
-        request: &Request,
-    ) -> Result<Tell, Errno> {
-        let paths = self.callers.renamed_paths(request.header.thread).await;
-        let is_moved = self.seems_moved(found, parent, name);
-        match paths.and_then(|paths| which_end(&paths, name, found.kind)) {
-            Some(End::New) => Ok(Tell::Absent),
-            Some(End::Old) => Ok(Tell::stand_in_if(is_moved)),
-            None if is_moved && self.retries.can_start_again(request) => Err(START_AGAIN),
-            None => Ok(Tell::stand_in_if(is_moved)),
+    async fn judge_vacancy(&self, finding: Finding<'_>) -> Result<Tell, Errno> {
+        let (step, is_moved) = (self.step_of_rename(finding).await, self.seems_moved(finding));
+        if matches!(step, Some(Step::OldName | Step::NewName)) {
+            self.claims.note(finding);
+        }
+        match step {
+            Some(Step::NewName) => Ok(Tell::Absent),
+            None if is_moved && self.retries.can_start_again(finding.request) => Err(START_AGAIN),
+            Some(Step::OnTheWay | Step::OldName) | None => Ok(Tell::stand_in_if(is_moved)),
+        }
+    }
+
+    /// Which of a rename's lookups this is, if that can be told.
+    async fn step_of_rename(&self, Finding { request, name, found, .. }: Finding<'_>) -> Option<Step> {
+        let may_lead_on = matches!(found.kind, FileKind::Directory | FileKind::Symlink);
+        match self.callers.is_walking(request.header.thread) {
+            Some(true) => return Some(Step::OnTheWay),
+            None if may_lead_on => return None,
+            Some(false) | None => {}
+        }
+        match self.callers.renamed_names(request.header.thread).await?.map(|last| last == *name) {
+            [true, false] => Some(Step::OldName),
+            [false, true] => Some(Step::NewName),
+            _ => None,
         }
     }
 
     /// Each system call may try once to have the kernel move a directory's entry.
-    async fn judge_directory(
-        &self,
-        found: &Entry,
-        parent: &Node,
-        name: &Bytes,
-        request: &Request,
-        invocation: Option<Invocation>,
-    ) -> Tell {
+    async fn judge_directory(&self, finding: Finding<'_>, invocation: Option<Invocation>) -> Tell {
         // This may have overtaken a `FORGET`: that of its own first lookup, or one that would be taken for that.
         self.cache.hear_backlog().await;
-        let may_tell = self.cache.find(found.file).is_none_or(|directory| {
-            let named = directory.name(parent, name);
-            self.retries.may_risk_move(request, invocation, directory, named)
+        let may_tell = self.cache.find(finding.found.file).is_none_or(|directory| {
+            let named = directory.name(finding.parent, finding.name);
+            self.retries.may_risk_move(finding.request, invocation, directory, named)
         });
-        Tell::stand_in_if(!may_tell && self.seems_moved(found, parent, name))
+        Tell::stand_in_if(!may_tell && self.seems_moved(finding))
     }
 
     /// A thread that asks about a directory straight after being told its new name has got the entry moved.
@@ -129,24 +163,9 @@ impl Calls {
     }
 }
 
-/// One of the two names of a rename.
-enum End {
-    Old,
-    New,
-}
-
-/// Which of a rename's `paths` ends in the `name` that has been found to be of `kind`, if that can be told.
-fn which_end([old, new]: &[Vec<Vec<u8>>; 2], name: &[u8], kind: FileKind) -> Option<End> {
-    let ((old, above_old), (new, above_new)) = (old.split_last()?, new.split_last()?);
-    let may_lead_on = match kind {
-        // Any symbolic link on the way may lead through it.
-        FileKind::Directory => true,
-        FileKind::Symlink => above_old.iter().chain(above_new).any(|above| above == name),
-        _ => false,
-    };
-    match (old == name, new == name) {
-        (true, false) if !may_lead_on => Some(End::Old),
-        (false, true) if !may_lead_on => Some(End::New),
-        _ => None,
-    }
+/// The lookups of a rename, in the kernel's order.
+enum Step {
+    OnTheWay,
+    OldName,
+    NewName,
 }

@@ -8,7 +8,7 @@ use allmend_fs::{Error, Lookup, NewFile, Rename};
 
 use rustix::io::Errno;
 
-use super::moved::Tell;
+use super::moved::{Finding, Tell};
 use super::{Answer, Calls, errno};
 use crate::cache::nodes::Node;
 use crate::kernel::abi::{Inode, MkdirIn, MknodIn, Opcode, Rename2In};
@@ -59,10 +59,11 @@ impl Calls {
                 break found;
             }
             tell = Tell::Truth;
-            if !self.seems_moved(&found, parent, &name) && !self.seems_late(&found, parent, request) {
+            let finding = Finding { request, parent, name: &name, found: &found };
+            if !self.seems_moved(finding) && !self.seems_late(finding) {
                 break found;
             }
-            tell = Box::pin(self.judge_moved(&found, parent, &name, request)).await?;
+            tell = Box::pin(self.judge_moved(finding)).await?;
         };
         Ok(Reply::Entry(match (tell, found.attr) {
             (Tell::Absent, _) => return Err(Errno::NOENT),
@@ -162,6 +163,7 @@ impl Calls {
             libc::RENAME_EXCHANGE => Rename::Exchange,
             _ => return Err(Errno::INVAL),
         };
+        self.claims.take(request);
         failpoint("fuse.rename.begin").await;
         let new_parent = self.node(Inode(new_directory))?;
         let (name, new_name) = (request.take_name()?, request.take_name()?);

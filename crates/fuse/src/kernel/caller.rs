@@ -182,21 +182,33 @@ impl Callers {
         }
     }
 
-    /// The components of the old and the new path, for a `thread` that is in `renameat2`.
-    pub async fn renamed_paths(&self, thread: u32) -> Option<[Vec<Vec<u8>>; 2]> {
+    /// Whether `thread` is on its way to a directory, and not looking up a name that it is going to change.
+    ///
+    /// Only its stack in the kernel shows that, and the names there are no stable interface. So each answer
+    /// needs its own sign, and a kernel that has neither gives none.
+    pub fn is_walking(&self, thread: u32) -> Option<bool> {
+        let read = || std::fs::read_to_string(format!("/proc/{thread}/stack")).ok();
+        let stack = self.are_visible.then(read).flatten()?;
+        stack.lines().find_map(|frame| match frame.split([' ', '+', '.']).nth(1)? {
+            "link_path_walk" | "path_parentat" => Some(true),
+            "lookup_one_qstr_excl" | "__lookup_hash" => Some(false),
+            _ => None,
+        })
+    }
+
+    /// The last components of the old and the new path, for a `thread` that is in `renameat2`.
+    pub async fn renamed_names(&self, thread: u32) -> Option<[Vec<u8>; 2]> {
         let invocation = self.invocation(thread).await.filter(|it| it.number == libc::SYS_renameat2)?;
         let [_, old, _, new, _] = invocation.arguments;
         let read = move || {
             let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-            let components = |address| {
+            let last_name = |address| {
                 let mut bytes = [0; libc::PATH_MAX as usize];
                 let len = memory.read_at(&mut bytes, address).ok()?;
                 let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
-                Some(
-                    path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()).map(Vec::from).collect(),
-                )
+                path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()).map(Vec::from)
             };
-            Some([components(old)?, components(new)?])
+            Some([last_name(old)?, last_name(new)?])
         };
         // The read is done on another thread, with a time limit. The paths may lie in a mapping of one of
         // our own files, and its page may be waiting for this very caller.
