@@ -113,3 +113,4 @@ What it was, what found it, and why earlier tests had not.
 - **Names: a holder's own callers could see another node's change before it was durable, in two ways.** A lookup of the held directory itself took its attributes by a shortcut, and a create that had set out to ask a holder found that its own node had become one. The holder then died, and the change was undone and made again. Found by the simulation, 4 seeds in 2 million; the earlier test looked only at names. Test of the first: `a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`. The second has only its seeds, 24795468 and 25631899.
 - **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a link led it through another that was named like its target,** or for a file in that place, which is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_...` and `..._cannot_pass_through_a_file_...`.
 - **FUSE: on a busy machine the loser of a claim by `RENAME_NOREPLACE` could still get `EEXIST`,** if it had known the file under the target's name. Found by an old test, once that ran beside heavy load. Test: `a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target`.
+- **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_...`, `a_holders_touch_of_its_directory_...`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.

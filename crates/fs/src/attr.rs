@@ -84,6 +84,7 @@ impl Fs {
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
             }
+            self.await_swaps(&locked).await?;
             Ok(self.attr(&locked))
         })
         .await

@@ -2,11 +2,11 @@
 //!
 //! Every call takes the cluster locks of the inodes that it touches ([`keys`](Lock)), changes them
 //! in one transaction (`txn`) and leaves the locks cached. When another node wants one, `handoff`
-//! makes the changes durable first. Nothing here deals with a death, apart from adopting the dead
-//! node's ledger: its locks stay withheld until its journal has been replayed.
+//! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
+//! which leaves two things to do here: adopting its ledger, and settling the names that it had in doubt.
 //!
-//! A call's future must be polled to its end, and does not yield between fixing its answer and
-//! returning it.
+//! A call's future must be polled to its end. An answer that may be cached is returned in the turn in which
+//! it was fixed, so no recall comes between. One that had to wait after that carries no validity.
 
 mod acl;
 mod advisory;

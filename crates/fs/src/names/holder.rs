@@ -227,7 +227,9 @@ impl Fs {
     }
 
     /// Waits until what other nodes had changed in `dir` is durable, and says whether that took a wait.
-    /// A holder's own callers must not see it sooner than anyone else's. They wait without the lock.
+    ///
+    /// A holder's own callers must not see it sooner than anyone else's. The frequent ones wait after they have
+    /// dropped the lock, so that swaps go on. One whose change shows outside `dir` must wait before making it.
     pub(crate) async fn await_swaps(&self, dir: &Inode) -> Result<bool> {
         let is_durable = self.are_swaps_durable(dir);
         if !is_durable {

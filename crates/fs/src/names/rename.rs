@@ -63,6 +63,8 @@ impl Fs {
             }
             _ => {}
         }
+        // The name may be vacant by another node's doing, and the move will show in places that know nothing of that.
+        self.await_swaps(scope.inode(to_dir)).await?;
         let swapped = other.filter(|_| rule == Rename::Exchange);
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {

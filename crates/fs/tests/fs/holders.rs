@@ -7,7 +7,7 @@ use std::time::Duration;
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{sleep, timeout};
-use allmend_fs::{Allocate, Error, FileId, Lookup, Rename, WriteAt};
+use allmend_fs::{Allocate, Error, FileId, Lookup, Rename, SetAttr, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -32,6 +32,20 @@ async fn change(fs: &allmend_fs::Fs, dir: FileId, kind: usize) {
         1 => _ = fs.unlink(dir, b"a").await.unwrap(),
         2 => _ = fs.rename(dir, b"a", dir, b"c", Rename::NoReplace).await.unwrap(),
         _ => _ = fs.rename(dir, b"a", dir, b"b", Rename::Replace).await.unwrap(),
+    }
+}
+
+/// Has `asker` start a [`change`], and returns when the holder has made it in memory only.
+async fn begin_swap(asker: &Node, dir: FileId, kind: usize) {
+    let reached = Rc::new(Cell::new(false));
+    let flag = reached.clone();
+    sim::on_failpoint(move |_, step| {
+        let is_due = step == "fs.swap.holder_before_durable" && !flag.replace(true);
+        is_due.then_some(Fault::Delay(Duration::from_secs(1)))
+    });
+    asker.run(async move |fs| change(fs, dir, kind).await);
+    while !reached.get() {
+        allmend_env::yield_now().await;
     }
 }
 
@@ -234,16 +248,7 @@ fn a_holders_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
     for kind in 0..AFTER.len() {
         on_volume(256 * MIB, async |rig| {
             let (holder, asker, dir) = held_directory(rig).await;
-            let reached = Rc::new(Cell::new(false));
-            let flag = reached.clone();
-            sim::on_failpoint(move |_, step| {
-                let is_due = step == "fs.swap.holder_before_durable" && !flag.replace(true);
-                is_due.then_some(Fault::Delay(std::time::Duration::from_secs(1)))
-            });
-            asker.run(async move |fs| change(fs, dir, kind).await);
-            while !reached.get() {
-                allmend_env::yield_now().await;
-            }
+            begin_swap(&asker, dir, kind).await;
             let names = async move |fs: &allmend_fs::Fs| {
                 [fs.resolve(dir, b"a").await.unwrap().0, fs.resolve(dir, b"c").await.unwrap().0]
             };
@@ -263,19 +268,48 @@ fn a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_ca
             Lookup::Absent { .. } => panic!("the directory has gone"),
         };
         holder.run(async move |fs| (modified(fs).await, fs.sync().await.unwrap())).await;
-        let reached = Rc::new(Cell::new(false));
-        let flag = reached.clone();
-        sim::on_failpoint(move |_, step| {
-            let is_due = step == "fs.swap.holder_before_durable" && !flag.replace(true);
-            is_due.then_some(Fault::Delay(Duration::from_secs(1)))
-        });
-        asker.run(async move |fs| change(fs, dir, 1).await);
-        while !reached.get() {
-            allmend_env::yield_now().await;
-        }
+        begin_swap(&asker, dir, 1).await;
         let seen = holder.run(modified).await;
         [holder, asker].iter().for_each(|node| rig.kill(node));
         assert_eq!(rig.mount().await.run(modified).await, seen);
+    });
+}
+
+#[test]
+fn a_holders_touch_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        holder.run(async |fs| fs.sync().await.unwrap()).await;
+        begin_swap(&asker, dir, 1).await;
+        let touch = SetAttr { accessed: Some(Default::default()), ..SetAttr::default() };
+        let seen = holder.run(async move |fs| fs.setattr(dir, touch).await.unwrap().modified).await;
+        [holder, asker].iter().for_each(|node| rig.kill(node));
+        assert_eq!(
+            rig.mount().await.run(async move |fs| fs.getattr(dir).await.unwrap().modified).await,
+            seen
+        );
+    });
+}
+
+#[test]
+fn a_holders_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_undo_that() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let prepare = holder.run(async |fs| {
+            put(fs, fs.root(), "new", b"new").await.unwrap();
+            fs.sync().await.unwrap();
+        });
+        prepare.await;
+        begin_swap(&asker, dir, 1).await;
+        holder.run(async move |fs| fs.rename(fs.root(), b"new", dir, b"a", Rename::NoReplace).await);
+        let see_it_go = holder.run(async |fs| {
+            while fs.resolve(fs.root(), b"new").await.unwrap().0.is_some() {
+                sleep(Duration::from_micros(10)).await;
+            }
+        });
+        see_it_go.await;
+        [holder, asker].iter().for_each(|node| rig.kill(node));
+        assert_ne!(state(&rig.mount().await, dir).await, BEFORE);
     });
 }
 
