@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 
 use crate::faults::Fault;
-use crate::load::probed_promises;
+use crate::load::Repertoire;
 use crate::promise::Promise;
 
 const MIB: u64 = 1 << 20;
@@ -40,11 +40,15 @@ pub struct Options {
     /// attributes, and the faults `link`, `blip` and `fence`
     #[arg(long)]
     pub fine_print: bool,
+    /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
+    /// have no name
+    #[arg(long)]
+    pub corners: bool,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
-    /// The faults to inject; with no value, none [default: all, but `full` only up to 16G, and the last
-    /// three only with --fine-print]
+    /// The faults to inject; with no value, none [default: all, but `full` only up to 16G, `link`, `blip`
+    /// and `fence` only with --fine-print, and never `brim` or `grow`]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Fault>>,
     /// The size of the volume, such as 2G or 200T [default: 512M, and 32M and a journal for each slot]
@@ -87,6 +91,7 @@ impl Options {
         let is_usual = |fault: &Fault| match fault {
             Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
             Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
+            Fault::Brim | Fault::Grow => false,
             _ => true,
         };
         self.faults
@@ -111,7 +116,8 @@ impl Options {
             .copied()
             .chain(without_deep_paths)
             .chain(without_crowd)
-            .chain(probed_promises().filter(|_| !self.fine_print))
+            .chain(Repertoire::FinePrint.promises().filter(|_| !self.fine_print))
+            .chain(Repertoire::Corners.promises().filter(|_| !self.corners))
             .collect()
     }
 }

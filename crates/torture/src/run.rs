@@ -62,6 +62,7 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
         deep_paths: options.deep_paths,
         crowd: options.crowd,
         probes: options.fine_print,
+        corners: options.corners,
     };
     let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;
@@ -118,7 +119,8 @@ fn torture(rig: &mut Rig) -> Result<()> {
     share_out(rig, Client::audit_extras)?;
     share_out(rig, Client::empty_extras)?;
     rig.errand(&last, |client| client.empty("."))?;
-    await_space(rig, &last, new.free_bytes)?;
+    let Some(now) = rig.errand(&last, Client::space)? else { return unmount_and_fsck(rig) };
+    await_space(rig, &last, new.free_bytes + now.total_bytes.saturating_sub(new.total_bytes))?;
     unmount_and_fsck(rig)
 }
 

@@ -3,6 +3,7 @@
 
 use super::{RECOVERY_LIMIT, quote};
 use crate::history::{Answer, Call, Chore, Object, Op};
+use crate::load::DEAD_MOUNT_ERRNOS;
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{Condition, Micros, SECOND, Timeline};
@@ -43,6 +44,15 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
         judge(Promise::NoError, !op.failed());
     }
 
+    if let (Answer::Failed(errno), true) = (&op.answer, life.crashed_by(op.end)) {
+        // ENOSPC has been judged above.
+        let is_due = DEAD_MOUNT_ERRNOS.iter().any(|due| due.raw_os_error() == *errno);
+        judge(Promise::DeadMountErrno, is_due || *errno == libc::ENOSPC);
+    }
+    if needs_no_space(op.call) && timeline.touches(op.start, op.end, |is| is == Condition::Full) {
+        judge(Promise::DeletingWorks, op.answer != Answer::Failed(libc::ENOSPC));
+    }
+
     // Writing a frame is several calls, each of which is also recorded by itself.
     if life.troubled_by(op.start) || matches!((op.object, op.call), (Object::Frame(_), Call::Set(_))) {
         return;
@@ -59,6 +69,17 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
         report.longest_bystander_wait = report.longest_bystander_wait.max(wait);
     }
     report.longest_wait = report.longest_wait.max(wait);
+}
+
+/// Whether the call only deletes or looks.
+fn needs_no_space(call: Call) -> bool {
+    match call {
+        Call::Chore(chore) => {
+            matches!(chore, Chore::Remove | Chore::Open | Chore::Stat | Chore::List | Chore::Read)
+        }
+        Call::Remove { .. } => true,
+        _ => !call.mutates(),
+    }
 }
 
 /// Whether the call ran while another node was dead and not yet recovered, and nothing else was wrong.

@@ -249,6 +249,22 @@ fn enospc_needs_a_full_volume_and_a_call_other_than_close() {
 }
 
 #[test]
+fn a_full_volume_does_not_excuse_a_refusal_to_delete_or_to_read() {
+    let on_full = |call, answer| on(NAMES).at(0, 10, call, answer).spell(Condition::Full, 0, 20);
+    on_full(Remove { name: 0 }, Missing).keeps(DeletingWorks);
+    for call in [Remove { name: 0 }, Chore(Chore::Remove), Lookup { name: 0 }] {
+        on_full(call, Failed(libc::ENOSPC)).breaks(DeletingWorks);
+    }
+}
+
+#[test]
+fn a_crash_excuses_only_the_errors_of_a_dead_mount() {
+    let fails = |errno| on(WORD).crash(0, 10, 1000).at(0, 20, GET, Failed(errno));
+    fails(libc::ENOTCONN).keeps(DeadMountErrno);
+    fails(libc::ESTALE).breaks(DeadMountErrno);
+}
+
+#[test]
 fn a_recovery_is_prompt_and_happens_once() {
     on(WORD).crash(0, 0, 31_000).breaks(Recovered);
     let remounted = |generation| {

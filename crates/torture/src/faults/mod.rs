@@ -3,9 +3,11 @@
 //! They are dealt from a shuffled deck, so a run that is long enough has each kind equally often. The seed
 //! fixes the order, the victims and the delays; the machine's timing decides the rest.
 
+mod brim;
 mod crash;
 mod cut;
 mod full;
+mod grow;
 mod pause;
 
 use std::ops::Range;
@@ -58,6 +60,10 @@ pub enum Fault {
     Blip,
     /// fence a healthy node by hand
     Fence,
+    /// as `full`, but by preallocation from every node at once, and so for a volume of any size
+    Brim,
+    /// enlarge the disk and grow the volume, while nodes, the disk or the command are killed
+    Grow,
 }
 
 impl Fault {
@@ -75,6 +81,7 @@ impl Fault {
             Bystanders,
             SyncCoversOthers,
             DurableInTime,
+            DeadMountErrno,
         ];
         let mut tested = match self {
             Self::Kill => crash.into(),
@@ -84,7 +91,9 @@ impl Fault {
             Self::Link => vec![OneOfTwo],
             Self::Blip => vec![BriefCut],
             Self::Fence => vec![Durable, Recovered, FencedCannotWrite, FencedStops],
-            Self::Full => vec![HonestEnospc, Recovered],
+            Self::Full => vec![HonestEnospc, DeletingWorks, Recovered],
+            Self::Brim => vec![HonestEnospc, DeletingWorks, SetAsideIsThere, Recovered],
+            Self::Grow => vec![Grows],
             Self::Restart => vec![LeavesNothingBehind],
             Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
         };
@@ -145,6 +154,8 @@ impl Nemesis<'_> {
             Fault::Link => self.cut_link(),
             Fault::Blip => self.blip(),
             Fault::Fence => self.fence(),
+            Fault::Brim => self.brim(),
+            Fault::Grow => self.grow(),
         }?;
         self.rig.await_recoveries()?;
         // Those that died without cause were reported as they did.

@@ -73,11 +73,11 @@ impl Client {
             is_uncounted: false,
             busy_since,
         };
-        // The node's next life mounts in the same place, and must not be taken for this one.
+        // The node's next life mounts in the same place, and neither it nor the bare directory
+        // may be taken for this one.
         let open = || {
-            File::open(mount.root()).and_then(|root| {
-                if load.is_mounted(mount.node, mount.life) { Ok(root) } else { Err(Errno::NOTCONN.into()) }
-            })
+            let root = File::open(mount.root());
+            if load.is_mounted(mount.node, mount.life) { root } else { Err(Errno::NOTCONN.into()) }
         };
         client.root = Arc::new(client.chore(Chore::Open, open)?);
         Ok(client)

@@ -61,7 +61,8 @@ use deep_path::DeepPath;
 pub use errand::Errand;
 use frames::Frame;
 use notes::Note;
-pub use probe::promises as probed_promises;
+pub use posix::DEAD_MOUNT_ERRNOS;
+pub use probe::Repertoire;
 pub use space::Space;
 use target::{Target, Turns};
 
@@ -95,6 +96,8 @@ pub struct Extras {
     pub crowd: bool,
     /// For `--fine-print`.
     pub probes: bool,
+    /// For `--corners`.
+    pub corners: bool,
 }
 
 /// What the clients of one run share.

@@ -17,7 +17,7 @@ pub const ATOMIC_BYTES: usize = (1 << 20) - 4096;
 /// The unit in which the kernel caches a file.
 const PAGE_BYTES: usize = 4096;
 /// What a call on a dead mount fails with.
-const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO];
+pub const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO];
 
 /// How the mount failed just after a read came short, if it did.
 pub type Excuse = Option<io::Error>;

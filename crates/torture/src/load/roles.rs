@@ -18,7 +18,7 @@ use super::mapping::Mapper;
 use super::notes::Notebook;
 use super::posix::stat_at;
 use super::target::Target;
-use super::{Load, Mount};
+use super::{Load, Mount, Repertoire};
 use crate::history::{Chore, Object};
 use crate::wait::until;
 
@@ -168,9 +168,9 @@ pub fn jostler(load: &Arc<Load>, node: usize) {
 }
 
 /// Plays probes, from this node and another.
-pub fn prober(load: &Arc<Load>, node: usize) {
+pub fn prober(load: &Arc<Load>, node: usize, repertoire: Repertoire) {
     in_pairs(load, node, BETWEEN_PROBES * load.nodes() as u32, |client, other| {
-        client.visit(|client| client.probe(other));
+        client.visit(|client| client.probe(other, repertoire));
     });
 }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Load, roles};
+use super::{Load, Repertoire, roles};
 use crate::history::Object;
 use crate::timeline::{Answered, Micros, SECOND};
 
@@ -42,7 +42,10 @@ impl Load {
                 self.spawn(move |load| roles::jostler(load, node));
             }
             if self.extras.probes {
-                self.spawn(move |load| roles::prober(load, node));
+                self.spawn(move |load| roles::prober(load, node, Repertoire::FinePrint));
+            }
+            if self.extras.corners {
+                self.spawn(move |load| roles::prober(load, node, Repertoire::Corners));
             }
             if self.assets() > 0 {
                 (0..READERS_PER_NODE)

@@ -1,4 +1,4 @@
-//! The commands that look at the volume as a whole: mkfs, status, fence and fsck.
+//! The commands that look at the volume as a whole: mkfs, status, fence, grow and fsck.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -62,6 +62,18 @@ impl Rig {
         command.args(["fence", &disk::url(), &format!("node{node}")]);
         let (status, output) = Process::run(&mut command, &self.log("fence"), PATIENCE)?;
         ensure!(status.success(), "fence failed: {output}");
+        Ok(())
+    }
+
+    /// Starts to grow the volume. Dropping the result kills the command.
+    pub fn start_growing(&self) -> Result<impl Drop + use<>> {
+        Process::start(self.allmend().args(["grow", &disk::url()]), &self.log("grow-interrupted"))
+    }
+
+    pub fn grow(&mut self) -> Result<()> {
+        let (status, output) =
+            Process::run(self.allmend().args(["grow", &disk::url()]), &self.log("grow"), PATIENCE)?;
+        self.remark(Promise::Grows, status.success(), |_| format!("grow ended with {status}: {output}"));
         Ok(())
     }
 

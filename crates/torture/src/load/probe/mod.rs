@@ -3,11 +3,17 @@
 //! Nothing overlaps, so every answer is known. A crash would excuse a wrong one, so the verdict is recorded
 //! only once both nodes have proved, by an fsync, that they outlived it.
 
+mod flocks;
 mod holes;
 mod identity;
 mod moved;
+mod nameless;
 mod permissions;
+mod privileges;
 mod ranges;
+mod spelling;
+mod spliced;
+mod times;
 mod xattrs;
 
 use std::fmt::Debug;
@@ -32,7 +38,7 @@ const TURNS: usize = 6;
 const REFUSALS: [Errno; 5] = [Errno::NOENT, Errno::EXIST, Errno::ACCESS, Errno::NODATA, Errno::NXIO];
 
 type Script = fn(&mut Probe) -> Played;
-const SCRIPTS: [(Promise, Script); 8] = [
+const FINE_PRINT: [(Promise, Script); 8] = [
     (Promise::SameInode, identity::play),
     (Promise::OpenDirectory, moved::play),
     (Promise::FilePermission, permissions::access),
@@ -43,9 +49,35 @@ const SCRIPTS: [(Promise, Script); 8] = [
     (Promise::LargeXattrs, xattrs::play),
 ];
 
-/// The promises that only the probes put to the test.
-pub fn promises() -> impl Iterator<Item = Promise> {
-    SCRIPTS.into_iter().map(|(promise, _)| promise)
+const CORNERS: [(Promise, Script); 7] = [
+    (Promise::NamelessWritable, nameless::play),
+    (Promise::SameTimes, times::play),
+    (Promise::FormerOwner, privileges::former_owner),
+    (Promise::CapabilitiesCleared, privileges::capabilities),
+    (Promise::FreshSplice, spliced::play),
+    (Promise::SharedFlock, flocks::play),
+    (Promise::Spelling, spelling::play),
+];
+
+/// The scripts that one flag adds.
+#[derive(Clone, Copy)]
+pub enum Repertoire {
+    FinePrint,
+    Corners,
+}
+
+impl Repertoire {
+    fn scripts(self) -> &'static [(Promise, Script)] {
+        match self {
+            Self::FinePrint => &FINE_PRINT,
+            Self::Corners => &CORNERS,
+        }
+    }
+
+    /// The promises that only these scripts put to the test.
+    pub fn promises(self) -> impl Iterator<Item = Promise> {
+        self.scripts().iter().map(|(promise, _)| *promise)
+    }
 }
 
 /// Why a script ended early.
@@ -116,7 +148,12 @@ impl Probe<'_> {
         call: impl FnOnce(&File) -> Result<T, E>,
     ) -> Played {
         let got = self.attempt(side, what, call)?;
-        if got == due { Ok(()) } else { Err(Halt::Wrong(format!("{got:?}, not {due:?}"))) }
+        self.judge(got == due, || format!("{got:?}, not {due:?}"))
+    }
+
+    /// Ends the script unless the last answer was right.
+    fn judge(&self, is_right: bool, wrong: impl FnOnce() -> String) -> Played {
+        if is_right { Ok(()) } else { Err(Halt::Wrong(wrong())) }
     }
 
     /// Opens the file on both sides, for reading and writing.
@@ -128,8 +165,9 @@ impl Probe<'_> {
 
 impl Client {
     /// Plays one of the scripts with `partner`, in a new directory.
-    pub fn probe(&mut self, partner: &mut Client) -> Step {
-        let (promise, script) = SCRIPTS[self.rng.random_range(0..SCRIPTS.len())];
+    pub fn probe(&mut self, partner: &mut Client, repertoire: Repertoire) -> Step {
+        let scripts = repertoire.scripts();
+        let (promise, script) = scripts[self.rng.random_range(0..scripts.len())];
         let path = format!("notes/{}/probe.{}", self.node, self.load.stamp());
         self.mkdir(&path)?;
         self.set_mode(&path, OPEN_TO_ALL)?;
@@ -180,14 +218,14 @@ mod tests {
 
     #[test]
     fn every_script_passes_on_a_local_file_system() {
-        for (_, script) in SCRIPTS {
+        for (_, script) in FINE_PRINT.into_iter().chain(CORNERS) {
             (0..50).for_each(|seed| play(script, seed, ["a", "a"]).unwrap());
         }
     }
 
     #[test]
     fn every_script_catches_nodes_that_never_hear_of_each_other() {
-        for (promise, script) in SCRIPTS {
+        for (promise, script) in FINE_PRINT.into_iter().chain(CORNERS) {
             let catches = |seed: &u64| matches!(play(script, *seed, ["a", "b"]), Err(Halt::Wrong(_)));
             assert!((0..50).filter(catches).count() > 25, "{}", promise.text());
         }
