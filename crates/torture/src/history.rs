@@ -153,6 +153,8 @@ pub enum Call {
         via: Via,
         pieces: u32,
     },
+    /// A read of an overwritten file that showed several writes. Its answer is their stamps.
+    Mixed(Via),
 }
 
 impl Call {
@@ -171,6 +173,7 @@ impl Call {
                 | Pass
                 | Count
                 | ReadFirst { .. }
+                | Mixed(_)
         )
     }
 }

@@ -106,8 +106,7 @@ fn torture(rig: &mut Rig) -> Result<()> {
     rig.say("reading everything back");
     rig.revive()?;
     rig.await_recoveries()?;
-    rig.errand(&rig.mounts()[0], Client::audit)?;
-    share_out(rig, Client::audit_extras)?;
+    audit(rig)?;
     unmount_and_fsck(rig)?;
 
     // With every cache gone, only what reached the disk can answer.
@@ -115,13 +114,21 @@ fn torture(rig: &mut Rig) -> Result<()> {
     let life = rig.start(0)?;
     rig.admit(&[life])?;
     let last = rig.mounts().remove(0);
-    rig.errand(&last, Client::audit)?;
-    share_out(rig, Client::audit_extras)?;
+    audit(rig)?;
     share_out(rig, Client::empty_extras)?;
     rig.errand(&last, |client| client.empty("."))?;
-    let Some(now) = rig.errand(&last, Client::space)? else { return unmount_and_fsck(rig) };
-    await_space(rig, &last, new.free_bytes + now.total_bytes.saturating_sub(new.total_bytes))?;
+    let grown_bytes =
+        rig.errand(&last, Client::space)?.map_or(0, |now| now.total_bytes.saturating_sub(new.total_bytes));
+    await_space(rig, &last, new.free_bytes + grown_bytes)?;
     unmount_and_fsck(rig)
+}
+
+/// Reads everything back. An audit that ends early fails the run, even if it recorded no reason.
+fn audit(rig: &mut Rig) -> Result<()> {
+    let read_shared = rig.errand(&rig.mounts()[0], Client::audit)?.is_some();
+    let read_extras = share_out(rig, Client::audit_extras)?;
+    rig.remark(Promise::NoError, read_shared && read_extras, |_| "not everything was read back".into());
+    Ok(())
 }
 
 /// Has several clients, spread over the mounts, each do a share of `work`. Returns whether all succeeded.

@@ -4,6 +4,7 @@ mod call;
 #[cfg(test)]
 mod exhaustive;
 mod frontier;
+mod mixed;
 mod model;
 mod note;
 mod object;
@@ -64,6 +65,10 @@ fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
     for ops in ops.chunk_by(|a, b| a.object == b.object) {
         match ops[0].object {
             Object::Note(_) => note::check(ops, timeline, report),
+            Object::Head(_) => {
+                object::check(ops, timeline, report);
+                mixed::check(ops, timeline, report);
+            }
             _ => object::check(ops, timeline, report),
         }
     }

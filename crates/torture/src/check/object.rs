@@ -44,7 +44,7 @@ fn bound_to_an_order<'a>(ops: &'a [Op], timeline: &Timeline) -> Vec<&'a Op> {
     let appends = Spans::of(ops, |call| matches!(call, Call::Append(_)));
     let in_place = |op: &Op| matches!(op.object, Object::Head(_) | Object::Tail(_));
     let bound = |op: &&Op| match (op.call, &op.answer) {
-        (Call::Chore(_) | Call::Verify(_), _) | (_, Answer::Wrong(_)) => false,
+        (Call::Chore(_) | Call::Verify(_) | Call::Mixed(_), _) | (_, Answer::Wrong(_)) => false,
         // A refusal for lack of space changes nothing, unless the write was long enough to be split.
         (_, Answer::Failed(libc::ENOSPC)) => in_place(op),
         (call, Answer::Failed(_)) if call.mutates() => {

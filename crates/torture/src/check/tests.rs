@@ -103,6 +103,21 @@ fn a_stale_read_is_caught_however_it_was_made() {
 }
 
 #[test]
+fn a_read_may_mix_writes_but_show_none_that_was_replaced() {
+    let story =
+        on(WORD).at(0, 0, Set(4), Done).at(0, 10, Set(5), Done).closed().during(0, 20, 40, Set(6), Done);
+    let mixes =
+        |story: &Story, at, stamps: [u32; 2]| story.at(1, at, Mixed(Via::Open), Pieces(stamps.into()));
+    mixes(&story, 30, [5, 6]).keeps(FreshOpen);
+    for (at, stamps) in [(30, [4, 6]), (30, [0, 6]), (15, [5, 6]), (50, [5, 6])] {
+        mixes(&story, at, stamps).breaks(FreshOpen);
+    }
+    // A crash may tear what was not closed.
+    mixes(&story.crash(0, 45, 48), 50, [5, 6]).keeps(FreshOpen);
+    mixes(&story.closed().crash(0, 45, 48), 50, [5, 6]).breaks(FreshOpen);
+}
+
+#[test]
 fn a_write_in_flight_may_not_be_seen_and_then_unseen() {
     let story = on(WORD).at(0, 0, Set(5), Done).during(0, 10, 90, Set(6), Done);
     story.at(1, 20, GET, Value(6)).at(2, 30, GET, Value(5)).breaks(FreshOpen);

@@ -28,6 +28,16 @@ fn addresses(side: &[Mount]) -> Vec<Ipv4Addr> {
     side.iter().map(|mount| network::address(mount.node)).collect()
 }
 
+/// Goes by how long the partition really lasted, since a busy machine may have been late in healing it.
+fn judge_if_brief(rig: &mut Rig, mounts: &[Mount], lasted: Micros) {
+    if lasted < HARMLESS {
+        let lost = mounts.iter().filter(|mount| !rig.is_running(mount.life)).count();
+        rig.remark(Promise::BriefCut, lost == 0, |_| {
+            format!("a partition of at most {} ms cost {lost} nodes their mounts", lasted / 1000)
+        });
+    }
+}
+
 impl Nemesis<'_> {
     pub(super) fn partition(&mut self) -> Result<()> {
         let nodes = self.mounts.len();
@@ -49,14 +59,17 @@ impl Nemesis<'_> {
         self.rig.threaten(&at_risk, Some(Threat::Fenceable));
         let limit = Duration::from_millis(if brief { self.rng.random_range(100..2000) } else { 30_000 });
         let mut resolved = false;
-        self.rig.during(Condition::Partitioned, |rig| {
+        let lasted = self.rig.during(Condition::Partitioned, |rig| {
+            let start = rig.clock.now();
             rig.network.cut(links)?;
             ambush.spring();
             let is_gone = |rig: &Rig, side: &[Mount]| side.iter().all(|mount| !rig.is_running(mount.life));
             resolved = rig.wait(limit, |rig| is_gone(rig, few) || is_gone(rig, many))?;
             rig.network.heal()?;
-            rig.idle(if resolved { SETTLED_AFTERMATH } else { AFTERMATH })
+            let lasted = rig.clock.now() - start;
+            rig.idle(if resolved { SETTLED_AFTERMATH } else { AFTERMATH }).map(|()| lasted)
         })?;
+        judge_if_brief(self.rig, &self.mounts, lasted);
         let is_whole = |side: &[Mount]| side.iter().all(|mount| self.rig.is_running(mount.life));
         let went_on = is_whole(many) || few.len() == many.len() && is_whole(few);
         self.rig.remark(Promise::LargestSide, went_on && (resolved || brief), |_| {
@@ -104,13 +117,7 @@ impl Nemesis<'_> {
             let lasted = rig.clock.now() - start;
             rig.idle(AFTERMATH).map(|()| lasted)
         })?;
-        // A busy machine may have been late in healing it.
-        if lasted < HARMLESS {
-            let lost = lives.iter().filter(|life| !self.rig.is_running(**life)).count();
-            self.rig.remark(Promise::BriefCut, lost == 0, |_| {
-                format!("a partition of at most {} ms cost {lost} nodes their mounts", lasted / 1000)
-            });
-        }
+        judge_if_brief(self.rig, &self.mounts, lasted);
         self.rig.threaten(at_risk, None);
         Ok(())
     }

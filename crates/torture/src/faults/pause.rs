@@ -56,10 +56,17 @@ impl Fenced {
     /// Lets the node find out, and checks that it changed nothing on its way.
     pub(super) fn check_until_exit(self, rig: &mut Rig) -> Result<()> {
         rig.wait(PATIENCE, |rig| !rig.is_running(self.life))?;
-        let now = rig.accepted_writes(rig.timeline.life(self.life).node)?;
-        ensure!(!self.writes.is_empty(), "the disk's counters show no session from a node's address");
-        let grew = self.writes.iter().find(|(isid, before)| now.get(isid) != Some(before));
-        rig.remark(Promise::FencedCannotWrite, grew.is_none(), |timeline| {
+        let node = rig.timeline.life(self.life).node;
+        let now = rig.accepted_writes(node)?;
+        let has_written = self.writes.values().any(|writes| *writes > 0);
+        ensure!(has_written, "the disk's counters show no session from a node's address");
+        // A new session may write only if it can be a successor's.
+        let has_successor =
+            rig.timeline.lives[self.life.0 as usize + 1..].iter().any(|life| life.node == node);
+        let mut sessions = self.writes.keys().chain(now.keys().filter(|_| !has_successor));
+        let stood_still =
+            sessions.all(|isid| now.get(isid).unwrap_or(&0) == self.writes.get(isid).unwrap_or(&0));
+        rig.remark(Promise::FencedCannotWrite, stood_still, |timeline| {
             let name = timeline.name(self.life);
             format!(
                 "when {name} was recovered, its node's sessions had written {:?}; later, {now:?}",

@@ -15,7 +15,7 @@ use super::client::{Client, Step, Stop};
 use super::mapping::{MAPPED_BYTES, Mapper, Mapping};
 use super::posix::{ATOMIC_BYTES, open_at, read_once, write_once};
 use super::{Errand, Mount};
-use crate::history::{Answer, Call, Chore, MIXED};
+use crate::history::{Answer, Call, Chore, MIXED, Stamp};
 use crate::pattern::{Family, Pattern, WORD_BYTES};
 use crate::promise::Promise;
 use crate::timeline::Micros;
@@ -180,7 +180,7 @@ impl Client {
     }
 
     /// Has both `rivals` overwrite a file at once with the longest atomic write, and reads it past the page
-    /// cache meanwhile and afterwards. Each read must show one write.
+    /// cache meanwhile and afterwards. Each read must show one of their writes, and the last read a rival's last.
     pub fn race_long_writes(&mut self, rivals: [&Mount; 2]) -> Step {
         self.with_new_file(|client, path, _| {
             let root = client.root.clone();
@@ -189,7 +189,7 @@ impl Client {
                 let path = path.to_owned();
                 client.load.errand(rival, move |rival| rival.write_long(&path))
             });
-            let (mut findings, mut ended) = (Vec::new(), false);
+            let (mut findings, mut authors, mut ended) = (Vec::new(), Vec::new(), false);
             while !ended {
                 ended =
                     crate::wait::until(super::roles::IDLE / 8, || errands.iter_mut().all(Errand::is_done));
@@ -198,25 +198,35 @@ impl Client {
                     Ok(match (bytes.len(), PATTERN.author(&bytes)) {
                         (_, Ok(MIXED)) => Err("parts of two writes".into()),
                         (0, _) if !ended => Ok(()),
-                        (ATOMIC_BYTES, author) => author.map(drop),
+                        (ATOMIC_BYTES, author) => author.map(|author| authors.push(author)),
                         (len_bytes, _) => Err(format!("{len_bytes} of {ATOMIC_BYTES} bytes")),
                     })
                 })?);
             }
             // A crash may tear an overwrite that was not closed.
-            if errands.into_iter().any(|errand| errand.result().is_none()) {
-                return Ok(());
+            let [Some(ones), Some(others)] = errands.map(Errand::result) else { return Ok(()) };
+            let is_theirs = |author| ones.contains(author) || others.contains(author);
+            let ends_well = authors.last().is_some_and(|last| [ones[1], others[1]].contains(last));
+            if let Some((.., verdict @ Ok(()))) = findings.last_mut()
+                && !(ends_well && authors.iter().all(is_theirs))
+            {
+                authors.dedup();
+                *verdict = Err(format!(
+                    "the reads showed {authors:?}, and the rivals wrote {ones:?} and {others:?}"
+                ));
             }
             findings.into_iter().try_for_each(|finding| client.record_finding(finding, &format!("in {path}")))
         })
     }
 
-    fn write_long(&mut self, path: &str) -> Step {
-        let file = self.open(path, OFlags::WRONLY)?;
-        for _ in 0..2 {
-            let bytes = PATTERN.fill(self.load.stamp(), ATOMIC_BYTES);
+    /// Returns the stamps of its two writes.
+    fn write_long(&mut self, path: &str) -> Step<[Stamp; 2]> {
+        let (file, mut stamps) = (self.open(path, OFlags::WRONLY)?, [0; 2]);
+        for stamp in &mut stamps {
+            *stamp = self.load.stamp();
+            let bytes = PATTERN.fill(*stamp, ATOMIC_BYTES);
             self.call(self.chores, Call::Chore(Chore::Write), || write_once(&file, &bytes, 0))?;
         }
-        self.close(file)
+        self.close(file).map(|()| stamps)
     }
 }

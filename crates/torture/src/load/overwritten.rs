@@ -3,13 +3,14 @@
 //! Every other file gets its old mtime back after each write, as `rsync -t` does. Nothing that the kernel
 //! compares has then changed, and only a real invalidation can make the new bytes show.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::OFlags;
 
 use super::client::{Client, Step};
 use super::posix::{failed, open_at, read_part, times};
-use crate::history::{Answer, Call, Chore, Object, Via};
+use crate::history::{Answer, Call, Chore, MIXED, Object, Via};
 use crate::pattern::{Family, Pattern, stamp_of};
 
 /// From a size that fits in an inode to one that takes many pages.
@@ -57,9 +58,11 @@ impl Client {
             Some(file) => read_part(file, size, pattern(index)),
             None => read_part(&open_at(&root, &path, OFlags::RDONLY)?, size, pattern(index)),
         });
+        let mut mixed = None;
         let [head, tail] = match result.map(|(bytes, death)| (pattern(index).author(&bytes), bytes, death)) {
-            Ok((Ok(_), bytes, death)) if bytes.len() == size || death.is_some() => {
+            Ok((Ok(author), bytes, death)) if bytes.len() == size || death.is_some() => {
                 let words = bytes.as_chunks().0;
+                mixed = (author == MIXED).then(|| BTreeSet::from_iter(words.iter().map(stamp_of)));
                 let [head, tail] =
                     [words[0], words[words.len() - 1]].map(|word| Answer::Value(stamp_of(&word)));
                 // The part that a dying mount returned must be as fresh as any other.
@@ -71,8 +74,11 @@ impl Client {
             }
             Err(error) => [failed(&error), failed(&error)],
         };
-        let call = Call::Get(if held.is_some() { Via::Descriptor } else { Via::Open });
-        self.record(Object::Head(index), call, span, head)?;
-        self.record(Object::Tail(index), call, span, tail).map(drop)
+        let via = if held.is_some() { Via::Descriptor } else { Via::Open };
+        self.record(Object::Head(index), Call::Get(via), span, head)?;
+        if let Some(stamps) = mixed {
+            self.record(Object::Head(index), Call::Mixed(via), span, Answer::Pieces(Vec::from_iter(stamps)))?;
+        }
+        self.record(Object::Tail(index), Call::Get(via), span, tail).map(drop)
     }
 }

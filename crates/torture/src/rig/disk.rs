@@ -79,7 +79,7 @@ impl Rig {
         self.disk.iter_mut().for_each(|disk| disk.signal(signal));
     }
 
-    /// How many changes of the medium the disk has accepted in each of `node`'s sessions that made any, by ISID.
+    /// How many changes of the medium the disk has accepted in each of `node`'s sessions, by ISID.
     pub fn accepted_writes(&mut self, node: usize) -> Result<BTreeMap<u64, u64>> {
         let mut command = self.allmend();
         command.args(["disk", "stats", "--json", "--dir"]).arg(self.dir.join("disk"));
@@ -88,9 +88,6 @@ impl Rig {
             serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
         let sessions =
             stats.initiators.into_iter().filter(|session| session.address.ip() == network::disk_path(node));
-        Ok(sessions
-            .map(|session| (session.isid, session.counters.admitted))
-            .filter(|(_, writes)| *writes > 0)
-            .collect())
+        Ok(sessions.map(|session| (session.isid, session.counters.admitted)).collect())
     }
 }

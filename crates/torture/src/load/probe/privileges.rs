@@ -8,8 +8,8 @@ use rustix::fs::{AtFlags, Gid, Mode, OFlags, Uid, XattrFlags, chownat, fchmod, f
 use rustix::io::Errno;
 
 use super::{FILE, Played, Probe, TURNS};
-use crate::load::posix::open_at;
 use crate::load::gate::STRANGER;
+use crate::load::posix::open_at;
 use crate::sys;
 
 const CAPABILITY: &str = "security.capability";
