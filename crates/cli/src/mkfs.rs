@@ -25,7 +25,7 @@ pub struct Args {
     /// The size of each slot's journal, from 4M. [default: 256M, or less on a small disk]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     journal_size: Option<u64>,
-    /// Destroy the volume that is there. One that is mounted is still refused.
+    /// Destroy what is on the disk. An Allmend volume that is mounted is still refused.
     #[arg(long)]
     force: bool,
 }

@@ -40,7 +40,7 @@ pub use error::{Error, Gone, Stopped};
 pub use exclusive::Exclusive;
 pub use fence::{Fenced, fence_by_order};
 pub use mend::Mended;
-pub use mkfs::{check_can_fence, format_disk};
+pub use mkfs::{check_can_fence, check_nobody_beats, format_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
 pub use slots::damaged_slots;

@@ -5,11 +5,11 @@
 
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
-use allmend_format::{InSector, Slot, Superblock};
+use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 use allmend_iscsi::Disk;
 
 use crate::registrant::{our_keys, register_key, withdraw};
-use crate::{Error, Result, view_store};
+use crate::{Error, Result, Timing, view_store};
 
 /// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
 pub async fn check_can_fence(disk: &Disk) -> Result<()> {
@@ -20,6 +20,23 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
         (has.compare_and_write, "COMPARE AND WRITE"),
     ];
     needs.into_iter().find(|(has, _)| !has).map_or(Ok(()), |(_, what)| Err(Error::CannotFence(what)))
+}
+
+/// Fails if nodes are running on a volume whose superblock cannot be read.
+///
+/// The tables that they keep writing have the same place on every volume, so any `layout` will do.
+pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
+    // One is the sentinel. Further ones may only be those of nodes that died.
+    if our_keys(disk).await?.len() <= 1 {
+        return Ok(());
+    }
+    let heartbeats = || disk.read(layout.heartbeat_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES);
+    let before = heartbeats().await?;
+    allmend_env::sleep(Timing::default().fence_after).await;
+    match heartbeats().await? == before {
+        true => Ok(()),
+        false => Err(Error::Mounted("nodes that are still writing to it".into())),
+    }
 }
 
 /// Reserves the disk, fences whoever used it before, and writes the slots and the view.

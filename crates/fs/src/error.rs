@@ -94,8 +94,8 @@ impl From<allmend_journal::Error> for Error {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum VolumeError {
-    #[error("the disk already holds an Allmend volume; pass --force to destroy it")]
-    Occupied,
+    #[error("the disk already holds {0}; pass --force to destroy it")]
+    Occupied(&'static str),
     #[error("the disk is smaller than the volume on it; check that the URL names the right one")]
     Truncated,
     #[error("the growth did not finish: {0}; nothing is harmed, and `allmend grow` can be run again")]

@@ -21,6 +21,7 @@ mod keys;
 mod mkfs;
 mod mount;
 mod names;
+mod occupant;
 mod peers;
 mod space;
 mod stats;

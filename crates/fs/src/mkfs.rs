@@ -3,11 +3,11 @@
 use allmend_cluster::Exclusive;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, Slot, Superblock, SuperblockError};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, Slot, Superblock};
 use allmend_iscsi::Disk;
 
-use crate::VolumeError;
 use crate::inode::now;
+use crate::{VolumeError, occupant};
 
 const WRITE_BLOCKS_MAX: usize = 256;
 
@@ -21,8 +21,8 @@ pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
     if fits() { Ok(superblock) } else { Err(VolumeError::Truncated) }
 }
 
-/// Makes an empty volume on `disk`, which must be able to fence and must not be in use. A volume
-/// that is there already is destroyed only if `force` is set.
+/// Makes an empty volume on `disk`, which must be able to fence and must not be in use. Whatever
+/// is there already is destroyed only if `force` is set.
 pub async fn mkfs(disk: &Disk, plan: Plan, force: bool) -> Result<Superblock, VolumeError> {
     mkfs_for(disk, plan, force, (0, 0)).await
 }
@@ -36,12 +36,13 @@ pub async fn mkfs_for(
 ) -> Result<Superblock, VolumeError> {
     allmend_cluster::check_can_fence(disk).await?;
     let superblock = Superblock::plan(disk.capacity_bytes(), plan, env::random)?;
+    if !force && let Some(occupant) = occupant::find(disk).await? {
+        return Err(VolumeError::Occupied(occupant));
+    }
     match Superblock::decode(&disk.read(0, BLOCK_BYTES).await?) {
-        Err(SuperblockError::NotAllmend) => {}
-        _ if !force => return Err(VolumeError::Occupied),
         // Its key stays registered, and becomes the new volume's sentinel.
         Ok(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
-        Err(_) => {}
+        Err(_) => allmend_cluster::check_nobody_beats(disk, &superblock).await?,
     }
     allmend_cluster::format_disk(disk, &superblock).await?;
     disk.write(0, vec![0; BLOCK_BYTES].into()).await?;

@@ -4,6 +4,7 @@ mod advisory;
 mod age;
 mod contents;
 mod famine;
+mod formatting;
 mod growth;
 mod hindsight;
 mod holders;
