@@ -75,11 +75,12 @@ impl Locks {
     /// Takes distinct locks in key order, and returns their guards in the order given. It holds none of
     /// them while it waits on a suspected or dead node, so that a stall does not spread.
     pub async fn lock_all(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>, Stopped> {
-        let mut in_order = locks.to_vec();
+        let mut in_order: Vec<_> =
+            locks.iter().zip(0..).map(|(&(key, mode), place)| (key, mode, place)).collect();
         in_order.sort_unstable();
         assert!(in_order.windows(2).all(|pair| pair[0].0 != pair[1].0), "a key is named twice in {locks:?}");
         let mut guards = Vec::with_capacity(locks.len());
-        while let Some(&(key, mode)) = in_order.get(guards.len()) {
+        while let Some(&(key, mode, _)) = in_order.get(guards.len()) {
             match self.take(key, Want { mode, urge: Urge::Always, patient: guards.is_empty() }).await? {
                 Ok(guard) => guards.push(guard),
                 Err(_) => {
@@ -90,7 +91,7 @@ impl Locks {
                 }
             }
         }
-        guards.sort_by_key(|guard| locks.iter().position(|(key, _)| *key == guard.key()));
+        guards.sort_by_key(|guard| in_order[in_order.partition_point(|(key, ..)| *key < guard.key())].2);
         Ok(guards)
     }
 

@@ -7,7 +7,8 @@
 
 use allmend_env::reached;
 use allmend_format::{Damage, FileId};
-use allmend_locks::Mode;
+use allmend_locks::{Guard, Mode};
+use rustc_hash::FxHashMap;
 
 use super::scope::Scope;
 use crate::{Error, Fs, Lock, Result};
@@ -27,31 +28,43 @@ impl Fs {
         scope: &mut Scope<N>,
         dirs: [FileId; 2],
     ) -> Result<Lineage> {
+        // Anybody can nest directories without end, so no step may take longer for those before it.
+        let mut guards = scope.take_spare_guards();
         let mut lines = dirs.map(|dir| vec![dir]);
+        let mut sides = FxHashMap::from_iter([(dirs[0], 0), (dirs[1], 1)]);
         let top = |line: &[FileId]| line[line.len() - 1];
-        while !lines[0].contains(&top(&lines[1])) && !lines[1].contains(&top(&lines[0])) {
-            let line = lines.iter_mut().min_by_key(|line| (top(line) == self.root(), line.len()));
-            let line = line.expect("there are two");
-            let Some(parent) = self.parent_of(scope, top(line)).await? else {
+        loop {
+            let [left, right] = lines.each_ref().map(|line| (top(line) == self.root(), line.len()));
+            let side = usize::from(right < left);
+            let dir = top(&lines[side]);
+            let guard = guards.remove(&Lock::File(dir).key());
+            let Some(parent) = self.parent_of(scope, dir, guard).await? else {
                 reached("a move started again to wait for a directory above it");
-                let busy = top(line);
                 let read = lines.iter().flat_map(|line| &line[..line.len() - 1]);
-                return Ok(Lineage::Wanting(read.copied().chain([busy]).collect()));
+                return Ok(Lineage::Wanting(read.copied().chain([dir]).collect()));
             };
-            if line.contains(&parent) || !(parent == self.root() || self.is_plausible(parent)) {
-                return Err(lost(top(line)));
+            let passed_by = sides.insert(parent, side);
+            if passed_by == Some(side) || !(parent == self.root() || self.is_plausible(parent)) {
+                return Err(lost(dir));
             }
-            line.push(parent);
+            lines[side].push(parent);
+            if passed_by.is_some() {
+                return Ok(Lineage::Whole(lines.concat()));
+            }
         }
-        Ok(Lineage::Whole(lines.concat()))
     }
 
-    /// The parent of `dir`, whose lock joins `scope`. `None` if that is busy.
-    async fn parent_of<const N: usize>(&self, scope: &mut Scope<N>, dir: FileId) -> Result<Option<FileId>> {
+    /// The parent of `dir`, whose lock joins `scope`. `None` if there is no `guard` for it, and it is busy.
+    async fn parent_of<const N: usize>(
+        &self,
+        scope: &mut Scope<N>,
+        dir: FileId,
+        guard: Option<Guard>,
+    ) -> Result<Option<FileId>> {
         if let Some(locked) = scope.find(dir) {
             return Ok(Some(locked.fields().parent));
         }
-        let guard = match scope.take_guard(dir) {
+        let guard = match guard {
             Some(guard) => Some(guard),
             None => self.locks.try_lock(Lock::File(dir).key(), Mode::Shared).await?,
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 use allmend_env as env;
 use allmend_format::FileId;
 use allmend_locks::{Guard, Key, Mode};
+use rustc_hash::FxHashMap;
 
 use super::entries::{Target, check_name};
 use super::lineage::Lineage;
@@ -37,14 +38,19 @@ pub struct Scope<const N: usize> {
 impl<const N: usize> Scope<N> {
     /// One of the directories or targets.
     pub fn inode(&self, file: FileId) -> &Exclusive {
-        self.inodes.iter().find(|inode| inode.id == file).expect("the file is in the scope")
+        self.find(file).expect("the file is in the scope")
     }
 
-    pub(super) fn find(&self, file: FileId) -> Option<&Shared> {
-        self.inodes.iter().map(|inode| &**inode).chain(&self.ancestors).find(|inode| inode.id == file)
+    pub(super) fn find(&self, file: FileId) -> Option<&Exclusive> {
+        self.inodes.iter().find(|inode| inode.id == file)
     }
 
-    pub(super) fn take_guard(&mut self, file: FileId) -> Option<Guard> {
+    /// The locks that are left once the directories and targets have been loaded.
+    pub(super) fn take_spare_guards(&mut self) -> FxHashMap<Key, Guard> {
+        self.guards.drain(..).map(|guard| (guard.key(), guard)).collect()
+    }
+
+    fn take_guard(&mut self, file: FileId) -> Option<Guard> {
         let index = self.guards.iter().position(|guard| guard.key() == Lock::File(file).key())?;
         Some(self.guards.swap_remove(index))
     }
