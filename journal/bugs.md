@@ -114,3 +114,6 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a link led it through another that was named like its target,** or for a file in that place, which is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_...` and `..._cannot_pass_through_a_file_...`.
 - **FUSE: on a busy machine the loser of a claim by `RENAME_NOREPLACE` could still get `EEXIST`,** if it had known the file under the target's name. Found by an old test, once that ran beside heavy load. Test: `a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target`.
 - **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_...`, `a_holders_touch_of_its_directory_...`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.
+- **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `formatting.rs`.
+- **Names: the sticky bit could be got round by a race between nodes.** Only the kernel checked it, against the file that it had looked up, and another node could then give that name to somebody else's. It is now checked again with the file locked. Found by reading; pjdfstest runs on one node. Test: `a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked`.
+- **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, so there is no test.

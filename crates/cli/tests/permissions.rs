@@ -4,6 +4,7 @@ mod common;
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use common::{Farm, in_parallel, wait_until};
@@ -173,4 +174,36 @@ fn a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_ne
          if as_root true && as_root perl -e 'exit !chmod 0777, *STDIN' <&3; then exit 1; fi",
     );
     farm.finish();
+}
+
+#[test]
+fn a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked() {
+    type Attack = fn(&Path) -> std::io::Result<()>;
+    let attacks: [(&str, &str, Attack); 5] = [
+        ("remove", "touch name; chown 7000 name", |dir| fs::remove_file(dir.join("name"))),
+        ("remove", "mkdir name; chown 7000 name", |dir| fs::remove_dir(dir.join("name"))),
+        ("rename", "touch name; chown 7000 name", |dir| fs::rename(dir.join("name"), dir.join("taken"))),
+        ("rename", "touch mine; chown 7000 mine", |dir| fs::rename(dir.join("mine"), dir.join("name"))),
+        ("rename", "touch mine name; chown 7000 *", |dir| fs::rename(dir.join("mine"), dir.join("name"))),
+    ];
+    for (step, before, attack) in attacks {
+        let farm = Farm::new(2);
+        farm.shell(&format!("mkdir -m 1777 0/tmp; cd 0/tmp; {before}"));
+        let (step, dir) = (format!("fuse.{step}.begin"), farm.path(1, "tmp"));
+        farm.node(1).set_failpoints(&format!("{step} hold"));
+        let outcome = std::thread::scope(|scope| {
+            let attacker = scope.spawn(|| {
+                rustix::thread::set_thread_uid(Uid::from_raw(7000)).unwrap();
+                attack(&dir).map_err(|error| error.raw_os_error())
+            });
+            farm.node(1).wait_for_failpoint(&step);
+            let make = if before.starts_with("mkdir") { "mkdir" } else { "touch" };
+            farm.shell(&format!("cd 0/tmp; {make} hers; chown 7001 hers; mv -T hers name"));
+            farm.node(1).set_failpoints("");
+            attacker.join().unwrap()
+        });
+        assert_eq!(outcome, Err(Some(rustix::io::Errno::PERM.raw_os_error())), "{before}");
+        assert_eq!(farm.shell("stat -c %u 0/tmp/name").trim(), "7001");
+        farm.finish();
+    }
 }

@@ -52,6 +52,7 @@ pub use grow::order_growth;
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
+pub use names::Rights;
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

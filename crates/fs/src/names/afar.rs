@@ -16,7 +16,7 @@ use super::entries::{Target, check_name};
 use super::holder::Reach;
 use super::lookup::Find;
 use super::make::{Heritage, Inherit};
-use super::remove::expect_removable;
+use super::remove::{Rights, expect_removable};
 use super::swap::{Step, Swap};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -92,11 +92,13 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         is_directory: bool,
+        rights: Rights<'_>,
         space: &Reservation,
     ) -> Result<Option<FileId>> {
         let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name], is_directory).await? else {
             return Ok(None);
         };
+        rights.expect_over(dir, &files[0])?;
         if is_directory {
             self.await_swaps(&files[0]).await?;
             expect_removable(&files[0], true)?;
@@ -121,6 +123,7 @@ impl Fs {
         dir: FileId,
         [from, to]: [&[u8]; 2],
         rule: Rename,
+        rights: Rights<'_>,
         space: &Reservation,
     ) -> Result<Option<Renamed>> {
         let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to], false).await?
@@ -134,6 +137,7 @@ impl Fs {
         if replaced == Some(moved) {
             return Ok(Some(renamed));
         }
+        files.iter().try_for_each(|file| rights.expect_over(dir, file))?;
         let locked =
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
 

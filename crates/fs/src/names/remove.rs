@@ -9,27 +9,60 @@ use crate::space::Reservation;
 use crate::txn::Edit;
 use crate::{Error, Fs, Result};
 
+/// Whether a caller may take a name in this directory from a file of this owner.
+///
+/// It is asked with the file locked. The kernel's own check of a sticky directory is not enough, since
+/// another node may give the name to somebody else's file after that.
+#[derive(Clone, Copy)]
+pub struct Rights<'a>(pub &'a dyn Fn(FileId, u32) -> bool);
+
+impl Rights<'_> {
+    pub(super) const ALL: Self = Self(&|_, _| true);
+
+    pub(super) fn expect_over(self, dir: FileId, file: &Shared) -> Result<()> {
+        if self.0(dir, file.fields().uid.get()) { Ok(()) } else { Err(Error::NotPermitted) }
+    }
+}
+
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
     pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.after_swaps(&[dir], self.remove(dir, name, false).await).await
+        self.remove_for(dir, name, false, Rights::ALL).await
     }
 
     /// Removes the empty directory `name` from `dir`, and returns it.
     pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.after_swaps(&[dir], self.remove(dir, name, true).await).await
+        self.remove_for(dir, name, true, Rights::ALL).await
     }
 
-    async fn remove(&self, dir: FileId, name: &[u8], is_directory: bool) -> Result<FileId> {
+    /// [`Fs::rmdir`] or [`Fs::unlink`], for a caller with limited `rights`.
+    pub async fn remove_for(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        is_directory: bool,
+        rights: Rights<'_>,
+    ) -> Result<FileId> {
+        self.after_swaps(&[dir], self.remove(dir, name, is_directory, rights).await).await
+    }
+
+    async fn remove(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        is_directory: bool,
+        rights: Rights<'_>,
+    ) -> Result<FileId> {
         self.room_to_unlink().await?;
         self.walks.removed_from(dir);
         let space = Reservation::empty(&self.pool);
-        let afar = async || self.unlink_afar(dir, name, is_directory, &space).await;
+        let afar = async || self.unlink_afar(dir, name, is_directory, rights, &space).await;
         if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
             return Ok(file);
         }
         let scope = self.lock_names([(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
+        rights.expect_over(dir, child)?;
         expect_removable(child, is_directory)?;
         let time = now();
         let mut edits = [Edit::new(self, scope.inode(dir), &space), Edit::new(self, child, &space)];

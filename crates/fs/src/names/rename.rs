@@ -6,7 +6,7 @@
 use allmend_env::failpoint;
 use allmend_format::FileId;
 
-use super::remove::expect_removable;
+use super::remove::{Rights, expect_removable};
 use super::scope::Scope;
 use crate::inode::now;
 use crate::space::Reservation;
@@ -26,17 +26,22 @@ impl Fs {
         to: &[u8],
         rule: Rename,
     ) -> Result<Renamed> {
-        let names = [(from_dir, from), (to_dir, to)];
+        self.rename_for([(from_dir, from), (to_dir, to)], rule, Rights::ALL).await
+    }
+
+    /// [`Fs::rename`], for a caller with limited `rights`.
+    pub async fn rename_for(&self, names: Names<'_>, rule: Rename, rights: Rights<'_>) -> Result<Renamed> {
+        let [(from_dir, from), (to_dir, to)] = names;
         self.room_to_unlink().await?;
         let rename = self.with_space(async |space| {
-            let afar = async || self.rename_afar(from_dir, [from, to], rule, space).await;
+            let afar = async || self.rename_afar(from_dir, [from, to], rule, rights, space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
                 && let Some(renamed) = self.try_afar(from_dir, &[from, to], false, afar).await?
             {
                 return Ok(renamed);
             }
-            self.rename_locked(&self.lock_names(names).await?, names, rule, space).await
+            self.rename_locked(&self.lock_names(names).await?, names, rule, rights, space).await
         });
         self.after_swaps(&[from_dir, to_dir], rename.await).await
     }
@@ -46,6 +51,7 @@ impl Fs {
         scope: &Scope<2>,
         names: Names<'_>,
         rule: Rename,
+        rights: Rights<'_>,
         space: &Reservation,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
@@ -63,6 +69,8 @@ impl Fs {
             }
             _ => {}
         }
+        rights.expect_over(from_dir, scope.inode(moved.file))?;
+        other.iter().try_for_each(|other| rights.expect_over(to_dir, scope.inode(other.file)))?;
         // The name may be vacant by another node's doing, and the move will show in places that know nothing of that.
         self.await_swaps(scope.inode(to_dir)).await?;
         let swapped = other.filter(|_| rule == Rename::Exchange);

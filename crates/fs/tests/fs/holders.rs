@@ -314,6 +314,22 @@ fn a_holders_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_
 }
 
 #[test]
+fn a_caller_without_the_right_takes_no_name_through_a_holder() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let attempts = asker.run(async move |fs| {
+            let none = allmend_fs::Rights(&|_, _| false);
+            assert!(matches!(fs.remove_for(dir, b"a", false, none).await, Err(Error::NotPermitted)));
+            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, none).await;
+            assert!(matches!(renamed, Err(Error::NotPermitted)));
+            assert!(!fs.take_busy_holders().is_empty());
+        });
+        attempts.await;
+        assert_eq!(state(&holder, dir).await, BEFORE);
+    });
+}
+
+#[test]
 fn of_nodes_that_claim_one_name_by_rename_one_wins() {
     on_volume(256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
