@@ -31,6 +31,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
+- [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
+- [ledger-room](ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
 - [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
 - [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
 - [age](age.md): long runs are kept for large files.

@@ -117,3 +117,8 @@ What it was, what found it, and why earlier tests had not.
 - **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `formatting.rs`.
 - **Names: the sticky bit could be got round by a race between nodes.** Only the kernel checked it, against the file that it had looked up, and another node could then give that name to somebody else's. It is now checked again with the file locked. Found by reading; pjdfstest runs on one node. Test: `a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked`.
 - **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, so there is no test.
+- **Space: a crowd of frees could overflow the ledger, and abort the node.** Each had found room before any had used it ([ledger-room](ledger-room.md)). Found by a review; no test had a hundred fragmented files freed at once. Test: `a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume`.
+- **Space: a truncation could be too large for the journal, if the ledger grew while it waited to commit.** Found by reading for the last one's like; every test had the smallest ledger, which fits in a transaction whole. Test: `a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction`.
+- **Space: with 3,000 unlinked files open, every `unlink`, `rmdir`, `rename`, `truncate` and `fallocate` on the node gave `ENOSPC`,** also if it had only adopted them. Found by a review; the tests' thousands of orphans were all closed. Tests: `thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files`, `a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete`.
+- **Data: an `fsync` succeeded though another node had just lost its writes to a bad sector** ([lost-writes](lost-writes.md)). Found by a review; the simulation's disk errors pass when they are retried. Test: `an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector`.
+- **Names: a file with buffered writes kept its old `ctime` when it lost one of several names.** Found by a review; the tests of times closed the file first. Test: `a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names`.

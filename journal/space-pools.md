@@ -19,7 +19,7 @@ With pools, `farm` at 40,000 operations a second and `private` at 250,000 both s
 64 nodes once they are warm.
 
 **The price.** Every transaction that allocates also changes a ledger page (about 50 bytes of journal). A ledger can fill,
-so callers wait for room before they lock anything. And near the end of the space, what is free lies in 64 pools, so
+so callers may have to [make room](ledger-room.md). And near the end of the space, what is free lies in 64 pools, so
 `ENOSPC` takes a round among all nodes.
 
 ## Unlinking only lists an orphan

@@ -46,7 +46,10 @@ pub struct Inode {
     pub content_version: U64,
     /// The first key that the name in doubt may have.
     pub doubted_key: U64,
-    reserved: [u8; 8],
+    /// How often a node has had to drop writes that had returned. It wraps around.
+    pub losses: U32,
+    /// What `losses` was when an `fsync` last reported one.
+    pub reported_losses: U32,
 }
 
 /// A fact about a file.

@@ -63,9 +63,6 @@ impl Fs {
 
     /// Changes the attributes of `file`, and returns them.
     pub async fn setattr(&self, file: FileId, change: SetAttr) -> Result<Attr> {
-        if change.size.is_some() {
-            self.room_to_unlink().await?;
-        }
         self.with_space(async |space| {
             let (locked, _access) = match change {
                 SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),

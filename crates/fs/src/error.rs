@@ -35,15 +35,32 @@ pub enum Error {
     NoAttribute,
     #[error("the volume is full")]
     NoSpace,
+    /// A transaction was refused, and its call makes room and starts again. No caller sees this.
+    #[error("the ledger is too full")]
+    Crowded(Lack),
     /// The file was deleted since its id was learned. Looking its name up again settles it.
     #[error("the file no longer exists")]
     Stale,
+    #[error("writes to the file could not be stored; the log of the node that made them says why")]
+    WritesLost,
     #[error("block {block} is corrupt: {damage}")]
     Corrupt { block: BlockAddr, damage: Damage },
     #[error(transparent)]
     Disk(#[from] allmend_iscsi::Error),
     #[error("this node has stopped")]
     Stopped,
+}
+
+/// What a node's ledger had no room for.
+#[derive(Clone, Copy, Debug)]
+pub enum Lack {
+    /// The entries of a transaction as it was made.
+    Cells,
+    /// One more orphan.
+    Orphan {
+        /// Whether some node has the file open, so that it would stay listed.
+        is_open: bool,
+    },
 }
 
 impl Error {
@@ -62,9 +79,9 @@ impl Error {
             Self::TooLarge => libc::EFBIG,
             Self::PastEnd => libc::ENXIO,
             Self::NoAttribute => libc::ENODATA,
-            Self::NoSpace => libc::ENOSPC,
+            Self::NoSpace | Self::Crowded(_) => libc::ENOSPC,
             Self::Stale => libc::ESTALE,
-            Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
+            Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
         }
     }
 

@@ -79,7 +79,7 @@ impl Fs {
         failpoint("fs.handoff.before_write_back").await;
         if let Some(inode) = inode.filter(|inode| inode.has_unwritten()) {
             let _alone = inode.buffer_gate().write_owned().await;
-            // A failure is reported to whoever has the file open.
+            // A failure is counted in the inode, and so goes along with the lock.
             self.write_back(&Exclusive::during_handoff(inode.clone())).await.ok();
         }
         let is_released = match lock.owner() {

@@ -47,7 +47,7 @@ pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
 pub use data::Handle;
-pub use error::{Error, Result, VolumeError};
+pub use error::{Error, Lack, Result, VolumeError};
 pub use grow::order_growth;
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};

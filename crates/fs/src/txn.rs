@@ -14,7 +14,7 @@ use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
 use crate::inode::{Exclusive, Inode};
 use crate::space::{Claim, Reservation};
 use crate::tree::Tree;
-use crate::{Error, Fs, Result};
+use crate::{Error, Fs, Lack, Result};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
@@ -42,6 +42,9 @@ pub(crate) struct Edit<'a> {
     pub tree: Tree<'a>,
     pub space: &'a Reservation,
     pub fate: Fate,
+    is_owed: bool,
+    /// How many pages the ledger had when this began.
+    ledger_pages: usize,
     /// `None` for a file that this edit creates.
     locked: Option<&'a Exclusive>,
     /// The blocks that the file gains.
@@ -71,12 +74,19 @@ impl<'a> Edit<'a> {
             tree: Tree::new(fs, root),
             space,
             fate: Fate::Unchanged,
+            is_owed: false,
+            ledger_pages: fs.ledger.borrow().pages(),
             locked,
             claims: Vec::new(),
             created_nodes: Vec::new(),
             freed_nodes: Vec::new(),
             freed: Vec::new(),
         }
+    }
+
+    /// Marks it as finishing what a call has promised or begun, so that it is never turned back.
+    pub fn owed(self) -> Self {
+        Self { is_owed: true, ..self }
     }
 
     pub fn file(&self) -> FileId {
@@ -139,10 +149,16 @@ impl<'a> Edit<'a> {
 
     /// Whether long work must commit now and go on in another transaction.
     pub fn is_full(&self) -> bool {
-        let extents = self.claims.len() + self.freed.len();
-        let ledger_pages = (3 * extents).min(self.tree.fs.ledger.borrow().pages() + 1);
-        extents >= EXTENTS_MAX
-            || self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
+        self.claims.len() + self.freed.len() >= EXTENTS_MAX || self.fills_transaction()
+    }
+
+    /// Whether one more step could make it too large for the journal.
+    fn fills_transaction(&self) -> bool {
+        // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
+        // can be turned back may count on it.
+        let pages_max = if self.is_owed { usize::MAX } else { self.tree.fs.ledger.borrow().pages() + 1 };
+        let ledger_pages = pages_max.min(3 * (self.claims.len() + self.freed.len()));
+        self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
     }
 
     fn add_blocks(&mut self, blocks: i64) {
@@ -170,13 +186,17 @@ impl<'a> Edit<'a> {
 
 impl Fs {
     /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
-    /// that this returns.
+    /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`).
     pub(crate) async fn commit<'a, E>(&self, mut edits: E) -> Result<Lsn>
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
     {
         failpoint("fs.commit.before").await;
-        let room = self.journal.room().await?;
+        let mut room = self.journal.room().await?;
+        while !self.ledger_admits(edits.as_mut())? {
+            Box::pin(self.shed_fragments()).await?;
+            room = self.journal.room().await?;
+        }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         let mut changes = Vec::with_capacity(8);
         let inodes: Vec<_> = edits.into_iter().filter_map(|edit| self.apply(edit, &mut changes)).collect();
@@ -185,6 +205,23 @@ impl Fs {
         let lsn = self.journal.append(room, changes);
         inodes.iter().for_each(|inode| inode.last_change.set(lsn));
         Ok(lsn)
+    }
+
+    /// Whether the ledger has the cells for `edits`. An error if they are to be turned back.
+    fn ledger_admits(&self, edits: &[Edit<'_>]) -> Result<bool> {
+        let ledger = self.ledger.borrow();
+        let listed =
+            edits.iter().filter(|edit| edit.fate == Fate::Listed && !ledger.lists(edit.file())).count();
+        let freed: usize =
+            edits.iter().map(|edit| edit.freed.len() + usize::from(edit.fate == Fate::Deleted)).sum();
+        let taken = edits.iter().flat_map(|edit| &edit.claims).map(Claim::extent);
+        if listed + freed + taken.clone().count() > 0 && !edits.iter().any(|edit| edit.is_owed) {
+            self.expect_room(listed > 0)?;
+            if edits.iter().any(|edit| edit.ledger_pages < ledger.pages() && edit.fills_transaction()) {
+                return Err(Error::Crowded(Lack::Cells));
+            }
+        }
+        Ok(ledger.fits(listed + freed, taken))
     }
 
     /// Applies `edit` to the ledger and the caches, and adds its blocks to `changes`. Returns the file's

@@ -133,6 +133,9 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
         inode.links
     )?;
     writeln!(out, "size {}, blocks {}, device {}", inode.size, inode.blocks, inode.device)?;
+    if inode.losses != 0 {
+        writeln!(out, "failed write-backs {}, reported {}", inode.losses, inode.reported_losses)?;
+    }
     if Layout::of(inode) == Layout::Entries {
         writeln!(out, "parent {:?}", inode.parent)?;
     }

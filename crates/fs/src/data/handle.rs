@@ -19,7 +19,7 @@ pub(crate) struct OpenFile {
     file: FileId,
     fs: Weak<Fs>,
     /// How many write-backs have failed, and the last one's reason.
-    failures: RefCell<(u32, Option<Error>)>,
+    pub(super) failures: RefCell<(u32, Option<Error>)>,
     _pin: Pin,
 }
 
@@ -38,6 +38,8 @@ pub struct Handle {
     open: Option<Rc<OpenFile>>,
     /// The failures that this handle has reported, or that came before it.
     failures_seen: Cell<u32>,
+    /// The same for the losses that the inode counts, which may be any node's.
+    pub(super) losses_seen: Cell<u32>,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Locking>,
 }
@@ -53,7 +55,13 @@ impl Fs {
     /// Opens `file`, which from now on survives its last unlink on any node.
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
         let (attr, locked) = self.stat(file).await?;
-        let unpinned = || Handle { file, open: None, failures_seen: Cell::new(0), locking: OnceCell::new() };
+        let unpinned = || Handle {
+            file,
+            open: None,
+            failures_seen: Cell::new(0),
+            losses_seen: Cell::new(0),
+            locking: OnceCell::new(),
+        };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
 
@@ -77,8 +85,13 @@ impl Fs {
 
     /// What `fsync` does: a [`Fs::flush`] that also covers what other nodes have written to the file.
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
-        self.call_for_changes(handle.file()).await?;
-        self.flush(handle).await
+        let losses = self.call_for_changes(handle.file()).await?;
+        let flushed = self.flush(handle).await;
+        if flushed.is_ok() && losses.is_none_or(|losses| losses == handle.losses_seen.get()) {
+            return Ok(());
+        }
+        let noted = Box::pin(self.note_losses_reported(handle)).await;
+        flushed.and(noted).and(Err(Error::WritesLost))
     }
 
     /// What `fsync` does on a directory: makes its names durable, whichever node changed them.
@@ -88,12 +101,12 @@ impl Fs {
     }
 
     /// Makes any other node that has changed `file` commit the change. Looking at the file is enough, since
-    /// no node may show a change before it is durable.
-    async fn call_for_changes(&self, file: FileId) -> Result<()> {
+    /// no node may show a change before it is durable. Returns the inode's count of losses, if that is here.
+    async fn call_for_changes(&self, file: FileId) -> Result<Option<u32>> {
         match self.stat(file).await {
             // A directory can be deleted while it is open.
-            Err(Error::Stale) => Ok(()),
-            seen => seen.map(drop),
+            Err(Error::Stale) => Ok(None),
+            seen => Ok(seen?.1.map(|locked| locked.fields().losses.get())),
         }
     }
 
@@ -123,25 +136,15 @@ impl Fs {
             open
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
-        Handle { file: locked.id, open: Some(open), failures_seen, locking: OnceCell::new() }
+        let losses_seen = Cell::new(locked.fields().reported_losses.get());
+        Handle { file: locked.id, open: Some(open), failures_seen, losses_seen, locking: OnceCell::new() }
     }
 
     pub(crate) fn is_open(&self, file: FileId) -> bool {
         self.open_files.borrow().contains_key(&file)
     }
 
-    /// Has the next flush of each handle on `file` fail.
-    pub(super) fn report_lost_writes(&self, file: FileId, error: &Error) {
-        tracing::error!("buffered writes to inode {file} are lost: {error}");
-        if matches!(error, Error::Stopped | Error::Disk(allmend_iscsi::Error::Fenced)) {
-            self.buffered.met_fence.set(true);
-        }
-        if let Some(open) = self.open_file(file) {
-            open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
-        }
-    }
-
-    fn open_file(&self, file: FileId) -> Option<Rc<OpenFile>> {
+    pub(super) fn open_file(&self, file: FileId) -> Option<Rc<OpenFile>> {
         self.open_files.borrow().get(&file)?.upgrade()
     }
 }

@@ -7,6 +7,7 @@
 mod buffer;
 mod handle;
 mod inline;
+mod loss;
 mod mapping;
 mod read;
 mod resize;

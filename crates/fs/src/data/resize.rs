@@ -29,7 +29,6 @@ impl Fs {
         if matches!(allocate, Allocate::Reserve { .. }) && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        self.room_to_unlink().await?;
         let mut from = Some(offset);
         while let Some(start) = from {
             let step = async |space: &Reservation| {

@@ -102,8 +102,11 @@ impl Fs {
         let Some(buffer) = self.take_buffer(locked) else { return Ok(()) };
         locked.writing_back.set(true);
         let outcome = Box::pin(self.write_out(locked, *buffer)).await;
+        if let Err(error) = &outcome {
+            Box::pin(self.record_loss(locked, error)).await;
+        }
         locked.writing_back.set(false);
-        outcome.inspect_err(|error| self.report_lost_writes(locked.id, error))
+        outcome
     }
 
     /// Writes the data of `buffer`, and then commits its mappings and the file's new size.
@@ -112,7 +115,7 @@ impl Fs {
             return self.write_inline(locked, buffer).await;
         }
         let Buffer { runs, space, size, modified, .. } = buffer;
-        let mut edit = Edit::new(self, locked, &space);
+        let mut edit = Edit::new(self, locked, &space).owed();
         let old_size = locked.fields().size.get();
         let mut pieces = Vec::new();
         for (start, run) in runs {
@@ -137,7 +140,7 @@ impl Fs {
                 env::reached("a write-back took several transactions");
                 edit.set_trimming(true);
                 self.commit([edit]).await?;
-                edit = Edit::new(self, locked, &space);
+                edit = Edit::new(self, locked, &space).owed();
             }
             match piece.claim {
                 Some(claim) => edit.take(claim),
@@ -165,7 +168,7 @@ impl Fs {
     /// Stores the contents of a file that is still small enough to lie in its own tree.
     async fn write_inline(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
         let Buffer { runs, space, size, modified, .. } = buffer;
-        let mut edit = Edit::new(self, locked, &space);
+        let mut edit = Edit::new(self, locked, &space).owed();
         let mut bytes = match runs.into_values().next() {
             Some(bytes) => bytes,
             None => edit.tree.inline_bytes().await?,

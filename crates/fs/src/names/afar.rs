@@ -105,6 +105,7 @@ impl Fs {
             // Nobody may be answered from a directory whose name is in doubt.
             files[0].guard().set_sticky(false);
         }
+        self.before_losing_name(&files[0]).await?;
         let mut edit = Edit::new(self, &files[0], space);
         edit.doubt(dir, name);
         self.commit([edit]).await?;
@@ -142,6 +143,7 @@ impl Fs {
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
 
         if let Some(replaced) = replaced {
+            self.before_losing_name(locked(replaced)).await?;
             let mut edit = Edit::new(self, locked(replaced), space);
             edit.doubt(dir, to);
             self.commit([edit]).await?;

@@ -4,7 +4,7 @@ use allmend_env::failpoint;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
 
-use crate::inode::{Shared, now};
+use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
 use crate::{Error, Fs, Result};
@@ -43,7 +43,9 @@ impl Fs {
         is_directory: bool,
         rights: Rights<'_>,
     ) -> Result<FileId> {
-        self.after_swaps(&[dir], self.remove(dir, name, is_directory, rights).await).await
+        self.walks.removed_from(dir);
+        let remove = self.with_space(async |space| self.remove(dir, name, is_directory, rights, space).await);
+        self.after_swaps(&[dir], remove.await).await
     }
 
     async fn remove(
@@ -52,11 +54,9 @@ impl Fs {
         name: &[u8],
         is_directory: bool,
         rights: Rights<'_>,
+        space: &Reservation,
     ) -> Result<FileId> {
-        self.room_to_unlink().await?;
-        self.walks.removed_from(dir);
-        let space = Reservation::empty(&self.pool);
-        let afar = async || self.unlink_afar(dir, name, is_directory, rights, &space).await;
+        let afar = async || self.unlink_afar(dir, name, is_directory, rights, space).await;
         if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
             return Ok(file);
         }
@@ -64,8 +64,9 @@ impl Fs {
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         rights.expect_over(dir, child)?;
         expect_removable(child, is_directory)?;
+        self.before_losing_name(child).await?;
         let time = now();
-        let mut edits = [Edit::new(self, scope.inode(dir), &space), Edit::new(self, child, &space)];
+        let mut edits = [Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         failpoint("fs.unlink.before_commit").await;
@@ -73,6 +74,15 @@ impl Fs {
         self.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)
+    }
+
+    /// What must be seen to before a transaction takes a name of `file`, or puts one in doubt.
+    pub(super) async fn before_losing_name(&self, file: &Exclusive) -> Result<()> {
+        if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
+            return self.expect_room_for_orphan(file).await;
+        }
+        // A later write-back would stamp its own, older time over that of this change.
+        self.write_back(file).await
     }
 }
 

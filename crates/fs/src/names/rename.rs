@@ -32,7 +32,6 @@ impl Fs {
     /// [`Fs::rename`], for a caller with limited `rights`.
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, rights: Rights<'_>) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
-        self.room_to_unlink().await?;
         let rename = self.with_space(async |space| {
             let afar = async || self.rename_afar(from_dir, [from, to], rule, rights, space).await;
             if from_dir == to_dir
@@ -65,7 +64,8 @@ impl Fs {
             (Rename::Exchange, None) => return Err(Error::NotFound),
             (_, Some(other)) if other == moved => return Ok(renamed),
             (Rename::Replace, Some(other)) => {
-                expect_removable(scope.inode(other.file), moved.is_directory())?
+                expect_removable(scope.inode(other.file), moved.is_directory())?;
+                self.before_losing_name(scope.inode(other.file)).await?;
             }
             _ => {}
         }

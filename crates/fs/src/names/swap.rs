@@ -220,7 +220,7 @@ impl Fs {
     /// Step 4. If the name in doubt `exists`, the file keeps the link for it; otherwise it loses that link.
     pub(super) async fn end_doubt(&self, file: &Exclusive, exists: bool) -> Result<()> {
         let space = Reservation::empty(&self.pool);
-        let mut edit = Edit::new(self, file, &space);
+        let mut edit = Edit::new(self, file, &space).owed();
         edit.fields().set(Flag::InDoubt, false);
         if !edit.fields().has(Flag::Trimming) {
             edit.fate = Fate::Unlisted;

@@ -78,12 +78,10 @@ impl Fs {
         let entries: Vec<_> = other.entries().collect();
         let mut moved = 0;
         for batch in entries.chunks(BATCH_ENTRIES) {
-            // Making room could mean waiting for other locks, so the rest is left for another try.
-            if self.pool.fragments() + self.ledger.borrow().orphans() > other.capacity() / 2 {
+            failpoint("fs.adopt.before_commit").await;
+            if !self.move_entries(&mut other, batch).await? {
                 break;
             }
-            failpoint("fs.adopt.before_commit").await;
-            self.move_entries(&mut other, batch).await?;
             moved += batch.len();
             failpoint("fs.adopt.after_commit").await;
         }
@@ -96,10 +94,14 @@ impl Fs {
         Ok(moved == entries.len())
     }
 
-    /// Moves `entries` from `other` to this node's ledger, in one transaction.
-    async fn move_entries(&self, other: &mut Ledger, entries: &[Entry]) -> Result<()> {
+    /// Moves `entries` from `other` to this node's ledger, in one transaction. False if that is too full.
+    async fn move_entries(&self, other: &mut Ledger, entries: &[Entry]) -> Result<bool> {
         let room = self.journal.room().await?;
         let (mut own, mut changes) = (self.ledger.borrow_mut(), Vec::new());
+        // Making room could mean waiting for other locks, so the rest is left for another try.
+        if self.pool.fragments().max(own.extents()) + own.orphans() > own.capacity() / 2 {
+            return Ok(false);
+        }
         if entries.iter().any(|entry| matches!(entry, Entry::Space(extent) if own.overlaps(*extent))) {
             let head = other.head().expect("it was read").addr();
             return Err(Error::corrupt(head, Damage::Malformed("it lists blocks that are in another pool")));
@@ -120,7 +122,7 @@ impl Fs {
         other.drain_changes(&mut changes);
         own.drain_changes(&mut changes);
         self.journal.append(room, changes);
-        Ok(())
+        Ok(true)
     }
 
     /// Takes up the pool and the orphans that this slot's last owner left.

@@ -94,12 +94,28 @@ impl Ledger {
         self.cells.superblock.ledger_pages as usize * PAGE_CELLS
     }
 
+    /// How many cells are filled.
+    pub fn len(&self) -> usize {
+        self.cells.filled.len()
+    }
+
+    /// Whether there are cells for `added` more entries, and for what is left around the extents `removed`.
+    pub fn fits(&self, added: usize, removed: impl Iterator<Item = Extent> + Clone) -> bool {
+        let splits = |part: &Extent| {
+            self.space
+                .overlap(*part)
+                .is_some_and(|whole| whole.start < part.start && part.end() < whole.end())
+        };
+        let fits = |more| self.len() + added + more <= self.capacity();
+        fits(removed.clone().count()) || fits(removed.filter(splits).count())
+    }
+
     pub fn extents(&self) -> usize {
         self.space.len()
     }
 
     pub fn orphans(&self) -> usize {
-        self.cells.filled.len() - self.space.len()
+        self.len() - self.extents()
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
@@ -180,7 +196,7 @@ impl Cells {
     fn fill(&mut self, entry: Entry) {
         if self.vacant.is_empty() {
             let number = self.pages.len();
-            assert!(number < self.superblock.ledger_pages as usize, "callers wait for room in the ledger");
+            assert!(number < self.superblock.ledger_pages as usize, "a transaction first sees that it fits");
             let addr = self.superblock.ledger_page(self.slot, number as u32);
             self.pages.push(Block::new(BlockKind::Ledger, self.superblock.volume, addr, self.slot.into()));
             self.vacant.extend(number * PAGE_CELLS..(number + 1) * PAGE_CELLS);

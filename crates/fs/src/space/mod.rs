@@ -14,6 +14,7 @@ mod ledger;
 mod orphan;
 mod pool;
 mod ration;
+mod room;
 mod runs;
 mod shortage;
 mod tend;

@@ -4,7 +4,7 @@
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
 //! goes in the last of them, so a crash anywhere leaves the rest of the work on the disk.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub(crate) struct Orphans {
     listed: Notify,
     /// Held through a sweep, so that whoever starts the next knows that the last has ended.
     turn: tokio::sync::Mutex<()>,
+    /// How many orphans the last sweep of everything could not work off.
+    left: Cell<usize>,
 }
 
 impl Orphans {
@@ -66,6 +68,10 @@ impl Orphans {
     /// ordinary sweep leaves the file alone for as long as it can.
     pub fn expect(&self, file: FileId) {
         self.schedule(file, RETRY_MAX);
+    }
+
+    pub(super) fn left_by_last_sweep(&self) -> usize {
+        self.left.get()
     }
 
     fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
@@ -103,9 +109,11 @@ impl Fs {
         }
     }
 
-    /// Works off every orphan now, without grace, and says how many are in use.
+    /// Works off every orphan now, without grace, and says how many it had to leave.
     pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
-        self.sweep(RETRY_MAX, busy).await
+        let left = self.sweep(RETRY_MAX, busy).await;
+        self.orphans.left.set(left);
+        left
     }
 
     /// Frees what can be freed at once, before an unmount.
@@ -113,22 +121,7 @@ impl Fs {
         self.sweep_all(Busy::Skip).await;
     }
 
-    /// Waits until the ledger has room for one more orphan. The caller holds no lock.
-    pub(crate) async fn room_to_unlink(&self) -> Result<()> {
-        let limit = self.ledger.borrow().capacity() / 4;
-        let is_full = || self.ledger.borrow().orphans() > limit;
-        if is_full() {
-            env::reached("the ledger was full of orphans");
-            Box::pin(self.sweep_all(Busy::Skip)).await;
-        }
-        if is_full() && Box::pin(self.sweep_all(Busy::Wait)).await > limit {
-            tracing::warn!("too many deleted files are still open; close some, or delete from another node");
-            return Err(Error::NoSpace);
-        }
-        self.room_to_free().await
-    }
-
-    /// Looks at the orphans that are due within `horizon`, and says how many are in use.
+    /// Looks at the orphans that are due within `horizon`, and says how many it had to leave.
     async fn sweep(&self, horizon: Duration, busy: Busy) -> usize {
         let _turn = self.orphans.turn.lock().await;
         let due_by = env::now() + horizon;
@@ -136,13 +129,13 @@ impl Fs {
         let due: Vec<_> =
             std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
         let work = futures::stream::iter(due).map(async |(file, waited)| {
-            let outcome = self.work_off(file, busy).await;
-            if !matches!(outcome, Ok(Outcome::Done)) {
+            let is_left = !matches!(self.work_off(file, busy).await, Ok(Outcome::Done));
+            if is_left {
                 self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
             }
-            usize::from(matches!(outcome, Ok(Outcome::InUse)))
+            usize::from(is_left)
         });
-        work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, in_use| sum + in_use).await
+        work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, left| sum + left).await
     }
 
     /// Does all that is left to do for one orphan, taking its lock afresh for each transaction.
@@ -160,7 +153,7 @@ impl Fs {
                 self.locks.forget(access.key());
             }
             match step {
-                Ok(Outcome::Progress) => env::yield_now().await,
+                Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
                 // fsck.
                 Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,
@@ -193,24 +186,30 @@ impl Fs {
             edit.trim().await?;
         } else if fields.links != 0 {
             edit.fate = Fate::Unlisted;
-        } else if self.is_open(file) || self.locks.pinned_elsewhere(locked.guard()).await? {
+        } else if self.is_open_anywhere(locked).await? {
             env::reached("an orphan was still open");
             return Ok(Outcome::InUse);
         } else {
-            self.take_buffer(locked);
             edit.fields().set(Flag::Deleting, true);
             if edit.empty().await? {
                 edit.fate = Fate::Deleted;
             }
         }
-        let fate = edit.fate;
+        let (fate, is_deleting) = (edit.fate, edit.fields().has(Flag::Deleting));
         failpoint("fs.orphan.before_commit").await;
         self.commit([edit]).await?;
+        if is_deleting {
+            self.take_buffer(locked);
+        }
         if fate == Fate::Deleted {
             self.locks.forget(Lock::File(file).key());
         }
         failpoint("fs.orphan.after_commit").await;
         Ok(Outcome::Progress)
+    }
+
+    pub(super) async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
+        Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
     }
 
     /// Takes `file` off this node's list of orphans, without touching the file.

@@ -31,7 +31,7 @@ pub(super) struct Report {
     /// The spare blocks in its pool, which it could still return to the groups.
     pub kept_blocks: u64,
     pub wants: Vec<Want>,
-    /// Orphans that were open somewhere.
+    /// Orphans that it could not free. Most are open somewhere.
     pub open_orphans: u64,
     /// Groups whose headers offer what it could not get.
     pub damaged_groups: Vec<GroupId>,

@@ -22,7 +22,7 @@ const POLL_MAX: Duration = Duration::from_millis(800);
 const TREE_SLACK_BLOCKS: u64 = 2;
 
 impl Fs {
-    /// Runs `attempt` until it no longer fails for want of space, or there is none to be had.
+    /// Runs `attempt` until it no longer fails for want of space or of room in the ledger, or there is none to be had.
     ///
     /// An attempt takes its own locks and has dropped them when it returns. That is what keeps
     /// space out of the lock order.
@@ -32,12 +32,17 @@ impl Fs {
     ) -> Result<T> {
         let mut space = Reservation::empty(&self.pool);
         let mut wanted = 0;
-        // This is done only before the first try. Making room means giving blocks back, and the reservation
-        // of a later try would stand in the way of that.
+        // This is not done after a wait for space. Making room means giving blocks back, and the reservation
+        // would stand in the way of that.
         self.room_to_free().await?;
         loop {
             match attempt(&space).await {
                 Err(Error::NoSpace) if space.refused_blocks() > 0 => {}
+                Err(Error::Crowded(lack)) => {
+                    space = Reservation::empty(&self.pool);
+                    Box::pin(self.make_room(lack)).await?;
+                    continue;
+                }
                 other => return other,
             }
             env::reached("a writer backed off for space");

@@ -1,4 +1,4 @@
-//! Keeping the pool fit for use: near its target size, in few pieces, with room in the ledger.
+//! Keeping the pool fit for use: near its target size, and in few pieces.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use super::groups::Busy;
 use crate::{Fs, Result};
 
 /// A pool in more pieces than this gives back the smallest, down to half as many.
-const FRAGMENTS_MAX: usize = 1024;
+pub(super) const FRAGMENTS_MAX: usize = 1024;
 
 /// How long frees gather between two rounds.
 const ROUND: Duration = Duration::from_millis(20);
@@ -88,28 +88,6 @@ impl Fs {
         .await?;
         failpoint("fs.quarantine.before_end").await;
         freed.into_iter().for_each(|freed| self.pool.end_quarantine(freed));
-        Ok(())
-    }
-
-    /// Waits until the ledger has room for what a transaction may free. The caller holds no lock.
-    ///
-    /// Extents may fill half of the ledger and orphans a quarter. The rest is for the calls that
-    /// have passed this point and not yet committed.
-    pub(crate) async fn room_to_free(&self) -> Result<()> {
-        let is_full = || {
-            let ledger = self.ledger.borrow();
-            ledger.extents().max(self.pool.fragments()) > ledger.capacity() / 2
-        };
-        while is_full() {
-            env::reached("the ledger was full of extents");
-            Box::pin(self.end_quarantine()).await?;
-            if Box::pin(self.give_back(Busy::Skip, self.pool.surplus(u64::MAX, FRAGMENTS_MAX / 2))).await?
-                == 0
-            {
-                env::sleep(ROUND).await;
-                self.cluster.lease().await?;
-            }
-        }
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Range;
 
 use allmend_env::failpoint;
@@ -51,7 +52,7 @@ impl Fs {
         let mut ledger = self.ledger.borrow_mut();
         // Many waiters together can want more small pieces than the ledger has cells for. The rest must
         // wait until the first have used theirs.
-        if ledger.extents() > ledger.capacity() / 8 * 5 {
+        if !ledger.may_borrow() || !ledger.fits(extents.len(), iter::empty()) {
             return Ok(0);
         }
         if extents.iter().any(|extent| ledger.overlaps(*extent)) {
@@ -103,6 +104,9 @@ impl Fs {
         failpoint("fs.give_back.before_commit").await;
         let room = self.journal.room().await?;
         let mut ledger = self.ledger.borrow_mut();
+        if !ledger.fits(0, claims.iter().map(Claim::extent)) {
+            return Ok(0);
+        }
         let blocks = claims.iter().map(|claim| claim.extent().blocks).sum();
         claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
         tracing::trace!("gave {blocks} blocks back to group {}", group.id.0);

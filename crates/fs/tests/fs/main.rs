@@ -8,6 +8,7 @@ mod formatting;
 mod growth;
 mod hindsight;
 mod holders;
+mod ledger;
 mod names;
 mod rig;
 mod seams;

@@ -317,3 +317,28 @@ fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
         walk.await;
     });
 }
+
+#[test]
+fn a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names() {
+    on_volume(256 * MIB, async |rig| {
+        let changes = rig.mount().await.run(async |fs| {
+            let (root, handle) = (fs.root(), create(fs, fs.root(), "file").await.unwrap());
+            put(fs, root, "other", b"").await.unwrap();
+            for is_replaced in [false, true] {
+                fs.link(handle.file(), root, b"second").await.unwrap();
+                fs.write(&handle, allmend_fs::WriteAt::End, b"data", false).await.unwrap();
+                let written = fs.getattr(handle.file()).await.unwrap().changed;
+                allmend_env::sleep(std::time::Duration::from_millis(10)).await;
+                match is_replaced {
+                    true => _ = fs.rename(root, b"other", root, b"second", Rename::Replace).await.unwrap(),
+                    false => _ = fs.unlink(root, b"second").await.unwrap(),
+                }
+                let changed = fs.getattr(handle.file()).await.unwrap().changed;
+                assert!(changed > written);
+                fs.flush(&handle).await.unwrap();
+                assert_eq!(fs.getattr(handle.file()).await.unwrap().changed, changed);
+            }
+        });
+        changes.await;
+    });
+}

@@ -40,10 +40,18 @@ pub fn on_volume_with_slots(
     volume_bytes: u64,
     test: impl AsyncFnOnce(&Rig),
 ) -> allmend_fsck::Report {
+    on_planned_volume(seed, Plan { slots: Some(slots), journal_bytes: Some(4 * MIB) }, volume_bytes, test)
+}
+
+pub fn on_planned_volume(
+    seed: u64,
+    plan: Plan,
+    volume_bytes: u64,
+    test: impl AsyncFnOnce(&Rig),
+) -> allmend_fsck::Report {
     Sim::new(seed).block_on(async {
         let disk = SimDisk::start(Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into()), volume_bytes);
         let rig = Rig { disk, nodes: RefCell::default() };
-        let plan = Plan { slots: Some(slots), journal_bytes: Some(4 * MIB) };
         allmend_fs::mkfs(&connect(&rig.disk).await, plan, false).await.unwrap();
         test(&rig).await;
         for node in rig.nodes.take() {

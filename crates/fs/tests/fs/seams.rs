@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_disk::Faults;
+use allmend_disk::{BadRange, Faults};
 use allmend_env::sim::{self, Fault};
 use allmend_fs::{Error, Rename, WriteAt};
 use futures::future::join_all;
@@ -95,5 +95,42 @@ fn bits_that_flip_on_the_way_make_no_file_look_deleted() {
             reader.run(async move |fs| fs.getattr(file).await.unwrap()).await;
         }
         rig.disk.set_faults(Faults::default());
+    });
+}
+
+#[test]
+fn an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, syncer) = (rig.mount().await, rig.mount().await);
+        let old = noise(1, 16 * 4096);
+        let sector = old[..512].to_vec();
+        let file = writer.run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
+        let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
+        let bad = BadRange { offset, bytes: 512, reads: false, writes: true };
+        rig.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+
+        let open = async move |fs: &allmend_fs::Fs| fs.open(file).await.unwrap().0;
+        let early = syncer.run(open).await;
+        let write = writer.run(async move |fs| {
+            fs.write(&open(fs).await, WriteAt::Offset(0), b"new", false).await.unwrap();
+        });
+        write.await;
+        let syncs = syncer.run(async move |fs| {
+            let late = open(fs).await;
+            for handle in [early, late] {
+                assert_eq!(fs.fsync(&handle).await.map_err(|error| error.errno()), Err(libc::EIO));
+                fs.fsync(&handle).await.expect("a loss is reported once to each handle");
+            }
+        });
+        syncs.await;
+        let goes_on = writer.run(async move |fs| {
+            let handle = open(fs).await;
+            fs.fsync(&handle).await.expect("the loss was reported before this handle was opened");
+            fs.write(&handle, WriteAt::Offset(0), b"new", false).await.unwrap();
+            fs.fsync(&handle).await.expect_err("the sector is still bad");
+            fs.write(&handle, WriteAt::End, b"new", false).await.unwrap();
+            fs.fsync(&handle).await.unwrap();
+        });
+        goes_on.await;
     });
 }
