@@ -108,9 +108,9 @@ What it was, what found it, and why earlier tests had not.
 - **Data: a read on a fenced node could find the end of the file before writes that had returned.** It had waited for a write-back, which met the fence and dropped its buffer, and it ran before the node was marked as stopped. Found by the simulation, one seed in a million; `close` had been mended for the same instant, and reads had not. Test: `a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty`.
 - **Cluster: a node that was still mounting was fenced for waiting out one command's timeout.** A member that has lost the disk gets 6 s because it answers its peers. A node with a slot that was not yet in the view got 3 s, and so did one that was in the view but had not heard so, since it answered nobody until then. The first is now watched twice, and the second answers from when it has its slot. It cost the attempt to mount, and no data. Found by the simulation, one seed in a million; the tests of outages began after everyone had joined. Test: `a_node_that_is_still_joining_is_given_as_long_as_a_member_to_get_the_disk_back`.
 - **FUSE: a losing `RENAME_NOREPLACE` of a symbolic link said `EEXIST`, not `ENOENT`.** The guard covered only regular files, which are sure to end a path. Found by the hour of faults, once in 155 million calls; the test had used only `touch`. Test: `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went`.
-- **Data: a node whose buffer the fence had refused still handed the file's lock on,** if its journal had nothing to release. Another node then appended at an offset that the first had just returned, before that one had stopped. The lock now waits for the replay. Found by the simulation, one seed in a million (23298058), which is its only test.
+- **Data: a node whose buffer the fence had refused still handed the file's lock on,** if its journal had nothing to release. Another node then appended at an offset that the first had just returned, before that one had stopped. The lock now waits for the replay. Found by the simulation, one seed in a million (23298058); in the other tests the receiver knew of the fence, and no longer listened. Test: `a_lock_whose_buffered_write_the_fence_refused_goes_to_nobody_before_the_replay`.
 - **The simulation's search gave up among several unanswered changes** ([tangled-histories](tangled-histories.md)). Found by three seeds in two million; its tests had one such change at a time. Tests: `changes_may_be_lost_from_before_a_crowd_of_unanswered_ones`, `a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen`.
-- **Names: a holder's own callers could see another node's change before it was durable, in two ways.** A lookup of the held directory itself took its attributes by a shortcut, and a create that had set out to ask a holder found that its own node had become one. The holder then died, and the change was undone and made again. Found by the simulation, 4 seeds in 2 million; the earlier test looked only at names. Test of the first: `a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`. The second has only its seeds, 24795468 and 25631899.
+- **Names: a holder's own callers could see another node's change before it was durable, in two ways.** A lookup of the held directory itself took its attributes by a shortcut, and a create that had set out to ask a holder found that its own node had become one. The holder then died, and the change was undone and made again. Found by the simulation, 4 seeds in 2 million; the earlier test looked only at names. Tests: `a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`, `a_create_whose_node_became_the_holder_under_it_shows_no_unlink_that_a_crash_can_undo`.
 - **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a link led it through another that was named like its target,** or for a file in that place, which is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_...` and `..._cannot_pass_through_a_file_...`.
 - **FUSE: on a busy machine the loser of a claim by `RENAME_NOREPLACE` could still get `EEXIST`,** if it had known the file under the target's name. Found by an old test, once that ran beside heavy load. Test: `a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target`.
 - **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_...`, `a_holders_touch_of_its_directory_...`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_cluster::fence_by_order;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{self as env, sleep};
 use allmend_fs::{
@@ -31,6 +32,14 @@ async fn scatter(fs: &Fs, handle: &Handle, blocks: u64) {
     for block in 0..blocks {
         fs.write(handle, WriteAt::Offset(2 * block * BLOCK), b"x", false).await.unwrap();
     }
+}
+
+/// Makes the file `f`, lets that become durable, and leaves a write to it in the buffer.
+async fn buffer_a_write(fs: &Fs) -> Handle {
+    let handle = create(fs, fs.root(), "f").await.unwrap();
+    sleep(ms(1000)).await;
+    fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+    handle
 }
 
 #[derive(Default)]
@@ -65,13 +74,7 @@ fn a_holder_tells_its_own_kernel_of_a_change_for_another_node() {
 fn a_close_on_a_fenced_node_does_not_confirm_a_buffered_write() {
     on_volume(256 * MIB, async |rig| {
         let (writer, survivor) = (rig.mount().await, rig.mount().await);
-        let write = writer.run(async |fs| {
-            let handle = create(fs, fs.root(), "f").await.unwrap();
-            sleep(ms(1000)).await;
-            fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
-            handle
-        });
-        let handle = write.await;
+        let handle = writer.run(buffer_a_write).await;
         writer.host.pause();
         let read = survivor.run(async |fs| contents(fs, find(fs, fs.root(), "f").await.unwrap()).await);
         assert_eq!(read.await, b"");
@@ -86,13 +89,7 @@ fn a_close_on_a_fenced_node_does_not_confirm_a_buffered_write() {
 fn a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty() {
     on_volume(256 * MIB, async |rig| {
         let (writer, survivor) = (rig.mount().await, rig.mount().await);
-        let create = writer.run(async |fs| {
-            let handle = create(fs, fs.root(), "f").await.unwrap();
-            sleep(ms(1000)).await;
-            fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
-            handle
-        });
-        let handle = create.await;
+        let handle = writer.run(buffer_a_write).await;
         let file = handle.file();
         sim::cut(writer.host, rig.disk.host());
         // The writer's lock is lowered for this one, which starts a write-back that cannot end.
@@ -103,6 +100,34 @@ fn a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty() {
         sim::mend_all();
         let read = read.await;
         assert!(matches!(read, Err(Error::Stopped)), "{read:?}");
+        rig.kill(&writer);
+    });
+}
+
+#[test]
+fn a_lock_whose_buffered_write_the_fence_refused_goes_to_nobody_before_the_replay() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, survivor) = (rig.mount().await, rig.mount().await);
+        // The other node makes the file, so that the writer's journal has nothing of it to release.
+        let file = survivor.run(async |fs| put(fs, fs.root(), "f", &noise(0, 9000)).await.unwrap()).await;
+        let append = async move |fs: &Fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            fs.write(&handle, WriteAt::End, &noise(1, 9000), false).await.unwrap();
+        };
+        let id = writer.run(async |fs| fs.cluster().me()).await;
+        writer.run(append).await;
+
+        // The fencer is held up, so the writer's write-back is the first to learn of the fence.
+        let trap = Trap::set("cluster.fence.before_record", Fault::Delay(ms(1000)));
+        let disk = connect(&rig.disk).await;
+        let superblock = allmend_fs::read_superblock(&disk).await.unwrap();
+        env::spawn(async move { fence_by_order(&disk, &superblock, &id.to_string()).await.unwrap() });
+        trap.sprung().await;
+        let standing = survivor.run(async move |fs| {
+            append(fs).await;
+            fs.cluster().view().standing(id)
+        });
+        assert_eq!(standing.await, None, "two appends got one offset while both nodes were members");
         rig.kill(&writer);
     });
 }
@@ -217,10 +242,7 @@ fn a_large_preallocation_gets_through_free_space_in_single_blocks() {
 fn a_file_that_is_held_up_keeps_no_other_from_becoming_durable() {
     on_volume(256 * MIB, async |rig| {
         let (writer, reader) = (rig.mount().await, rig.mount().await);
-        let is_first = Cell::new(true);
-        sim::on_failpoint(move |_, step| {
-            (step == "fs.write_back.before_data" && is_first.take()).then_some(Fault::Delay(ms(5000)))
-        });
+        Trap::set("fs.write_back.before_data", Fault::Delay(ms(5000)));
         let write = writer.run(async |fs| {
             for name in ["slow", "other"] {
                 let handle = create(fs, fs.root(), name).await.unwrap();

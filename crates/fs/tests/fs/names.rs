@@ -1,6 +1,6 @@
 //! Directories and the names in them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -99,16 +99,9 @@ async fn nest(fs: &Fs, names: &[&str]) -> [FileId; 2] {
 
 /// Starts to move `from/name` into `to`, and returns when that is held up just before its commit.
 async fn slow_move(node: &Node, from: FileId, name: &'static [u8], to: FileId) -> Task<Result<Renamed>> {
-    let is_held = Rc::new(Cell::new(false));
-    let flag = is_held.clone();
-    sim::on_failpoint(move |_, step| {
-        (step == "fs.rename.before_commit" && !flag.replace(true))
-            .then_some(Fault::Delay(Duration::from_secs(5)))
-    });
+    let trap = Trap::set("fs.rename.before_commit", Fault::Delay(Duration::from_secs(5)));
     let moving = node.run(async move |fs| fs.rename(from, name, to, name, Rename::Replace).await);
-    while !is_held.get() {
-        sleep(Duration::from_millis(1)).await;
-    }
+    trap.sprung().await;
     moving
 }
 

@@ -1,11 +1,12 @@
 //! A simulated disk with a volume on it, and nodes that mount it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::Ipv4Addr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_disk::simulated::SimDisk;
-use allmend_env::sim::{Host, Sim};
+use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_fs::{Config, FileId, FileKind, Fs, Handle, IfExists, Lookup, NewFile, Plan, Result, WriteAt};
 use allmend_iscsi::{Disk, Options};
 use rand::rngs::SmallRng;
@@ -91,6 +92,29 @@ impl Node {
     pub fn run<T: 'static>(&self, work: impl AsyncFnOnce(&Fs) -> T + 'static) -> allmend_env::Task<T> {
         let fs = self.fs.clone();
         self.host.spawn(async move { work(&fs).await })
+    }
+}
+
+/// A fault for whoever first reaches one failpoint. Setting a trap removes any other.
+pub struct Trap(Rc<Cell<bool>>);
+
+impl Trap {
+    pub fn set(step: &'static str, fault: Fault) -> Self {
+        let is_sprung = Rc::new(Cell::new(false));
+        let trap = Self(is_sprung.clone());
+        sim::on_failpoint(move |_, name| (name == step && !is_sprung.replace(true)).then_some(fault));
+        trap
+    }
+
+    pub fn is_sprung(&self) -> bool {
+        self.0.get()
+    }
+
+    /// Returns within a millisecond of the fault.
+    pub async fn sprung(&self) {
+        while !self.is_sprung() {
+            allmend_env::sleep(Duration::from_millis(1)).await;
+        }
     }
 }
 

@@ -1,11 +1,9 @@
 //! Calls that meet the unfinished work of another node, or a fault in a layer below.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_disk::{BadRange, Faults};
-use allmend_env::sim::{self, Fault};
+use allmend_env::sim::Fault;
 use allmend_fs::{Error, Rename, WriteAt};
 use futures::future::join_all;
 
@@ -57,16 +55,9 @@ fn a_file_that_is_half_deleted_cannot_be_opened() {
         make.await;
         let file = reader.run(async |fs| find(fs, fs.root(), "frame").await.unwrap()).await;
 
-        let has_begun = Rc::new(Cell::new(false));
-        let flag = has_begun.clone();
-        sim::on_failpoint(move |_, name| {
-            (name == "fs.orphan.after_commit" && !flag.replace(true))
-                .then_some(Fault::Delay(Duration::from_millis(50)))
-        });
+        let trap = Trap::set("fs.orphan.after_commit", Fault::Delay(Duration::from_millis(50)));
         deleter.run(async |fs| fs.unlink(fs.root(), b"frame").await.unwrap()).await;
-        while !has_begun.get() {
-            allmend_env::sleep(Duration::from_millis(1)).await;
-        }
+        trap.sprung().await;
         let open = async move |fs: &allmend_fs::Fs| fs.open(file).await.map(|(_, attr)| attr.size);
         for opened in join_all([reader.run(open), deleter.run(open)]).await {
             assert!(matches!(opened, Err(Error::Stale)), "{opened:?}");

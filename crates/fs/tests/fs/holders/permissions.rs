@@ -1,0 +1,47 @@
+//! Permissions hold as well when a directory's lock is with another node.
+
+use std::time::Duration;
+
+use allmend_env::sleep;
+use allmend_fs::{Error, Rename};
+
+use super::{BEFORE, held_directory, state};
+use crate::rig::*;
+
+#[test]
+fn a_caller_without_the_right_takes_no_name_through_a_holder() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let attempts = asker.run(async move |fs| {
+            let none = allmend_fs::Rights(&|_, _| false);
+            assert!(matches!(fs.remove_for(dir, b"a", false, none).await, Err(Error::NotPermitted)));
+            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, none).await;
+            assert!(matches!(renamed, Err(Error::NotPermitted)));
+            assert!(!fs.take_busy_holders().is_empty());
+        });
+        attempts.await;
+        assert_eq!(state(&holder, dir).await, BEFORE);
+    });
+}
+
+#[test]
+fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        let remember = asker.run(async move |fs| {
+            fs.getattr(dir).await.unwrap();
+            assert!(fs.outline(dir).is_some());
+        });
+        remember.await;
+        let remove = holder.run(async move |fs| {
+            fs.unlink(dir, b"a").await.unwrap();
+            fs.unlink(dir, b"b").await.unwrap();
+            fs.rmdir(fs.root(), b"hot").await.unwrap();
+            while !matches!(fs.getattr(dir).await, Err(Error::Stale)) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+        remove.await;
+        assert!(asker.run(async move |fs| fs.outline(dir)).await.is_none());
+    });
+}

@@ -1,0 +1,65 @@
+//! Calls that meet one another in a held directory.
+
+use std::time::Duration;
+
+use allmend_env::sim::{self, Fault};
+use allmend_fs::{Allocate, Error, FileId, Fs, Rename, Result};
+use futures::future::join_all;
+
+use super::held_directory;
+use crate::rig::*;
+
+#[test]
+fn of_nodes_that_claim_one_name_by_rename_one_wins() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
+        let dir = nodes[0].run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+        for round in 0..200 {
+            nodes[round % 4].run(async move |fs| put(fs, dir, "todo", b"frame").await.unwrap()).await;
+            let claims = nodes.iter().map(|node| {
+                node.run(async move |fs| fs.rename(dir, b"todo", dir, b"taken", Rename::Replace).await)
+            });
+            let outcomes = join_all(claims).await;
+            assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
+            assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::NotFound))).count(), 3);
+        }
+        assert!(sim::reached_counts().contains_key("a directory got a holder"));
+    });
+}
+
+#[test]
+fn of_a_holder_and_an_asker_that_remove_one_directory_one_wins() {
+    for asker_made_it in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let (holder, asker, dir) = held_directory(rig).await;
+            let maker = if asker_made_it { &asker } else { &holder };
+            maker.run(async move |fs| mkdir(fs, dir, "d").await).await;
+            let trap = Trap::set("fs.swap.before_request", Fault::Delay(Duration::from_millis(50)));
+            let remove = async move |fs: &Fs| {
+                find(fs, dir, "d").await;
+                fs.rmdir(dir, b"d").await.is_ok()
+            };
+            let asked = asker.run(remove);
+            trap.sprung().await;
+            holder.run(async move |fs| fs.resolve(dir, b"d").await.unwrap()).await;
+            assert_ne!(holder.run(async move |fs| fs.rmdir(dir, b"d").await.is_ok()).await, asked.await);
+        });
+    }
+}
+
+#[test]
+fn the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_not_heard() {
+    async fn reserve(fs: &Fs, dir: FileId, name: &str) -> Result<()> {
+        let handle = create(fs, dir, name).await?;
+        fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 150 * MIB).await
+    }
+    on_volume(256 * MIB, async |rig| {
+        let (holder, asker, dir) = held_directory(rig).await;
+        asker.run(async move |fs| reserve(fs, dir, "large").await.unwrap()).await;
+        let trap = Trap::set("fs.swap.holder_before_answer", Fault::Delay(Duration::from_secs(2)));
+        asker.run(async move |fs| fs.unlink(dir, b"large").await.unwrap());
+        trap.sprung().await;
+        assert_eq!(holder.run(async move |fs| find(fs, dir, "large").await).await, None);
+        holder.run(async move |fs| reserve(fs, dir, "next").await).await.expect("there is room");
+    });
+}
