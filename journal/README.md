@@ -35,6 +35,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [ledger-room](ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
 - [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
 - [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
+- [full-preallocation](full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
 - [age](age.md): long runs are kept for large files.
 - [growing](growing.md): room is kept for the tables, and the rest is appended.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.

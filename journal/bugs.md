@@ -122,3 +122,4 @@ What it was, what found it, and why earlier tests had not.
 - **Space: with 3,000 unlinked files open, every `unlink`, `rmdir`, `rename`, `truncate` and `fallocate` on the node gave `ENOSPC`,** also if it had only adopted them. Found by a review; the tests' thousands of orphans were all closed. Tests: `thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files`, `a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete`.
 - **Data: an `fsync` succeeded though another node had just lost its writes to a bad sector** ([lost-writes](lost-writes.md)). Found by a review; the simulation's disk errors pass when they are retried. Test: `an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector`.
 - **Names: a file with buffered writes kept its old `ctime` when it lost one of several names.** Found by a review; the tests of times closed the file first. Test: `a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names`.
+- **Space: on a full volume, a write into space that `fallocate` had set aside got `ENOSPC`.** It reserved for the worst that cutting the mapping could do to the tree ([full-preallocation](full-preallocation.md)). Found by `allmend torture --faults brim`; earlier tests filled the volume only by writing. Test: `what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full`.

@@ -11,6 +11,7 @@ mod loss;
 mod mapping;
 mod read;
 mod resize;
+mod set_aside;
 mod write;
 mod write_back;
 

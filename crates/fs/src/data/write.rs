@@ -34,7 +34,7 @@ impl Fs {
     ) -> Result<u64> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         self.stock_runs_for(size + data.len() as u64).await?;
-        self.with_space(async |space| {
+        let attempt = async |space: &Reservation, is_last: bool| {
             let locked = self.growable(handle.file()).await?;
             let offset = match at {
                 WriteAt::Offset(offset) => offset,
@@ -52,14 +52,20 @@ impl Fs {
             if !locked.lacks_capabilities.get() {
                 Box::pin(self.drop_capabilities(&locked, space)).await?;
             }
+            if is_last {
+                return Box::pin(self.write_set_aside(&locked, offset, data)).await.map(|()| offset);
+            }
             self.stage(&locked, offset, data, space).await?;
             let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
             if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
                 Box::pin(self.write_back(&locked)).await?;
             }
             Ok(offset)
-        })
-        .await
+        };
+        match self.with_space(async |space| attempt(space, false).await).await {
+            Err(Error::NoSpace) => Box::pin(attempt(&Reservation::empty(&self.pool), true)).await,
+            written => written,
+        }
     }
 
     /// Locks a regular file, and sees to it that no old contents lie past its size.
@@ -104,7 +110,22 @@ impl Fs {
             tree_blocks += 3 * split_blocks(&tree);
         }
         space.ensure(new_blocks + tree_blocks)?;
+        self.put_in_buffer(locked, offset, data, merged).await?;
+        self.change_buffer(locked, |buffer| {
+            buffer.new_blocks += new_blocks;
+            space.transfer(new_blocks + tree_blocks, &buffer.space);
+        });
+        Ok(())
+    }
 
+    /// Puts `data` in the buffer, over the stored bytes of the `merged` blocks.
+    pub(super) async fn put_in_buffer(
+        &self,
+        locked: &Exclusive,
+        offset: u64,
+        data: &[u8],
+        merged: Vec<u64>,
+    ) -> Result<()> {
         let mut old = Vec::new();
         for block in merged {
             old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
@@ -112,9 +133,7 @@ impl Fs {
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.put(offset, data);
-            (buffer.size, buffer.modified) = (buffer.size.max(end), now());
-            buffer.new_blocks += new_blocks;
-            space.transfer(new_blocks + tree_blocks, &buffer.space);
+            (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
         });
         Ok(())
     }
@@ -122,7 +141,7 @@ impl Fs {
     /// The blocks whose stored bytes must be in the buffer before `bytes` are written: those that
     /// are written in part, and the last one when the file grows past it. What lies behind the size
     /// there is undefined, and an inline file's bytes have to move with it.
-    async fn blocks_to_merge(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<Vec<u64>> {
+    pub(super) async fn blocks_to_merge(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<Vec<u64>> {
         let (stored, is_inline) = (locked.fields().size.get(), locked.fields().has(Flag::Inline));
         let mut blocks = Vec::new();
         if !bytes.is_empty() {

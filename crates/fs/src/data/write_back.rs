@@ -110,7 +110,7 @@ impl Fs {
     }
 
     /// Writes the data of `buffer`, and then commits its mappings and the file's new size.
-    async fn write_out(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
+    pub(super) async fn write_out(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
         if locked.fields().has(Flag::Inline) && buffer.size <= INLINE_BYTES_MAX as u64 {
             return self.write_inline(locked, buffer).await;
         }
@@ -180,7 +180,7 @@ impl Fs {
     }
 
     /// Writes file data to the disk, durably.
-    async fn write_data(&self, locked: &Exclusive, writes: &[(u64, Bytes)]) -> Result<()> {
+    pub(super) async fn write_data(&self, locked: &Exclusive, writes: &[(u64, Bytes)]) -> Result<()> {
         // A truncation must be durable before anything is written past the new size. If a crash undid it,
         // the new bytes would appear in the middle of the old file.
         if let Some(lsn) = locked.shortened.take() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::GroupId;
-use allmend_fs::{Error, Fs, WriteAt};
+use allmend_fs::{Allocate, Error, Fs, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -105,5 +105,41 @@ fn space_that_a_corrupt_group_offers_is_not_waited_for() {
         assert!(second.run(async |fs| fill(fs, "more".into(), MIB).await).await > 150);
         assert!(free_blocks(&first).await > superblock.group_space(GroupId(0)).blocks / 2);
         rig.disk.poke(bitmap, &sound);
+    });
+}
+
+#[test]
+fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
+    const BYTES: u64 = 4 * MIB;
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let write = node.run(async |fs| {
+            let (scattered, log) =
+                (create(fs, fs.root(), "scattered").await?, create(fs, fs.root(), "log").await?);
+            fs.allocate(&scattered, Allocate::Reserve { keep_size: false }, 0, BYTES).await?;
+            fs.allocate(&log, Allocate::Reserve { keep_size: true }, 0, BYTES).await?;
+            for bytes in [MIB, 5000, 0] {
+                fill(fs, bytes.to_string(), bytes).await;
+            }
+            let (data, mut due) = (noise(1, BYTES), vec![0; BYTES as usize]);
+            // Leaving gaps makes more mappings than the inode holds.
+            for (offset, piece) in (0..).step_by(3 * 4096).zip(data.chunks(3 * 4096)) {
+                fs.write(&scattered, WriteAt::Offset(offset + 100), &piece[..2000], false).await?;
+                due[offset as usize + 100..][..2000].copy_from_slice(&piece[..2000]);
+            }
+            for piece in data.chunks(100_000) {
+                fs.write(&log, WriteAt::End, piece, false).await?;
+            }
+            assert!(matches!(fs.write(&log, WriteAt::End, &data, false).await, Err(Error::NoSpace)));
+            fs.flush(&scattered).await?;
+            fs.flush(&log).await.map(|()| [(scattered.file(), due), (log.file(), data)])
+        });
+        let files = write.await.unwrap();
+        assert!(env::sim::reached_counts().contains_key("space set aside was filled with zeros"));
+        rig.kill(&node);
+        let heir = rig.mount().await;
+        for (file, due) in files {
+            assert!(heir.run(async move |fs| contents(fs, file).await).await == due);
+        }
     });
 }
