@@ -54,7 +54,8 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
-        let replay = replayer(disk.clone());
+        let mounted = Rc::new(RefCell::new(Weak::new()));
+        let replay = replayer(disk.clone(), mounted.clone());
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
@@ -62,6 +63,7 @@ impl Fs {
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
         let fs =
             Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
         fs.life.tasks.borrow_mut().push(watchdog);
@@ -190,12 +192,12 @@ impl Fs {
 }
 
 /// The step of a recovery that replays a dead node's journal. The cluster calls it once the node is fenced.
-fn replayer(disk: Disk) -> Replay {
+fn replayer(disk: Disk, mounted: Rc<RefCell<Weak<Fs>>>) -> Replay {
     Rc::new(move |fenced| {
-        let disk = disk.clone();
+        let (disk, mounted) = (disk.clone(), mounted.borrow().clone());
         async move {
-            // A node that is still joining has not been told of the growth that the dead one knew of.
-            let superblock = read_superblock(&disk).await.map_err(|error| error.to_string())?;
+            let superblock =
+                superblock_for_replay(&disk, &mounted).await.map_err(|error| error.to_string())?;
             let Replayed { journal_bytes, blocks } = allmend_journal::replay(&disk, &superblock, &fenced)
                 .await
                 .map_err(|error| error.to_string())?;
@@ -207,4 +209,18 @@ fn replayer(disk: Disk) -> Replay {
         }
         .boxed_local()
     })
+}
+
+/// A superblock that covers every slot and group that a dead node can have used.
+///
+/// A node that is still joining has not been told of the growth that the dead one knew of, and must ask the
+/// disk. A member has heard of everything before it was opened, so it can do without.
+async fn superblock_for_replay(disk: &Disk, mounted: &Weak<Fs>) -> Result<Superblock, VolumeError> {
+    match (read_superblock(disk).await, mounted.upgrade()) {
+        (Err(error), Some(fs)) if !matches!(error, VolumeError::Disk(allmend_iscsi::Error::Fenced)) => {
+            tracing::error!("replaying by the superblock in memory, since the disk's is of no use: {error}");
+            Ok(Superblock::clone(&fs.superblock))
+        }
+        (read, _) => read,
+    }
 }

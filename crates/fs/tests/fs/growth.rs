@@ -313,3 +313,18 @@ fn a_visitor_can_order_a_growth_and_one_without_the_secret_is_not_heard() {
         frames.consume(&nodes[1]).await;
     });
 }
+
+#[test]
+fn a_node_in_a_new_slot_is_recovered_although_the_superblock_is_damaged() {
+    on_enlarged_disk("a damaged superblock", async |rig| {
+        let ([survivor, _], frames) = two_nodes_with_files(rig).await;
+        assert!(start_growing(rig, &survivor).await);
+        let nodes = frames.add_from_a_new_slot(rig).await;
+        let sound = rig.disk.peek(0, SECTOR_BYTES);
+        rig.disk.poke(0, &[0; SECTOR_BYTES]);
+        rig.kill(nodes.last().unwrap());
+        let consumed = env::timeout(Duration::from_secs(30), frames.consume(&survivor)).await;
+        consumed.expect("the dead node's locks come back");
+        rig.disk.poke(0, &sound);
+    });
+}
