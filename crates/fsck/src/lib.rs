@@ -59,7 +59,9 @@ pub enum Error {
     Shrunk { needed: u64, blocks: u64 },
     #[error("the volume grew just as the check began; run it again")]
     Grown,
-    #[error("block {0} was sound a moment ago and is not now; see to the disk, and then run this again")]
+    #[error(
+        "block {0} reads differently from one moment to the next; see to the disk, and then run this again"
+    )]
     Unsteady(BlockAddr),
     #[error("{0}")]
     NotFound(String),
@@ -136,8 +138,12 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), volume.superblock.encode()).await?;
         }
-        report.replayed =
-            journals::empty_all(&volume, &mut exclusive, options.repair, &mut report.found).await?;
+        let left = journals::empty_all(&volume, &mut exclusive, options.repair, &mut report).await?;
+        // That journal's replay would later overwrite whatever was repaired now.
+        if !left.is_empty() {
+            report.remaining = Some(left);
+            return Ok(());
+        }
         walk(&volume, &options, &mut report).await
     }
     .await;

@@ -1,6 +1,6 @@
 //! How a journal fails. Whatever waiting can cure has been retried further down.
 
-use allmend_format::Slot;
+use allmend_format::{BlockAddr, Slot};
 
 /// The result of a call on a journal.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -29,6 +29,28 @@ pub enum Error {
         offset: u64,
         /// What is wrong with it.
         problem: &'static str,
+    },
+    /// The disk cannot read what is either the last commit or the place for the next. Nothing was replayed.
+    #[error(
+        "the disk cannot read the end of journal {slot}, from byte {offset}, so confirmed changes may be lost; \
+         see to the disk, or unmount everywhere and run `allmend fsck --repair`"
+    )]
+    UnreadableEnd {
+        /// Whose journal.
+        slot: Slot,
+        /// Where on the disk the commit starts, if there is one.
+        offset: u64,
+    },
+    /// The fault lies on the way from the disk, and the journal may well be sound.
+    #[error("journal {0} reads differently every time; see to the path to the disk")]
+    Unsteady(Slot),
+    /// The journal is sound, and stays open. Its other blocks are home.
+    #[error("the disk cannot write block {home}, which journal {slot} holds; see to the disk")]
+    UnwritableHome {
+        /// Whose journal.
+        slot: Slot,
+        /// One of the blocks that could not be written.
+        home: BlockAddr,
     },
 }
 

@@ -16,7 +16,7 @@
 //! Failpoints, all beginning `journal.`: `open.{before,after}_head`, `commit.{before,after}_write`,
 //! `home.{before,after}_write`, `checkpoint.{begin,before_tail,after_tail}`,
 //! `release.{before_home,before_record,after_record}`,
-//! `replay.{begin,before_flush,before_write,after_write,before_close,after_close}`.
+//! `replay.{begin,after_read,before_write,after_write,before_close,after_close}`.
 
 mod checkpoint;
 mod commit;
@@ -30,6 +30,7 @@ mod reader;
 mod release;
 mod replay;
 mod ring;
+mod salvage;
 mod scan;
 mod state;
 
@@ -37,7 +38,7 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use images::fuzz_records;
 pub use journal::{Change, Journal, Lsn, Room};
-pub use replay::{Replayed, replay, replay_offline};
+pub use replay::{Replayed, replay, replay_offline, salvage};
 pub use ring::{discard, format_disk, format_slots};
 pub use scan::{Summary, scan};
 pub use state::Stats;

@@ -4,16 +4,19 @@
 //! how much had been acknowledged when it was sent. If one beyond the gap says that the missing one had
 //! been, the disk has lost it, and that is an error. Damage to the very last commits, or a gap longer than
 //! the longest commit, cannot be told from the end.
+//!
+//! A sector that the disk cannot read matters only if it lies in the gap's own commit, or where that would
+//! begin. The commit may then have been acknowledged although no later one says so, and that is an error too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use allmend_env::Task;
 use allmend_format::SECTOR_BYTES;
 use allmend_format::record::{COMMIT_BYTES_MAX, CommitHeader, Record, Stamp};
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 
-use crate::Result;
-use crate::ring::{READ_ATTEMPTS, Ring};
+use crate::ring::{READ_ATTEMPTS, Ring, Stretch};
+use crate::{Error, Result};
 
 const READ_BYTES: usize = 384 << 10;
 /// Enough to see past the end of an almost empty journal in one round trip.
@@ -21,6 +24,21 @@ const READS_AHEAD_MIN: usize = 3;
 const READS_AHEAD_MAX: usize = 12;
 /// The reading node has work of its own, and heartbeats to send.
 const YIELD_EVERY_BYTES: u64 = 64 << 10;
+
+/// Where a ring's sound commits end.
+#[derive(Clone, Copy)]
+pub(crate) struct End {
+    pub position: u64,
+    /// Whether the disk cannot read what follows, which may be a commit that it had acknowledged.
+    pub is_in_doubt: bool,
+}
+
+impl End {
+    /// The position, if nothing can have been lost beyond it.
+    pub fn certain(self, ring: &Ring) -> Result<u64> {
+        if self.is_in_doubt { Err(ring.unreadable_end(self.position)) } else { Ok(self.position) }
+    }
+}
 
 /// One pass over a ring.
 pub(crate) struct Reader<'a> {
@@ -30,8 +48,10 @@ pub(crate) struct Reader<'a> {
     /// The position of the buffer's first byte.
     position: u64,
     buffer: BytesMut,
+    /// The positions of the sectors that the disk could not read. The buffer has zeros for them.
+    unreadable: BTreeSet<u64>,
     /// The reads that are under way, in order.
-    ahead: VecDeque<Task<Result<Bytes>>>,
+    ahead: VecDeque<Task<Result<Stretch>>>,
     /// The position up to which reads have been started.
     requested: u64,
     /// How often the commit at `position` has been read again.
@@ -46,20 +66,21 @@ impl<'a> Reader<'a> {
             tail,
             position: tail,
             buffer: BytesMut::new(),
+            unreadable: BTreeSet::new(),
             ahead: VecDeque::new(),
             requested: tail,
             rereads: 0,
         }
     }
 
-    /// Shows `visit` each record, with the position of its commit. Returns the position of the end.
-    pub async fn read(mut self, mut visit: impl FnMut(u64, Record<'_>) -> Result<()>) -> Result<u64> {
+    /// Shows `visit` each record, with the position of its commit.
+    pub async fn read(mut self, mut visit: impl FnMut(u64, Record<'_>) -> Result<()>) -> Result<End> {
         let mut yielded = self.position;
-        loop {
+        let is_in_doubt = loop {
             let header = self.header().await?;
             let bytes = header.map_or(SECTOR_BYTES, |header| header.commit_bytes());
             if !self.fill(bytes).await? {
-                break;
+                break false;
             }
             let Some(records) = header.and_then(|header| header.records(&self.buffer)) else {
                 if self.reads_differently(bytes).await? {
@@ -68,7 +89,7 @@ impl<'a> Reader<'a> {
                 if header.is_some() {
                     allmend_env::reached("a replay ended at a torn commit");
                 }
-                break;
+                break self.unreadable.range(self.position..self.position + bytes as u64).next().is_some();
             };
             for record in records {
                 let record = record.map_err(|_| self.ring.damaged(self.position, "a record is malformed"))?;
@@ -80,20 +101,23 @@ impl<'a> Reader<'a> {
                 yielded = self.position;
                 allmend_env::yield_now().await;
             }
-        }
-        self.check_beyond_gap().await
+        };
+        Ok(End { position: self.check_beyond_gap().await?, is_in_doubt })
     }
 
     /// Reads the next `bytes` again. A bit that flipped on the way here must not pass for the end.
     async fn reads_differently(&mut self, bytes: usize) -> Result<bool> {
         self.rereads += 1;
         if self.rereads > READ_ATTEMPTS {
-            return Err(self.ring.damaged(self.position, "it reads differently every time"));
+            return Err(Error::Unsteady(self.ring.slot));
         }
+        self.unreadable.retain(|position| *position >= self.position + bytes as u64);
         let mut again = Vec::with_capacity(bytes);
         while again.len() < bytes {
             let (_, read) = self.ring.read(self.position + again.len() as u64, bytes - again.len());
-            again.extend_from_slice(&read.await?);
+            let stretch = read.await?;
+            again.extend_from_slice(&stretch.bytes);
+            self.unreadable.extend(stretch.unreadable);
         }
         let differs = self.buffer[..bytes] != again;
         self.buffer[..bytes].copy_from_slice(&again);
@@ -133,7 +157,9 @@ impl<'a> Reader<'a> {
         while self.buffer.len() < bytes {
             self.read_ahead();
             let Some(read) = self.ahead.pop_front() else { return Ok(false) };
-            self.buffer.extend_from_slice(&read.await?);
+            let stretch = read.await?;
+            self.buffer.extend_from_slice(&stretch.bytes);
+            self.unreadable.extend(stretch.unreadable);
         }
         Ok(true)
     }

@@ -8,15 +8,17 @@ use allmend_cluster::Fenced;
 use allmend_env::{failpoint, reached};
 use allmend_format::record::{Head, Record};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, Damage, NodeId, Slot, Superblock};
-use allmend_iscsi::Disk;
+use allmend_iscsi::{Disk, Error as DiskError};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::Result;
 use crate::home::{runs, write_run};
 use crate::images::Images;
-use crate::reader::Reader;
+use crate::reader::{End, Reader};
 use crate::ring::Ring;
+use crate::salvage::without_outdated;
+use crate::{Error, Result};
 
 /// 256 MiB of images: eight times what a node keeps dirty by default.
 const BLOCKS_IN_MEMORY_MAX: usize = 1 << 16;
@@ -35,12 +37,25 @@ pub struct Replayed {
 /// The caller holds the slot's lock.
 pub async fn replay(disk: &Disk, superblock: &Superblock, fenced: &Fenced) -> Result<Replayed> {
     let node = fenced.node();
-    replay_if(disk, superblock, node.slot, |writer| writer == node).await
+    replay_if(disk, superblock, node.slot, Doubt::Refuse, |writer| writer == node).await
 }
 
 /// Replays whatever the journal of `slot` holds. It is for `fsck`, which must have the volume to itself.
 pub async fn replay_offline(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Replayed> {
-    replay_if(disk, superblock, slot, |_| true).await
+    replay_if(disk, superblock, slot, Doubt::Refuse, |_| true).await
+}
+
+/// Like [`replay_offline`], but of a journal with an [`Error::UnreadableEnd`] it keeps the commits that can be
+/// read. The sound journals must have been replayed before.
+pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Replayed> {
+    replay_if(disk, superblock, slot, Doubt::Salvage, |_| true).await
+}
+
+/// What to do if the last commit may have been lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    Refuse,
+    Salvage,
 }
 
 /// Replays the journal of `slot`, if `is_dead` holds for the incarnation that wrote it.
@@ -48,23 +63,29 @@ async fn replay_if(
     disk: &Disk,
     superblock: &Superblock,
     slot: Slot,
+    doubt: Doubt,
     is_dead: impl Fn(NodeId) -> bool,
 ) -> Result<Replayed> {
     let ring = Ring::new(disk, superblock, slot);
     let mut replayed = Replayed::default();
     let mut first = BlockAddr(0);
     failpoint("journal.replay.begin").await;
+    // Readable is not durable: a commit that the disk could still lose must not reach any home. Whoever has
+    // written to this journal is fenced, so after one flush it stays as it is, even if the disk restarts.
+    disk.flush().await?;
+    let session = disk.session();
     loop {
-        let session = disk.session();
         let pass = read_pass(&ring, superblock, first, &is_dead).await;
-        failpoint("journal.replay.before_flush").await;
-        // Readable is not durable: a commit that the disk could still lose must not reach any home.
-        disk.flush().await?;
+        failpoint("journal.replay.after_read").await;
         if disk.session() != session {
-            reached("a replay read again after losing its session");
-            continue;
+            reached("a replay went on after losing its session");
         }
-        let Some(pass) = pass? else { return Ok(replayed) };
+        let Some(mut pass) = pass? else { return Ok(replayed) };
+        if pass.end.is_in_doubt && doubt == Doubt::Salvage {
+            pass.images = without_outdated(&ring, pass.images).await?;
+        } else {
+            pass.end.certain(&ring)?;
+        }
         write_homes(&ring, &pass.images).await?;
         replayed.journal_bytes = pass.journal_bytes;
         replayed.blocks += pass.images.len() as u64;
@@ -82,6 +103,7 @@ async fn replay_if(
 /// What one read of the ring has found.
 struct Pass {
     head: Head,
+    end: End,
     journal_bytes: u64,
     images: Vec<Block>,
     /// The first address that did not fit in memory.
@@ -114,7 +136,7 @@ async fn read_pass(
     };
     let end = Reader::new(ring, head.stamp, tail).read(visit).await?;
     let (images, rest) = images.finish().ok_or(ring.damaged(tail, "a block names another's home"))?;
-    Ok(Some(Pass { head, journal_bytes: end - tail, images, rest }))
+    Ok(Some(Pass { head, end, journal_bytes: end.position - tail, images, rest }))
 }
 
 async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
@@ -123,13 +145,25 @@ async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
             count_torn_homes(ring, run).await;
         }
         failpoint("journal.replay.before_write").await;
-        write_run(&ring.disk, run).await?;
+        match write_run(&ring.disk, run).await {
+            Err(Error::Disk(DiskError::Medium(_))) => write_singly(ring, run).await?,
+            written => written?,
+        }
         failpoint("journal.replay.after_write").await;
         Ok(())
     };
     // Even after a failure every write is waited for, so that none lands once the caller has moved on.
     let writes = stream::iter(runs(images)).map(write).buffer_unordered(WRITES_IN_FLIGHT);
     writes.fold(Ok(()), async |outcome: Result<()>, write| outcome.and(write)).await
+}
+
+/// Writes what the disk will take of a run that it has refused, and names a block that it will not.
+async fn write_singly(ring: &Ring, run: &[Block]) -> Result<()> {
+    let write = async |block: &Block| match ring.disk.write(block.addr().offset(), block.sealed()).await {
+        Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() }),
+        written => Ok(written?),
+    };
+    join_all(run.iter().map(write)).await.into_iter().collect()
 }
 
 /// Lets a campaign of simulations prove that it has met a torn home. The replay itself does not care.

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use allmend_format::record::Head;
 use allmend_format::{SECTOR_BYTES, Slot, Superblock, VolumeId};
-use allmend_iscsi::Disk;
+use allmend_iscsi::{Disk, Error as DiskError};
 use bytes::Bytes;
+use futures::future::join_all;
 
 use crate::{Error, Result};
 
@@ -16,11 +17,18 @@ const URGENT_BYTES_MAX: usize = 32 << 10;
 /// How often to read something that fails its checksum, in case the fault lay on the way here.
 pub(crate) const READ_ATTEMPTS: usize = 16;
 
+/// A stretch of a ring, as far as the disk could read it.
+pub(crate) struct Stretch {
+    pub bytes: Bytes,
+    /// The positions of the sectors that it could not read. Zeros stand in for them.
+    pub unreadable: Vec<u64>,
+}
+
 /// Where one journal lies. A position counts bytes since the journal was opened, and never wraps itself.
 pub(crate) struct Ring {
     pub disk: Disk,
     pub volume: VolumeId,
-    slot: Slot,
+    pub slot: Slot,
     head_offset: u64,
     area: Range<u64>,
 }
@@ -48,14 +56,25 @@ impl Ring {
         Error::Damaged { slot: self.slot, offset: self.offset(position), problem }
     }
 
+    pub fn unreadable_end(&self, position: u64) -> Error {
+        Error::UnreadableEnd { slot: self.slot, offset: self.offset(position) }
+    }
+
+    /// Reads the head. It counts as damaged only if the disk cannot read it, or keeps giving the same bytes.
     pub async fn read_head(&self) -> Result<Head> {
-        for _ in 0..READ_ATTEMPTS {
-            let sector = self.disk.read(self.head_offset, SECTOR_BYTES).await?;
+        let mut unsound = Vec::new();
+        while unsound.len() < READ_ATTEMPTS {
+            let sector = match self.disk.read(self.head_offset, SECTOR_BYTES).await {
+                Err(DiskError::Medium(_)) => return Err(Error::DamagedHead(self.slot)),
+                sector => sector?,
+            };
             if let Some(head) = Head::decode(&sector, self.volume, self.slot) {
                 return Ok(head);
             }
+            unsound.push(sector);
         }
-        Err(Error::DamagedHead(self.slot))
+        let is_steady = unsound.windows(2).any(|pair| pair[0] == pair[1]);
+        Err(if is_steady { Error::DamagedHead(self.slot) } else { Error::Unsteady(self.slot) })
     }
 
     pub async fn write_head(&self, head: Head) -> Result<()> {
@@ -63,10 +82,20 @@ impl Ring {
     }
 
     /// Starts to read up to `bytes` at `position`, and says how many it will be.
-    pub fn read(&self, position: u64, bytes: usize) -> (usize, impl Future<Output = Result<Bytes>> + use<>) {
+    pub fn read(
+        &self,
+        position: u64,
+        bytes: usize,
+    ) -> (usize, impl Future<Output = Result<Stretch>> + use<>) {
         let (disk, offset, bytes) =
             (self.disk.clone(), self.offset(position), self.before_wrap(position, bytes));
-        (bytes, async move { Ok(disk.read(offset, bytes).await?) })
+        let read = async move {
+            match disk.read(offset, bytes).await {
+                Err(DiskError::Medium(_)) => read_by_sector(&disk, offset, position, bytes).await,
+                read => Ok(Stretch { bytes: read?, unreadable: Vec::new() }),
+            }
+        };
+        (bytes, read)
     }
 
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
@@ -80,6 +109,23 @@ impl Ring {
         let (first, second) = futures::future::join(first, disk.write(self.area.start, wrapped)).await;
         Ok(first.and(second)?)
     }
+}
+
+/// Gets what can be had of the `bytes` at `offset` of the disk, which is `position` of a ring.
+async fn read_by_sector(disk: &Disk, offset: u64, position: u64, bytes: usize) -> Result<Stretch> {
+    let skips = (0..bytes as u64).step_by(SECTOR_BYTES);
+    let sectors = join_all(skips.clone().map(|skip| disk.read(offset + skip, SECTOR_BYTES))).await;
+    let (mut bytes, mut unreadable) = (Vec::with_capacity(bytes), Vec::new());
+    for (skip, sector) in skips.zip(sectors) {
+        match sector {
+            Err(DiskError::Medium(_)) => {
+                bytes.extend_from_slice(&[0; SECTOR_BYTES]);
+                unreadable.push(position + skip);
+            }
+            sector => bytes.extend_from_slice(&sector?),
+        }
+    }
+    Ok(Stretch { bytes: bytes.into(), unreadable })
 }
 
 /// Gives every slot of a new volume an empty journal. It writes one sector for each.

@@ -51,6 +51,6 @@ pub async fn scan(
         visit(position, record);
         Ok(())
     };
-    let end = Reader::new(&ring, head.stamp, tail).read(count).await?;
+    let end = Reader::new(&ring, head.stamp, tail).read(count).await?.certain(&ring)?;
     Ok(Summary { used_bytes: end - tail, ..summary })
 }

@@ -119,7 +119,7 @@ fn hold_the_replay_of(dead: usize) {
     // The victims made directories in the root. This takes it back from them.
     survivors.iter().for_each(|life| _ = fs::read_dir(life.root()).unwrap().count());
 
-    let replay = Trap::set(&survivors, "journal.replay.before_flush hold");
+    let replay = Trap::set(&survivors, "journal.replay.after_read hold");
     let killed = Instant::now();
     crash(&victims);
     let ask = |victim: &Arc<Life>| {

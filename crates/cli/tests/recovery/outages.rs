@@ -42,7 +42,7 @@ fn a_disk_that_is_killed_and_restarted_costs_only_time() {
 #[test]
 fn a_replay_outlives_a_crash_of_the_disk() {
     let rig = Rig::new(4, Setup { mount_options: vec!["--put-off-checkpoints"], ..setup() });
-    for step in ["cluster.fence.before_record", "journal.replay.before_flush", "journal.replay.after_write"] {
+    for step in ["cluster.fence.before_record", "journal.replay.after_read", "journal.replay.after_write"] {
         let (victim, survivors) = rig.victim_and_survivors();
         let _orphans = victim.hold_orphans(5, 20_000);
         let trap = Trap::set(&survivors, &format!("{step} hold"));

@@ -18,7 +18,7 @@ const FENCING: [&str; 5] = [
 ];
 
 const REPLAYING: [&str; 5] = [
-    "journal.replay.before_flush",
+    "journal.replay.after_read",
     "journal.replay.before_write",
     "journal.replay.after_write",
     "journal.replay.before_close",

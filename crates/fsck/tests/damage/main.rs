@@ -7,6 +7,7 @@ mod slots;
 mod sound;
 mod space;
 
+use allmend_disk::{BadRange, Faults};
 use allmend_format::inode::{FileKind, Inode};
 use allmend_format::item::DirEntry;
 use allmend_format::{Block, BlockAddr, FileId, Slot};
@@ -76,12 +77,19 @@ fn in_lost_found(path: &str) -> String {
     format!("/lost+found/#{}", original()[path].file)
 }
 
+#[derive(PartialEq)]
+enum Failing {
+    Reads,
+    Writes,
+}
+
 /// Ways of reaching into the specimen.
 trait Planting {
     fn inode(&self, path: &str) -> BlockAddr;
     fn edit_inode(&self, path: &str, change: impl FnOnce(&mut Inode));
     fn edit_ledger(&self, slot: u16, change: impl FnOnce(&mut Block));
     fn flip_bit(&self, offset: u64);
+    fn fail_sector(&self, offset: u64, failing: Failing);
     /// Adds an entry to a small directory, `shift` keys from where it belongs, and counts it.
     fn add_entry(&self, dir: &str, name: &str, file: FileId, kind: FileKind, shift: u64);
     fn remove_entry(&self, dir: &str, name: &str);
@@ -102,6 +110,12 @@ impl Planting for Specimen {
 
     fn flip_bit(&self, offset: u64) {
         self.disk.poke(offset, &[self.disk.peek(offset, 1)[0] ^ 1]);
+    }
+
+    fn fail_sector(&self, offset: u64, failing: Failing) {
+        let (reads, writes) = (failing == Failing::Reads, failing == Failing::Writes);
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads, writes }];
+        self.disk.set_faults(Faults { bad_ranges, ..self.disk.faults() });
     }
 
     fn add_entry(&self, dir: &str, name: &str, file: FileId, kind: FileKind, shift: u64) {

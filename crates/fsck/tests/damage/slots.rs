@@ -1,7 +1,7 @@
 //! Damage to the superblock, the slots and the journals.
 
 use allmend_format::InSector;
-use allmend_format::record::Head;
+use allmend_format::record::{Head, Record};
 use allmend_format::slot::Control;
 use allmend_fsck::Error;
 use allmend_fsck::Problem::{Slot as SlotProblem, Superblock};
@@ -70,6 +70,46 @@ fn a_journal_that_cannot_be_replayed_costs_only_what_it_held() {
         let (slot, tail) = open_journal(s);
         s.flip_bit(s.superblock().journal_area(slot).start + tail + 70);
     }));
+}
+
+#[test]
+fn a_journal_is_kept_until_the_disk_takes_all_its_blocks() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let (homes, _) = journal_contents(specimen).await;
+        let bad = *homes.last().unwrap();
+        specimen.fail_sector(bad.offset(), Failing::Writes);
+        let report = specimen.repair().await.unwrap();
+        assert!(!report.is_sound() && report.to_string().contains(&format!("block {bad}")), "{report}");
+        homes.iter().filter(|home| **home != bad).for_each(|home| drop(specimen.block(*home)));
+
+        specimen.disk.set_faults(Faults::default());
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
+fn the_commits_before_an_unreadable_end_are_kept() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let (_, end) = journal_contents(specimen).await;
+        specimen.fail_sector(end, Failing::Reads);
+        assert!(specimen.check().await.unwrap().found.has(SlotProblem));
+        let report = specimen.repair().await.unwrap();
+        assert!(report.is_sound() && kinds(&report) == [SlotProblem], "{report}");
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+/// The blocks that the dead node's journal has images of, and where on the disk it ends.
+async fn journal_contents(specimen: &Specimen) -> (Vec<BlockAddr>, u64) {
+    let (disk, superblock) = (specimen.connect().await, specimen.superblock());
+    let ((slot, tail), mut homes) = (open_journal(specimen), Vec::new());
+    let list = |_, record: Record<'_>| {
+        if let Record::Image { addr, .. } = record {
+            homes.push(addr);
+        }
+    };
+    let summary = allmend_journal::scan(&disk, superblock, slot, list).await.unwrap();
+    (homes, superblock.journal_area(slot).start + tail + summary.used_bytes)
 }
 
 /// The dead node's slot, and the position of its oldest commit.

@@ -1,13 +1,14 @@
 //! One behaviour at a time.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_disk::{Faults, SlowRange};
+use allmend_disk::{BadRange, Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{sleep, spawn, timeout};
-use allmend_format::{Block, NodeId, SECTOR_BYTES, Slot};
+use allmend_format::{Block, BlockKind, NodeId, SECTOR_BYTES, Slot};
 use allmend_iscsi::Disk;
-use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, scan};
+use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, salvage, scan};
 use futures::future::join_all;
 
 use crate::rig::{Rig, key_of, owner, scribble};
@@ -64,6 +65,13 @@ impl Case {
         self.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
         assert!(timeout(SECOND, journal.write_home(block.owner())).await.is_err());
         journal.append(journal.room().await.unwrap(), vec![Change::Forget(block.addr())])
+    }
+
+    /// Makes one sector of the ring unreadable.
+    fn lose_sector(&self, position: u64) {
+        let offset = self.rig.superblock.journal_area(ME.slot).start + position;
+        let bad = BadRange { offset, bytes: SECTOR_BYTES as u64, reads: true, writes: false };
+        self.rig.target.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
     }
 
     async fn spoil_sector(&self, position: u64) {
@@ -226,6 +234,100 @@ fn a_commit_that_overtook_a_lost_one_is_dropped_quietly() {
         assert_eq!(scan(&case.disk, &case.rig.superblock, ME.slot, |_, _| {}).await.unwrap().images, 3);
         case.spoil_sector(SECTOR_BYTES as u64).await;
         assert_eq!(case.fence_and_replay().await.unwrap().blocks, 1);
+    });
+}
+
+#[test]
+fn an_unreadable_sector_beyond_the_end_does_not_hinder_a_replay() {
+    for beyond in [SECTOR_BYTES as u64, 100 << 10, 900 << 10] {
+        case(Config::default(), async |case| {
+            let block = case.block(0);
+            case.commit(&block).await;
+            case.lose_sector(case.journal.stats().used_bytes + beyond);
+            case.fence_and_replay().await.unwrap();
+            case.rig.check_home(&case.disk, &block).await;
+        });
+    }
+}
+
+#[test]
+fn an_unreadable_sector_that_may_be_a_confirmed_commits_never_passes_for_the_end() {
+    // Every sector of three commits, and the one where a fourth would begin.
+    for sector in 0..=9 {
+        case(Config::default(), async |case| {
+            for number in 0..3 {
+                let mut block = case.block(number);
+                block.bytes_mut()[64..1264].fill(7);
+                block.bytes_mut()[1264..].fill(0);
+                case.commit(&block).await;
+            }
+            assert_eq!(case.journal.stats().used_bytes, 9 * SECTOR_BYTES as u64);
+            case.lose_sector(sector * SECTOR_BYTES as u64);
+            match case.fence_and_replay().await {
+                Err(Error::Damaged { .. }) => assert!(sector < 6),
+                Err(Error::UnreadableEnd { .. }) => assert!(sector >= 6),
+                other => panic!("sector {sector}: {other:?}"),
+            }
+            assert!(case.rig.read_home(&case.disk, case.rig.addr(0)).await.is_err());
+        });
+    }
+}
+
+#[test]
+fn a_salvage_keeps_what_can_be_read_and_does_not_undo_a_later_owners_work() {
+    for is_deleted in [false, true] {
+        case(Config::default(), async |case| {
+            let (rig, kept, mut given) = (&case.rig, case.block(0), case.block(1));
+            given.set_version(1);
+            case.commit(&kept).await;
+            case.commit(&given).await;
+            let release = case.journal.stats().used_bytes;
+            case.journal.release(given.owner()).await.unwrap();
+            given.set_version(2);
+            if is_deleted {
+                given = Block::new(BlockKind::Tombstone, rig.superblock.volume, given.addr(), given.owner());
+            }
+            rig.disk.write(given.addr().offset(), given.sealed()).await.unwrap();
+
+            case.lose_sector(release);
+            assert!(matches!(case.fence_and_replay().await, Err(Error::UnreadableEnd { .. })));
+            salvage(&rig.disk, &rig.superblock, ME.slot).await.unwrap();
+            rig.check_home(&rig.disk, &kept).await;
+            rig.check_home(&rig.disk, &given).await;
+        });
+    }
+}
+
+#[test]
+fn a_journal_that_reads_differently_every_time_is_not_called_damaged() {
+    case(Config::default(), async |case| {
+        case.commit(&case.block(0)).await;
+        case.rig.target.set_faults(Faults { flip_rate: 1.0, ..Faults::default() });
+        assert_eq!(case.fence_and_replay().await, Err(Error::Unsteady(ME.slot)));
+    });
+}
+
+#[test]
+fn a_replay_ends_although_no_connection_lasts_as_long_as_reading_or_writing_takes() {
+    case(Config::put_off_checkpoints(), async |case| {
+        let mut blocks: Vec<_> = (0..700).map(|number| case.block(2 * number)).collect();
+        for block in &mut blocks {
+            scribble(block, 4000);
+            case.commit(block).await;
+        }
+        case.rig.disk.preempt_and_abort(key_of(ME)).await.map(drop).unwrap();
+        case.rig.target.set_faults(Faults { latency_us: 20_000, ..Faults::default() });
+        let (host, rig) = (case.rig.host(), Rc::new(case.rig));
+        let replayer = rig.clone();
+        let replay = host.spawn(async move { replayer.replay(&replayer.connect(7).await, ME).await });
+        sleep(SECOND / 10).await;
+        while !replay.is_finished() {
+            assert!(sim::elapsed() < 20 * SECOND, "the replay gets nowhere");
+            sim::break_connections(host, rig.target.host());
+            sleep(SECOND / 16).await;
+        }
+        replay.await.unwrap();
+        join_all(blocks.iter().map(|block| rig.check_home(&rig.disk, block))).await;
     });
 }
 

@@ -257,7 +257,7 @@ fn whatever_is_confirmed_survives_and_nothing_else_is_harmed() {
         "a replay ended at a torn commit",
         "a replay found no open journal",
         "a replay left a released block alone",
-        "a replay read again after losing its session",
+        "a replay went on after losing its session",
         "a torn home block was rebuilt",
         "a transaction waited for room in the journal",
     ] {
