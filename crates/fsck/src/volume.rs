@@ -18,8 +18,9 @@ pub(crate) const RUN_BLOCKS_MAX: u64 = 64;
 /// Reading over a gap this wide costs less than another command.
 const GAP_BLOCKS_MAX: u64 = 2;
 
-/// A repair must not delete a file over one bad read.
-const READ_ATTEMPTS: u32 = 3;
+/// How often an unsound block is read.
+const READ_ATTEMPTS_MIN: u32 = 3;
+const READ_ATTEMPTS_MAX: u32 = 16;
 
 /// Why a block is of no use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,19 +47,22 @@ pub(crate) struct Volume {
 
 impl Volume {
     /// The block at `addr`, which must lie within the volume.
+    ///
+    /// A repair must not delete a file over bad reads, so damage is believed only when two reads agree.
     pub async fn fetch_one(&self, addr: BlockAddr) -> Result<Fetched> {
-        let mut attempts = 0;
-        loop {
-            attempts += 1;
-            match self.disk.read(addr.offset(), BLOCK_BYTES).await {
-                Ok(bytes) => match self.verify(&bytes, addr) {
-                    Err(_) if attempts < READ_ATTEMPTS => {}
-                    fetched => return Ok(fetched),
-                },
+        let mut last = None;
+        for attempt in 1..=READ_ATTEMPTS_MAX {
+            let bytes = match self.disk.read(addr.offset(), BLOCK_BYTES).await {
                 Err(DiskError::Medium(_)) => return Ok(Err(Fault::Unreadable)),
-                Err(error) => return Err(error.into()),
+                bytes => bytes?,
+            };
+            let fetched = self.verify(&bytes, addr);
+            let is_steady = last.replace(bytes.clone()) == Some(bytes);
+            if fetched.is_ok() || (is_steady && attempt >= READ_ATTEMPTS_MIN) {
+                return Ok(fetched);
             }
         }
+        Err(Error::Unsteady(addr))
     }
 
     /// The blocks at `addrs`, in that order. They are all read at once, so ask for thousands at most.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
 use allmend_format::node::{Child, item_bytes};
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Extent, FileId};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
 use allmend_iscsi::Error as DiskError;
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
@@ -172,20 +172,32 @@ impl<'a> Draft<'a> {
 
     /// Maps a copy of `from`. What cannot be read, or finds no room, becomes a hole.
     async fn copy(&mut self, from: Mapping, allocator: &mut Allocator<'_>) -> Result<()> {
-        let (disk, mut done) = (&self.volume.disk, 0);
+        let mut done = 0;
         while done < from.extent.blocks
             && let Some(extent) = allocator.take(RUN_BLOCKS_MAX.min(from.extent.blocks - done))
         {
-            match disk.read((from.extent.start + done).offset(), extent.blocks as usize * BLOCK_BYTES).await {
-                Err(DiskError::Medium(_)) => {}
-                data => {
-                    disk.write(extent.start.offset(), data?).await?;
-                    self.mappings.push(Mapping { index: from.index + done, extent, written: true });
+            let (source, index) = (from.extent.start + done, from.index + done);
+            if !self.copy_run(source, Mapping { index, extent, written: true }).await? {
+                for skip in 0..extent.blocks {
+                    let one =
+                        Mapping { index: index + skip, extent: (extent.start + skip).into(), written: true };
+                    self.copy_run(source + skip, one).await?;
                 }
             }
             done += extent.blocks;
         }
         Ok(())
+    }
+
+    /// Fills `to` from the blocks at `source`, and maps it. False if the disk cannot read them all.
+    async fn copy_run(&mut self, source: BlockAddr, to: Mapping) -> Result<bool> {
+        let disk = &self.volume.disk;
+        match disk.read(source.offset(), to.extent.blocks as usize * BLOCK_BYTES).await {
+            Err(DiskError::Medium(_)) => return Ok(false),
+            data => disk.write(to.extent.start.offset(), data?).await?,
+        }
+        self.mappings.push(to);
+        Ok(true)
     }
 
     /// Makes the inode's size, flags, links and parent agree with its items and its names.

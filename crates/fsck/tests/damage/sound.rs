@@ -60,6 +60,20 @@ fn a_bit_that_flips_on_the_way_from_the_disk_costs_no_file() {
 }
 
 #[test]
+fn a_path_that_garbles_many_reads_may_stop_a_repair_and_costs_no_file() {
+    for (seed, flip_rate) in (0..40).zip([0.2, 0.3, 0.5, 0.9].into_iter().cycle()) {
+        Specimen::with(Image::unmounted(), seed, async |specimen| {
+            let disk = specimen.disk.clone();
+            let flip = move |_| disk.set_faults(Faults { flip_rate, ..Faults::default() });
+            let options = Options { repair: true, progress: Some(Rc::new(flip)), ..Options::default() };
+            _ = allmend_fsck::check(&specimen.connect().await, options).await;
+            specimen.disk.set_faults(Faults::default());
+            assert_unchanged(&contents(specimen).await);
+        });
+    }
+}
+
+#[test]
 fn a_mounted_volume_is_refused_and_its_node_left_alone() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         let fs = specimen.mount().await.unwrap();

@@ -73,6 +73,23 @@ fn two_files_that_share_blocks_each_get_their_own() {
 }
 
 #[test]
+fn an_unreadable_block_among_shared_ones_costs_the_copy_that_block_alone() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let shared = data_of(specimen, "/frames/second") + 1;
+        remap(specimen, "/frames/first", shared);
+        specimen.fail_sector((shared + 1).offset(), Failing::Reads);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        specimen.disk.set_faults(Faults::default());
+        let (tree, second) = (contents(specimen).await, &original()["/frames/second"].bytes);
+        for block in [0, 2] {
+            let expected = &second[(block + 1) * 4096..][..100];
+            assert_eq!(&tree["/frames/first"].bytes[block * 4096..][..100], expected);
+            assert_eq!(&tree["/frames/second"].bytes[(block + 1) * 4096..][..100], expected);
+        }
+    });
+}
+
+#[test]
 fn a_file_that_maps_an_inode_gets_a_hole_there() {
     let tree = mended(&[OwnedTwice, Leaked], |s| {
         let (inode, extent) = (s.inode("/docs").into(), first_mapping(s, "/frames/second").extent);
