@@ -123,3 +123,9 @@ What it was, what found it, and why earlier tests had not.
 - **Data: an `fsync` succeeded though another node had just lost its writes to a bad sector** ([lost-writes](lost-writes.md)). Found by a review; the simulation's disk errors pass when they are retried. Test: `an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector`.
 - **Names: a file with buffered writes kept its old `ctime` when it lost one of several names.** Found by a review; the tests of times closed the file first. Test: `a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names`.
 - **Space: on a full volume, a write into space that `fallocate` had set aside got `ENOSPC`.** It reserved for the worst that cutting the mapping could do to the tree ([full-preallocation](full-preallocation.md)). Found by `allmend torture --faults brim`; earlier tests filled the volume only by writing. Test: `what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full`.
+- **`fsck --repair` threw away a sound journal if one of its homes could not be written,** taking every I/O error of a replay for an unreadable journal. Found by reading; no test had a sector that refuses writes. Test: `a_journal_is_kept_until_the_disk_takes_all_its_blocks`.
+- **Journal: an unreadable sector up to a megabyte past the end stopped the replay for good, and a repair then threw away every commit.** Found by reading; the tests spoilt a ring's bytes and never made it unreadable. Tests: `an_unreadable_sector_beyond_the_end_does_not_hinder_a_replay`, `the_commits_before_an_unreadable_end_are_kept`.
+- **Journal: a replay never ended if the connection to the disk broke during every pass** ([redo-journal](redo-journal.md)). Found by reading; the tests broke it once. Test: `a_replay_ends_although_no_connection_lasts_as_long_as_reading_or_writing_takes`.
+- **A damaged superblock stopped every recovery among mounted nodes,** since each replay read it anew. A member now falls back on the one that it knows, which unlike the copy needs no search on a disk that was enlarged. Found by reading; only `fsck`'s tests damaged it. Test: `a_node_in_a_new_slot_is_recovered_although_the_superblock_is_damaged`.
+- **`fsck --repair` took reads that were garbled on their way for damage:** three in a row cost a file, and sixteen a journal. Found by reading; the test garbled 3% of reads. Tests: `a_path_that_garbles_many_reads_may_stop_a_repair_and_costs_no_file`, `a_journal_that_reads_differently_every_time_is_not_called_damaged`.
+- **`fsck --repair` left a hole of up to 64 blocks for one unreadable sector,** when it copied blocks that two files shared. Found by reading; no test had both kinds of damage. Test: `an_unreadable_block_among_shared_ones_costs_the_copy_that_block_alone`.

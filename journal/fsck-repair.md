@@ -21,5 +21,13 @@ restarted. `fsck` now flushes once it has fenced everyone, before it reads.
 **A damaged journal** is thrown away whole. Replaying its sound part looks kinder, but the lost part may hold the records
 that gave those blocks to other nodes, whose later changes would then be undone.
 
+**A journal with an unreadable end** is the exception. A commit that meets a bad sector stops its node, so the likeliest
+thing to lie there is a commit that nobody was promised, and to throw away the rest would lose much for nothing. The danger above
+remains, for one commit's releases, so the salvage compares versions with the homes. A replay cannot do that, since a live node may
+be writing the home; under `fsck` nobody is.
+
+**A home that cannot be written** leaves the journal open and ends the repair. Closing it would lose the only good copy of that
+block, and the repair would next have to write the same block itself.
+
 **Not done.** The leaves under a bad inode or branch are not searched for, since a freed tree node is not overwritten and
 an old one cannot be told from a live one. The files of such a directory go to `lost+found` without their names.

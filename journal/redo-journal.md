@@ -48,6 +48,15 @@ What bounds a replay is the number of different blocks, not the ring: 256 MiB co
 A failed checksum is read again before it is believed. Otherwise one bit flipped on the wire, in the last commit, would
 pass for the end of the journal and silently lose confirmed work.
 
+At first a replay read the ring, flushed, and began again if its session had changed meanwhile, since the disk might have
+restarted and lost a commit that had been read. That is the rule for anything that others may still write, and with it a
+replay never ended if no connection lasted for a whole pass. But a journal's writers are all fenced before its replay begins. So
+one flush *before* reading settles what it holds, and a restart can take nothing away. Writing the homes never had the
+flaw: each write is retried by itself.
+
+A sector that the disk cannot read is no end of the journal. The last commit has no later one to vouch for it, so taking the
+sector for the end could lose confirmed work in silence. Only where a readable sector shows the end are those beyond it ignored.
+
 ## Do the tests bite?
 
 `tests/journal/faults.rs` passed 30,000 seeds of six faults each (27 ms of CPU a seed). We also checked it by breaking one
@@ -60,7 +69,7 @@ rule at a time and running its 1,600 default seeds.
 | a change of owner logs a new image | 13 |
 | release voids only what came before it | 27 |
 | replay flushes before it acts | 153 |
-| replay starts again if its session broke | 244 |
+| replay starts again if its session broke (when it still flushed after reading) | 244 |
 | a checkpoint commits again before it moves the tail | 1,275 |
 | an image waits for its commit before going home | none |
 | freed blocks wait for writes in flight | none |
