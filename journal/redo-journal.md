@@ -68,7 +68,7 @@ rule at a time and running its 1,600 default seeds.
 | release waits for its record | 5 |
 | a change of owner logs a new image | 13 |
 | release voids only what came before it | 27 |
-| replay flushes before it acts | 153 |
+| replay flushes before it acts | 153; with the flush before the read, 962 |
 | replay starts again if its session broke (when it still flushed after reading) | 244 |
 | a checkpoint commits again before it moves the tail | 1,275 |
 | an image waits for its commit before going home | none |
