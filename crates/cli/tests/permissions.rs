@@ -207,3 +207,18 @@ fn a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_look
         farm.finish();
     }
 }
+
+#[test]
+fn an_owner_is_judged_by_the_group_that_his_file_has_now() {
+    let farm = Farm::new(2);
+    let seen = farm.shell(
+        "owner() { setpriv --reuid 7000 --regid 7000 --groups 7100 perl -e \"$1 or print 'refused '\" <&3; }
+         give() { touch 0/$1; chown 7000:$2 0/$1; exec 3< 1/$1; chgrp $3 0/$1; }
+         give left 7000 7200; owner 'chmod 02755, *STDIN'
+         give joined 7000 7100; owner 'chmod 02755, *STDIN'
+         give taken 7300 7200; owner 'chown -1, 7300, *STDIN'
+         stat --printf '%a:%g ' 0/left 0/joined 0/taken",
+    );
+    assert_eq!(seen.trim(), "refused 755:7200 2755:7100 644:7200");
+    farm.finish();
+}

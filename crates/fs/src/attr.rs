@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::inode::{Shared, fleeting_attr, now};
 use crate::names::{Consulted, Question};
 use crate::txn::Edit;
-use crate::{Attr, Fs, Result, SetAttr, peers};
+use crate::{AllRights, Attr, Error, Fs, Result, Rights, SetAttr, peers};
 
 /// Asks a directory's holder for the directory's attributes.
 #[derive(Serialize, Deserialize)]
@@ -63,6 +63,11 @@ impl Fs {
 
     /// Changes the attributes of `file`, and returns them.
     pub async fn setattr(&self, file: FileId, change: SetAttr) -> Result<Attr> {
+        self.setattr_for(file, change, &AllRights).await
+    }
+
+    /// [`Fs::setattr`], for a caller with limited `rights`.
+    pub async fn setattr_for(&self, file: FileId, change: SetAttr, rights: &dyn Rights) -> Result<Attr> {
         self.with_space(async |space| {
             let (locked, _access) = match change {
                 SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
@@ -71,6 +76,7 @@ impl Fs {
                 }
                 _ => self.exclusive_access(file).await?,
             };
+            let change = change.as_allowed(&locked, rights)?;
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
             if let Some(size) = change.size {
@@ -85,6 +91,23 @@ impl Fs {
             Ok(self.attr(&locked))
         })
         .await
+    }
+}
+
+impl SetAttr {
+    /// What of it a caller with `rights` may do to `file`.
+    fn as_allowed(mut self, file: &Shared, rights: &dyn Rights) -> Result<Self> {
+        file.expect_rights(rights)?;
+        let old_group = file.fields().gid.get();
+        let group = self.gid.unwrap_or(old_group);
+        let sets_group_id = self.permissions.is_some_and(|bits| bits & libc::S_ISGID != 0);
+        if (group != old_group || sets_group_id) && !rights.in_group(group) {
+            if group != old_group {
+                return Err(Error::NotPermitted);
+            }
+            self.permissions = self.permissions.map(|bits| bits & !libc::S_ISGID);
+        }
+        Ok(self)
     }
 }
 

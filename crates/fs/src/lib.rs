@@ -23,6 +23,7 @@ mod mount;
 mod names;
 mod occupant;
 mod peers;
+mod rights;
 mod space;
 mod stats;
 mod store;
@@ -52,7 +53,7 @@ pub use grow::order_growth;
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
-pub use names::Rights;
+pub use rights::{AllRights, Rights};
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

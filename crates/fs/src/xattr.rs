@@ -14,7 +14,7 @@ use crate::names::Question;
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Error, Fs, Result, SetXattr, acl, peers};
+use crate::{AllRights, Error, Fs, Result, Rights, SetXattr, acl, peers};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
@@ -53,17 +53,35 @@ impl Fs {
 
     /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.
     pub async fn setxattr(&self, file: FileId, name: &[u8], value: &[u8], rule: SetXattr) -> Result<()> {
+        self.setxattr_for(file, name, value, rule, &AllRights).await
+    }
+
+    /// [`Fs::setxattr`], for a caller with limited `rights`.
+    pub async fn setxattr_for(
+        &self,
+        file: FileId,
+        name: &[u8],
+        value: &[u8],
+        rule: SetXattr,
+        rights: &dyn Rights,
+    ) -> Result<()> {
         if name.is_empty() || name.len() > NAME_BYTES_MAX || value.len() > XATTR_BYTES_MAX {
             return Err(Error::Invalid);
         }
-        self.change_xattr(file, async |edit| {
+        self.change_xattr(file, rights, async |edit| {
             match (edit.remove_xattr(name).await?, rule) {
                 (true, SetXattr::Create) => return Err(Error::Exists),
                 (false, SetXattr::Replace) => return Err(Error::NoAttribute),
                 _ => {}
             }
             match name {
-                acl::ACCESS => edit.set_access_acl(value).await,
+                acl::ACCESS => {
+                    let fields = edit.fields();
+                    if fields.mode.get() & libc::S_ISGID != 0 && !rights.in_group(fields.gid.get()) {
+                        fields.mode = (fields.mode.get() & !libc::S_ISGID).into();
+                    }
+                    edit.set_access_acl(value).await
+                }
                 acl::DEFAULT => edit.set_default_acl(value).await,
                 _ => edit.insert_xattr(name, value).await,
             }
@@ -73,8 +91,13 @@ impl Fs {
 
     /// Removes the attribute `name` of `file`.
     pub async fn removexattr(&self, file: FileId, name: &[u8]) -> Result<()> {
+        self.removexattr_for(file, name, &AllRights).await
+    }
+
+    /// [`Fs::removexattr`], for a caller with limited `rights`.
+    pub async fn removexattr_for(&self, file: FileId, name: &[u8], rights: &dyn Rights) -> Result<()> {
         let is_acl = matches!(name, acl::ACCESS | acl::DEFAULT);
-        self.change_xattr(file, async |edit| {
+        self.change_xattr(file, rights, async |edit| {
             if edit.remove_xattr(name).await? || is_acl { Ok(()) } else { Err(Error::NoAttribute) }
         })
         .await
@@ -95,10 +118,12 @@ impl Fs {
     async fn change_xattr(
         &self,
         file: FileId,
+        rights: &dyn Rights,
         change: impl AsyncFn(&mut Edit<'_>) -> Result<()>,
     ) -> Result<()> {
         self.with_space(async |space| {
             let (locked, _access) = self.exclusive_access(file).await?;
+            locked.expect_rights(rights)?;
             // A buffer's reservation is made for the tree as it was.
             self.write_back(&locked).await?;
             let mut edit = Edit::new(self, &locked, space);

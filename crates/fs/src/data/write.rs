@@ -63,7 +63,7 @@ impl Fs {
             Ok(offset)
         };
         match self.with_space(async |space| attempt(space, false).await).await {
-            Err(Error::NoSpace) => Box::pin(attempt(&Reservation::empty(&self.pool), true)).await,
+            Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
             written => written,
         }
     }

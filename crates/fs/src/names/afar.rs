@@ -16,12 +16,12 @@ use super::entries::{Target, check_name};
 use super::holder::Reach;
 use super::lookup::Find;
 use super::make::{Heritage, Inherit};
-use super::remove::{Rights, expect_removable};
+use super::remove::expect_removable;
 use super::swap::{Step, Swap};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
+use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Rights};
 
 /// After losing this many races, a call takes the directory's lock, under which it cannot lose.
 pub const RACES_MAX: u32 = 3;
@@ -92,13 +92,13 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: Rights<'_>,
+        rights: &dyn Rights,
         space: &Reservation,
     ) -> Result<Option<FileId>> {
         let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name], is_directory).await? else {
             return Ok(None);
         };
-        rights.expect_over(dir, &files[0])?;
+        files[0].expect_rights(rights)?;
         if is_directory {
             self.await_swaps(&files[0]).await?;
             expect_removable(&files[0], true)?;
@@ -124,7 +124,7 @@ impl Fs {
         dir: FileId,
         [from, to]: [&[u8]; 2],
         rule: Rename,
-        rights: Rights<'_>,
+        rights: &dyn Rights,
         space: &Reservation,
     ) -> Result<Option<Renamed>> {
         let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to], false).await?
@@ -138,7 +138,7 @@ impl Fs {
         if replaced == Some(moved) {
             return Ok(Some(renamed));
         }
-        files.iter().try_for_each(|file| rights.expect_over(dir, file))?;
+        files.iter().try_for_each(|file| file.expect_rights(rights))?;
         let locked =
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
 

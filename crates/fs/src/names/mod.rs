@@ -24,7 +24,6 @@ pub(crate) use access::Accesses;
 pub(crate) use ahead::Walks;
 pub(crate) use hints::Hints;
 pub(crate) use holder::{Consulted, Holders, Question, Tenure};
-pub use remove::Rights;
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one holds.

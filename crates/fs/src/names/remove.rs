@@ -7,41 +7,26 @@ use allmend_format::inode::{FileKind, Time};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Error, Fs, Result};
-
-/// Whether a caller may take a name in this directory from a file of this owner.
-///
-/// It is asked with the file locked. The kernel's own check of a sticky directory is not enough, since
-/// another node may give the name to somebody else's file after that.
-#[derive(Clone, Copy)]
-pub struct Rights<'a>(pub &'a dyn Fn(FileId, u32) -> bool);
-
-impl Rights<'_> {
-    pub(super) const ALL: Self = Self(&|_, _| true);
-
-    pub(super) fn expect_over(self, dir: FileId, file: &Shared) -> Result<()> {
-        if self.0(dir, file.fields().uid.get()) { Ok(()) } else { Err(Error::NotPermitted) }
-    }
-}
+use crate::{AllRights, Error, Fs, Result, Rights};
 
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
     pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.remove_for(dir, name, false, Rights::ALL).await
+        self.remove_for(dir, name, false, &AllRights).await
     }
 
     /// Removes the empty directory `name` from `dir`, and returns it.
     pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.remove_for(dir, name, true, Rights::ALL).await
+        self.remove_for(dir, name, true, &AllRights).await
     }
 
-    /// [`Fs::rmdir`] or [`Fs::unlink`], for a caller with limited `rights`.
+    /// [`Fs::rmdir`] or [`Fs::unlink`], for a caller whose `rights` a sticky bit limits.
     pub async fn remove_for(
         &self,
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: Rights<'_>,
+        rights: &dyn Rights,
     ) -> Result<FileId> {
         self.walks.removed_from(dir);
         let remove = self.with_space(async |space| self.remove(dir, name, is_directory, rights, space).await);
@@ -53,7 +38,7 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: Rights<'_>,
+        rights: &dyn Rights,
         space: &Reservation,
     ) -> Result<FileId> {
         let afar = async || self.unlink_afar(dir, name, is_directory, rights, space).await;
@@ -62,7 +47,7 @@ impl Fs {
         }
         let scope = self.lock_names([(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
-        rights.expect_over(dir, child)?;
+        child.expect_rights(rights)?;
         expect_removable(child, is_directory)?;
         self.before_losing_name(child).await?;
         let time = now();

@@ -6,12 +6,12 @@
 use allmend_env::failpoint;
 use allmend_format::FileId;
 
-use super::remove::{Rights, expect_removable};
+use super::remove::expect_removable;
 use super::scope::Scope;
 use crate::inode::now;
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Error, Fs, Rename, Renamed, Result};
+use crate::{AllRights, Error, Fs, Rename, Renamed, Result, Rights};
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
@@ -26,14 +26,19 @@ impl Fs {
         to: &[u8],
         rule: Rename,
     ) -> Result<Renamed> {
-        self.rename_for([(from_dir, from), (to_dir, to)], rule, Rights::ALL).await
+        self.rename_for([(from_dir, from), (to_dir, to)], rule, [&AllRights; 2]).await
     }
 
-    /// [`Fs::rename`], for a caller with limited `rights`.
-    pub async fn rename_for(&self, names: Names<'_>, rule: Rename, rights: Rights<'_>) -> Result<Renamed> {
+    /// [`Fs::rename`], for a caller with these `rights` in the two directories.
+    pub async fn rename_for(
+        &self,
+        names: Names<'_>,
+        rule: Rename,
+        rights: [&dyn Rights; 2],
+    ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
         let rename = self.with_space(async |space| {
-            let afar = async || self.rename_afar(from_dir, [from, to], rule, rights, space).await;
+            let afar = async || self.rename_afar(from_dir, [from, to], rule, rights[0], space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
                 && let Some(renamed) = self.try_afar(from_dir, &[from, to], false, afar).await?
@@ -50,7 +55,7 @@ impl Fs {
         scope: &Scope<2>,
         names: Names<'_>,
         rule: Rename,
-        rights: Rights<'_>,
+        rights: [&dyn Rights; 2],
         space: &Reservation,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
@@ -69,8 +74,8 @@ impl Fs {
             }
             _ => {}
         }
-        rights.expect_over(from_dir, scope.inode(moved.file))?;
-        other.iter().try_for_each(|other| rights.expect_over(to_dir, scope.inode(other.file)))?;
+        scope.inode(moved.file).expect_rights(rights[0])?;
+        other.iter().try_for_each(|other| scope.inode(other.file).expect_rights(rights[1]))?;
         // The name may be vacant by another node's doing, and the move will show in places that know nothing of that.
         self.await_swaps(scope.inode(to_dir)).await?;
         let swapped = other.filter(|_| rule == Rename::Exchange);

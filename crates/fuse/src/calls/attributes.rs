@@ -13,7 +13,7 @@ use super::retries::START_AGAIN;
 use super::{Answer, Calls, errno};
 use crate::cache::count;
 use crate::cache::nodes::Node;
-use crate::kernel::abi::{self, GETATTR_HANDLE, GetattrIn, InHeader, SetattrIn, StatfsOut, set};
+use crate::kernel::abi::{self, GETATTR_HANDLE, GetattrIn, SetattrIn, StatfsOut, set};
 use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -124,16 +124,6 @@ impl Calls {
         Err(START_AGAIN)
     }
 
-    /// The kernel has let the caller do what only an owner may, but by the owner that it last heard of.
-    pub(super) async fn require_owners_rights(&self, node: &Node, request: &Request) -> Result<(), Errno> {
-        let InHeader { uid, thread, .. } = request.header;
-        if uid == 0 {
-            return Ok(());
-        }
-        let owner = self.fs.getattr(node.file).await.map_err(errno)?.uid;
-        if owner == uid || self.callers.may_act_for(thread, owner) { Ok(()) } else { Err(Errno::PERM) }
-    }
-
     pub(super) async fn setattr(&self, node: &Node, request: &mut Request) -> Answer {
         let asked: SetattrIn = request.take()?;
         let _resizing = (asked.valid & set::SIZE != 0).then(|| node.size.resizing());
@@ -141,12 +131,9 @@ impl Calls {
         self.refuse_guessed_owner(node).await?;
         let has = |field| asked.valid & field != 0;
         let is_chosen = |time, to_now| has(time) && !has(to_now);
-        if has(set::MODE | set::UID | set::GID)
+        let must_own = has(set::MODE | set::UID | set::GID)
             || is_chosen(set::ATIME, set::ATIME_NOW)
-            || is_chosen(set::MTIME, set::MTIME_NOW)
-        {
-            self.require_owners_rights(node, request).await?;
-        }
+            || is_chosen(set::MTIME, set::MTIME_NOW);
         let time = |field, to_now, seconds, nanos| {
             has(field).then(|| if has(to_now) { wall_clock().into() } else { Time::new(seconds, nanos) })
         };
@@ -160,7 +147,8 @@ impl Calls {
             drop_privileges: has(set::KILL_SUIDGID),
         };
         self.settle(node).await;
-        let attr = self.fs.setattr(node.file, change).await.map_err(errno)?;
+        let attr =
+            self.fs.setattr_for(node.file, change, &self.sender(request, must_own)).await.map_err(errno)?;
         self.cache.try_expire_attributes(node);
         if has(set::SIZE) {
             node.size.truncated_to(attr.size, request.header.thread);

@@ -11,6 +11,7 @@ mod listings;
 mod moved;
 mod names;
 mod retries;
+mod rights;
 mod xattrs;
 
 use std::cell::{Cell, RefCell};

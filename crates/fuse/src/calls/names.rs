@@ -4,14 +4,14 @@ use std::rc::Rc;
 
 use allmend_env::{Instant, failpoint};
 use allmend_format::inode::{FileKind, PERMISSION_BITS};
-use allmend_fs::{Error, Lookup, NewFile, Rename, Rights};
+use allmend_fs::{Error, Lookup, NewFile, Rename};
 
 use rustix::io::Errno;
 
 use super::moved::{Finding, Tell};
 use super::{Answer, Calls, errno};
 use crate::cache::nodes::Node;
-use crate::kernel::abi::{InHeader, Inode, MkdirIn, MknodIn, Opcode, Rename2In};
+use crate::kernel::abi::{Inode, MkdirIn, MknodIn, Opcode, Rename2In};
 use crate::kernel::caller::Call;
 use crate::kernel::device::Reply;
 use crate::kernel::request::Request;
@@ -144,9 +144,8 @@ impl Calls {
     pub(super) async fn remove(&self, opcode: Opcode, parent: &Node, request: &mut Request) -> Answer {
         let name = request.take_name()?;
         failpoint("fuse.remove.begin").await;
-        let may_take = |_, owner| self.may_take_name(parent, owner, request);
-        let removed =
-            self.fs.remove_for(parent.file, &name, opcode == Opcode::Rmdir, Rights(&may_take)).await;
+        let taker = self.taker_in(parent, request);
+        let removed = self.fs.remove_for(parent.file, &name, opcode == Opcode::Rmdir, &taker).await;
         self.cache.removed(parent, name, removed.map_err(errno)?).await;
         Ok(Reply::Empty)
     }
@@ -166,22 +165,13 @@ impl Calls {
         failpoint("fuse.rename.begin").await;
         let new_parent = self.node(Inode(new_directory))?;
         let (name, new_name) = (request.take_name()?, request.take_name()?);
-        let may_take = |dir, owner| {
-            self.may_take_name(if dir == parent.file { parent } else { &new_parent }, owner, request)
-        };
+        let [here, there] = [parent, &new_parent].map(|dir| self.taker_in(dir, request));
         let names = [(parent.file, &*name), (new_parent.file, &*new_name)];
-        let files = self.fs.rename_for(names, how, Rights(&may_take)).await.map_err(errno)?;
+        let files = self.fs.rename_for(names, how, [&here, &there]).await.map_err(errno)?;
         self.cache
             .renamed((parent, name), (&new_parent, new_name), files, how == Rename::Exchange, request.arrived)
             .await;
         Ok(Reply::Empty)
-    }
-
-    /// Whether the sticky bit of `parent` lets the caller take a name in it from a file of `owner`.
-    fn may_take_name(&self, parent: &Node, owner: u32, request: &Request) -> bool {
-        let InHeader { uid, thread, .. } = request.header;
-        let sticky = parent.access.get().filter(|access| access.permissions & libc::S_ISVTX != 0);
-        sticky.is_none_or(|dir| [0, owner, dir.uid].contains(&uid) || self.callers.may_act_for(thread, owner))
     }
 
     /// Whether the kernel will ask again before it relies on a file's attributes. It does not for a

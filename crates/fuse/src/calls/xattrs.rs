@@ -1,6 +1,6 @@
 //! Extended attributes, among them ACLs and the node's counters.
 
-use allmend_fs::{SetAttr, SetXattr};
+use allmend_fs::SetXattr;
 use rustix::io::Errno;
 use serde_json::{Map, Value, json};
 
@@ -59,33 +59,18 @@ impl Calls {
             return Err(Errno::OPNOTSUPP);
         }
         self.refuse_guessed_owner(node).await?;
-        if name.starts_with(ACL_PREFIX) {
-            self.require_owners_rights(node, request).await?;
-        }
-        if more_flags & SETXATTR_KILL_SGID != 0 {
-            // First, so that no crash leaves the new ACL together with the bit.
-            self.clear_set_group_id(node).await.map_err(errno)?;
-        }
-        self.fs.setxattr(node.file, &name, &value, how).await.map_err(errno)?;
+        let sender = self
+            .sender(request, name.starts_with(ACL_PREFIX))
+            .outsider_if(more_flags & SETXATTR_KILL_SGID != 0);
+        self.fs.setxattr_for(node.file, &name, &value, how, &sender).await.map_err(errno)?;
         Ok(Reply::Empty)
-    }
-
-    async fn clear_set_group_id(&self, node: &Node) -> allmend_fs::Result<()> {
-        let permissions = self.fs.getattr(node.file).await?.permissions;
-        if permissions & libc::S_ISGID != 0 {
-            let change = SetAttr { permissions: Some(permissions & !libc::S_ISGID), ..Default::default() };
-            self.fs.setattr(node.file, change).await?;
-        }
-        Ok(())
     }
 
     pub(super) async fn removexattr(&self, node: &Node, request: &mut Request) -> Answer {
         let name = request.take_name()?;
         self.refuse_guessed_owner(node).await?;
-        if name.starts_with(ACL_PREFIX) {
-            self.require_owners_rights(node, request).await?;
-        }
-        self.fs.removexattr(node.file, &name).await.map_err(errno)?;
+        let sender = self.sender(request, name.starts_with(ACL_PREFIX));
+        self.fs.removexattr_for(node.file, &name, &sender).await.map_err(errno)?;
         Ok(Reply::Empty)
     }
 

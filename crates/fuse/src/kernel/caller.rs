@@ -228,15 +228,30 @@ impl Callers {
 
     /// Whether `thread` has a capability that overrides `owner`. If that cannot be told, it may have.
     pub fn may_act_for(&self, thread: u32, owner: u32) -> bool {
-        let read = || {
-            let status = std::fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
-            let bits = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
-            let effective = CapabilitySet::from_bits_retain(u64::from_str_radix(bits.trim(), 16).ok()?);
-            Some(
-                effective.intersects(CapabilitySet::FOWNER | CapabilitySet::CHOWN) && has_user(thread, owner),
-            )
-        };
-        self.are_visible.then(read).flatten().unwrap_or(true)
+        self.credentials(thread).is_none_or(|it| {
+            it.capabilities.intersects(CapabilitySet::FOWNER | CapabilitySet::CHOWN)
+                && has_id(thread, "uid_map", owner)
+        })
+    }
+
+    /// Whether `thread` is in `group`, or has a capability that is as good. If that cannot be told, it may be.
+    pub fn counts_in_group(&self, thread: u32, group: u32) -> bool {
+        self.credentials(thread).is_none_or(|it| {
+            let is_capable = it.capabilities.intersects(CapabilitySet::FSETID | CapabilitySet::CHOWN);
+            it.groups.contains(&group) || is_capable && has_id(thread, "gid_map", group)
+        })
+    }
+
+    fn credentials(&self, thread: u32) -> Option<Credentials> {
+        let read = || std::fs::read_to_string(format!("/proc/{thread}/status")).ok();
+        let status = self.are_visible.then(read).flatten()?;
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+        Some(Credentials {
+            capabilities: CapabilitySet::from_bits_retain(
+                u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?,
+            ),
+            groups: field("Groups:")?.split_ascii_whitespace().filter_map(|id| id.parse().ok()).collect(),
+        })
     }
 
     fn look(&self, thread: u32) -> Sight {
@@ -249,12 +264,17 @@ impl Callers {
     }
 }
 
-/// Whether `uid` is in the user namespace of `thread`. Anybody can make one, and have every capability within it.
-fn has_user(thread: u32, uid: u32) -> bool {
-    let read = |whose: &str| std::fs::read_to_string(format!("/proc/{whose}/uid_map")).unwrap_or_default();
+struct Credentials {
+    capabilities: CapabilitySet,
+    groups: Vec<u32>,
+}
+
+/// Whether `id` is in the user namespace of `thread`. Anybody can make one, and have every capability within it.
+fn has_id(thread: u32, map_file: &str, id: u32) -> bool {
+    let read = |whose: &str| std::fs::read_to_string(format!("/proc/{whose}/{map_file}")).unwrap_or_default();
     let covers = |line: &str| {
         let numbers: Vec<u64> = line.split_ascii_whitespace().filter_map(|word| word.parse().ok()).collect();
-        matches!(numbers[..], [_, first, count] if (first..first + count).contains(&uid.into()))
+        matches!(numbers[..], [_, first, count] if (first..first + count).contains(&id.into()))
     };
     // The map of our own namespace leads to its parent's ids, and any other to ours.
     let map = read(&thread.to_string());

@@ -13,9 +13,9 @@ fn a_caller_without_the_right_takes_no_name_through_a_holder() {
     on_volume(256 * MIB, async |rig| {
         let (holder, asker, dir) = held_directory(rig).await;
         let attempts = asker.run(async move |fs| {
-            let none = allmend_fs::Rights(&|_, _| false);
+            let none = &|_| false;
             assert!(matches!(fs.remove_for(dir, b"a", false, none).await, Err(Error::NotPermitted)));
-            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, none).await;
+            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, [none; 2]).await;
             assert!(matches!(renamed, Err(Error::NotPermitted)));
             assert!(!fs.take_busy_holders().is_empty());
         });
