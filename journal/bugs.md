@@ -130,3 +130,4 @@ What it was, what found it, and why earlier tests had not.
 - **`fsck --repair` took reads that were garbled on their way for damage:** three in a row cost a file, and sixteen a journal. Found by reading; the test garbled 3% of reads. Tests: `a_path_that_garbles_many_reads_may_stop_a_repair_and_costs_no_file`, `a_journal_that_reads_differently_every_time_is_not_called_damaged`.
 - **`fsck --repair` left a hole of up to 64 blocks for one unreadable sector,** when it copied blocks that two files shared. Found by reading; no test had both kinds of damage. Test: `an_unreadable_block_among_shared_ones_costs_the_copy_that_block_alone`.
 - **FUSE: an owner's rights were checked before the lock was taken, and his groups only by the kernel.** A `chmod` could land just after another node's `chown`, and one through an open descriptor could set the group id of a group that he is not in. Both are now judged with the file locked (`fs/src/rights.rs`). Found by looking for the sticky bit's siblings. Test, of the groups: `an_owner_is_judged_by_the_group_that_his_file_has_now`.
+- **Files: any close used up a write-back's error,** even a child's of an inherited descriptor, so the writer's own `fsync` and `close` succeeded. Now only a sync does. Found by reading; no test had closed a descriptor twice. Test: `every_close_reports_a_lost_write_until_a_sync_has`.

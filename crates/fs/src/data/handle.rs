@@ -36,7 +36,7 @@ pub struct Handle {
     file: FileId,
     /// `None` for a directory that another node holds. It has no contents to keep alive.
     open: Option<Rc<OpenFile>>,
-    /// The failures that this handle has reported, or that came before it.
+    /// The failures that a sync through this handle has reported, or that came before it.
     failures_seen: Cell<u32>,
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
@@ -66,7 +66,8 @@ impl Fs {
     }
 
     /// What `close` does: returns once all that this node has written to the file or seen of it, and
-    /// the names that lead to it, are durable. Fails if a write since the last call was lost.
+    /// the names that lead to it, are durable. Fails if a write was lost since the last sync, however
+    /// often it has said so: any close may be that of a copy of the descriptor, whose outcome nobody looks at.
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
@@ -78,15 +79,24 @@ impl Fs {
         let Some(open) = &handle.open else { return Ok(()) };
         let (count, reason) = &*open.failures.borrow();
         match reason {
-            Some(reason) if handle.failures_seen.replace(*count) != *count => Err(reason.clone()),
+            Some(reason) if handle.failures_seen.get() != *count => Err(reason.clone()),
             _ => written,
         }
     }
 
-    /// What `fsync` does: a [`Fs::flush`] that also covers what other nodes have written to the file.
+    /// What `O_SYNC` does after a write: a [`Fs::flush`] that reports each loss only once.
+    pub async fn sync_own(&self, handle: &Handle) -> Result<()> {
+        let flushed = self.flush(handle).await;
+        if let Some(open) = &handle.open {
+            handle.failures_seen.set(open.failures.borrow().0);
+        }
+        flushed
+    }
+
+    /// What `fsync` does: a [`Fs::sync_own`] that also covers what other nodes have written to the file.
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
         let losses = self.call_for_changes(handle.file()).await?;
-        let flushed = self.flush(handle).await;
+        let flushed = self.sync_own(handle).await;
         if flushed.is_ok() && losses.is_none_or(|losses| losses == handle.losses_seen.get()) {
             return Ok(());
         }

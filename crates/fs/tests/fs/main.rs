@@ -9,6 +9,7 @@ mod growth;
 mod hindsight;
 mod holders;
 mod ledger;
+mod losses;
 mod names;
 mod rig;
 mod seams;

@@ -165,7 +165,7 @@ impl Calls {
             self.cache.notifier.drop_pages(node.inode, start..start + u64::from(size)).await;
         }
         if has(file_flags, libc::O_DSYNC) {
-            self.fs.flush(&open.handle).await.map_err(errno)?;
+            self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         self.cache.news.let_write_end(node, request.header.thread).await;
         node.size.written_up_to(end, request.header.thread);
