@@ -33,8 +33,12 @@ impl Mapping {
     }
 
     pub fn sync(&self) {
+        self.try_sync().unwrap();
+    }
+
+    pub fn try_sync(&self) -> rustix::io::Result<()> {
         // SAFETY: exactly the mapping.
-        unsafe { msync(self.start.cast(), self.len, MsyncFlags::SYNC) }.unwrap();
+        unsafe { msync(self.start.cast(), self.len, MsyncFlags::SYNC) }
     }
 }
 

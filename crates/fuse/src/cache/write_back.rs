@@ -3,7 +3,10 @@
 //! Dropping such a page makes the kernel write it and wait for the answer, just when the file's
 //! lock is on its way out and no write can be served. So during a recall these writes are
 //! acknowledged at once, and carried out, in order, when the lock is back. Until then every other
-//! transfer on the file waits, and an error is kept for the next `msync`, `fsync` or `close`.
+//! transfer on the file waits, and an error is kept for `msync`, `fsync` and `close`.
+//!
+//! The kernel does not say whose store a page holds. So every writable descriptor hears of an error,
+//! unless it was opened after another had heard.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -16,7 +19,10 @@ pub struct WriteBack {
     turn: Mutex<()>,
     recalling: Cell<bool>,
     recall_began: Notify,
-    error: Cell<Option<Errno>>,
+    /// How many writes have failed, and the last one's reason.
+    failures: Cell<(u64, Option<Errno>)>,
+    /// How many of those some descriptor has heard of.
+    reported: Cell<u64>,
 }
 
 impl WriteBack {
@@ -28,7 +34,7 @@ impl WriteBack {
     ) {
         let mut write = pin!(async {
             let _turn = self.turn.lock().await;
-            write.await.inspect_err(|&errno| self.error.set(Some(errno)))
+            write.await.inspect_err(|&errno| self.failures.update(|(count, _)| (count + 1, Some(errno))))
         });
         let recall = async {
             if !self.recalling.get() {
@@ -52,8 +58,16 @@ impl WriteBack {
         }
     }
 
-    pub fn take_error(&self) -> Option<Errno> {
-        self.error.take()
+    /// How many failures a descriptor that is opened now need not hear of.
+    pub fn reported(&self) -> u64 {
+        self.reported.get()
+    }
+
+    /// The error for a descriptor that has `seen` so many failures, and how many there are by now.
+    pub fn report(&self, seen: u64) -> Option<(Errno, u64)> {
+        let (count, reason) = self.failures.get();
+        self.reported.set(count);
+        reason.filter(|_| count > seen).map(|errno| (errno, count))
     }
 
     pub async fn during_recall(&self, drop_pages: impl Future<Output = ()>) {

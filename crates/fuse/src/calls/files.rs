@@ -3,6 +3,7 @@
 //! Readers of quiet files use the page cache, which outlives their descriptors. Writers bypass it
 //! wherever the kernel allows, as do readers of files that another node is changing.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use allmend_env::failpoint;
@@ -98,7 +99,9 @@ impl Calls {
         flags |= if changes || self.fs.has_locks(node.file) { 0 } else { opened::NOFLUSH };
         node.writer_count.update(|count| count + u32::from(writable));
         let executed = open_flags & abi::OPEN_FOR_EXEC != 0;
-        self.opened(node, Open::File(Rc::new(OpenFile { handle, flags, writable, changes, executed })))
+        let failures_seen = Cell::new(node.contents_if_used().map_or(0, |used| used.write_back.reported()));
+        let file = OpenFile { handle, flags, writable, changes, executed, failures_seen };
+        self.opened(node, Open::File(Rc::new(file)))
     }
 
     /// Waits for the pages of mappings that the kernel believes it has written.
@@ -193,7 +196,8 @@ impl Calls {
         let FlushIn { handle, lock_owner, .. } = request.take()?;
         let open = self.handle(handle)?;
         let answer = if open.changes {
-            self.confirm(node, &open, self.fs.flush(&open.handle)).await
+            // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
+            self.confirm(node, &open, self.fs.flush(&open.handle), |_| {}).await
         } else {
             Ok(Reply::Empty)
         };
@@ -202,21 +206,25 @@ impl Calls {
     }
 
     pub(super) async fn sync(&self, node: &Node, open: &OpenFile) -> Answer {
-        self.confirm(node, open, self.fs.fsync(&open.handle)).await
+        self.confirm(node, open, self.fs.fsync(&open.handle), |count| open.failures_seen.set(count)).await
     }
 
     /// Runs `commit` once the kernel's pages are written back, and reports what failed of either.
+    /// If that is pages, `reported` gets the count of their failures.
     async fn confirm(
         &self,
         node: &Node,
         open: &OpenFile,
         commit: impl Future<Output = allmend_fs::Result<()>>,
+        reported: impl FnOnce(u64),
     ) -> Answer {
         self.settle(node).await;
         commit.await.map_err(errno)?;
-        let write_back =
-            node.contents_if_used().filter(|_| open.writable).map(|contents| &contents.write_back);
-        write_back.and_then(|write_back| write_back.take_error()).map_or(Ok(Reply::Empty), Err)
+        let contents = node.contents_if_used().filter(|_| open.writable);
+        let failure = contents.and_then(|contents| contents.write_back.report(open.failures_seen.get()));
+        let Some((errno, count)) = failure else { return Ok(Reply::Empty) };
+        reported(count);
+        Err(errno)
     }
 
     pub(super) async fn allocate(&self, node: &Node, request: &mut Request) -> Answer {

@@ -70,6 +70,8 @@ struct OpenFile {
     /// Whether a close has anything to make durable.
     changes: bool,
     executed: bool,
+    /// The failures of mapped pages that a sync through it has reported, or that are not its to report.
+    failures_seen: Cell<u64>,
 }
 
 fn errno(error: allmend_fs::Error) -> Errno {
