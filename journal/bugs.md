@@ -132,3 +132,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: an owner's rights were checked before the lock was taken, and his groups only by the kernel.** A `chmod` could land just after another node's `chown`, and one through an open descriptor could set the group id of a group that he is not in. Both are now judged with the file locked (`fs/src/rights.rs`). Found by looking for the sticky bit's siblings. Test, of the groups: `an_owner_is_judged_by_the_group_that_his_file_has_now`.
 - **Files: any close used up a write-back's error,** even a child's of an inherited descriptor, so the writer's own `fsync` and `close` succeeded. Now only a sync does. Found by reading; no test had closed a descriptor twice. Test: `every_close_reports_a_lost_write_until_a_sync_has`.
 - **FUSE: a mapped page's error went to whichever writer closed first,** and the mapper's `msync` succeeded. It took a page written during a recall, of whose failure the kernel knows nothing. Each descriptor now counts what it has heard. Found by reading; no test had mapped a file on a full volume. Test: `a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_first`.
+- **FUSE: `SIGTERM` lost the dirty pages of mappings, and the node exited with 0.** It refused every request from the signal on. Now it has the kernel drop those pages, and serves only their writes meanwhile; `syncfs` was not used, since it needs a path to the mount and lets pages be dirtied again. Found by reading; the test of leaving used only `write`. Test: `a_node_that_is_told_to_leave_first_writes_back_dirty_pages`.

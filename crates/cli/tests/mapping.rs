@@ -55,3 +55,18 @@ fn a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_fi
     assert_eq!(close(mapper), Ok(()));
     farm.finish();
 }
+
+#[test]
+fn a_node_that_is_told_to_leave_first_writes_back_dirty_pages() {
+    const PAGES: usize = 300;
+    for mount_options in [vec![], vec!["--oldest-kernel"]] {
+        let farm = Farm::with(2, Setup { mount_options, ..Setup::default() });
+        fs::write(farm.path(0, "file"), vec![0; PAGES * PAGE]).unwrap();
+        let mapping = Mapping::new(&read_write(&farm.path(0, "file")), PAGES * PAGE, true);
+        (0..PAGES).for_each(|page| mapping.set(page * PAGE, 7));
+        farm.node(0).leave();
+        let stored = fs::read(farm.path(1, "file")).unwrap();
+        assert_eq!(stored.chunks(PAGE).filter(|page| page[0] == 7).count(), PAGES);
+        farm.finish();
+    }
+}

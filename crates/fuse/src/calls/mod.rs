@@ -7,6 +7,7 @@ mod advisory;
 mod attributes;
 mod files;
 mod gate;
+mod leaving;
 mod listings;
 mod moved;
 mod names;
@@ -23,6 +24,7 @@ use rustix::io::Errno;
 use tokio::sync::Notify;
 
 use self::advisory::LockWaits;
+use self::leaving::Stage;
 use self::moved::Claims;
 use self::retries::{Retries, START_AGAIN};
 use crate::cache::nodes::Node;
@@ -49,7 +51,7 @@ pub struct Calls {
     counts: [Cell<u64>; OPCODES_MAX],
     unanswered: Cell<usize>,
     io_errors: Cell<u64>,
-    closing: Cell<bool>,
+    stage: Cell<Stage>,
     all_answered: Notify,
 }
 
@@ -102,7 +104,7 @@ impl Calls {
             counts: [const { Cell::new(0) }; OPCODES_MAX],
             unanswered: Cell::default(),
             io_errors: Cell::default(),
-            closing: Cell::default(),
+            stage: Cell::new(Stage::Serving),
             all_answered: Notify::new(),
         }
     }
@@ -136,20 +138,9 @@ impl Calls {
         described.inspect(|inode| self.cache.news.carried(*inode, request.header.thread, request.arrived));
         self.cache.device.reply(request.header.unique, answer);
         self.unanswered.update(|count| count - 1);
-        if self.closing.get() && self.unanswered.get() == 0 {
+        if self.stage.get() == Stage::Closed && self.unanswered.get() == 0 {
             self.all_answered.notify_one();
         }
-    }
-
-    /// Refuses new requests, finishes those under way, and closes every file.
-    pub async fn close(&self) {
-        self.closing.set(true);
-        self.lock_waits.end_all();
-        while self.unanswered.get() > 0 {
-            self.all_answered.notified().await;
-        }
-        self.open.take();
-        self.retries.clear();
     }
 
     async fn dispatch(&self, request: &mut Request) -> Answer {
@@ -165,7 +156,7 @@ impl Calls {
                 _ = request.take().map(|unique| self.lock_waits.interrupt(unique));
                 return Ok(Reply::None);
             }
-            _ if self.closing.get() => return Err(Errno::NOTCONN),
+            _ if self.refuses(opcode, request) => return Err(Errno::NOTCONN),
             _ => {}
         }
         let node = &self.node(request.inode())?;

@@ -30,9 +30,14 @@ impl Request {
         Inode(self.header.node)
     }
 
+    /// The next fixed-size argument, which stays to be taken.
+    pub fn peek<T: FromBytes>(&self) -> Result<T, Errno> {
+        T::read_from_prefix(&self.arguments).map(|(value, _)| value).map_err(|_| Errno::INVAL)
+    }
+
     /// Takes the next fixed-size argument.
     pub fn take<T: FromBytes>(&mut self) -> Result<T, Errno> {
-        let (value, _) = T::read_from_prefix(&self.arguments).map_err(|_| Errno::INVAL)?;
+        let value = self.peek()?;
         self.arguments.advance(size_of::<T>());
         Ok(value)
     }
