@@ -70,3 +70,24 @@ fn a_node_that_is_told_to_leave_first_writes_back_dirty_pages() {
         farm.finish();
     }
 }
+
+#[test]
+fn a_page_on_its_way_does_not_undo_another_nodes_truncate() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("file"), [0; 2 * PAGE]).unwrap();
+    let mapping = Mapping::new(&read_write(&node.path("file")), 2 * PAGE, true);
+    mapping.set(0, 7);
+    mapping.set(PAGE, 7);
+    node.set_failpoints("fuse.write_mapped.before_write hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| mapping.sync());
+        node.wait_for_failpoint("fuse.write_mapped.before_write");
+        read_write(&farm.path(1, "file")).set_len(3).unwrap();
+        node.set_failpoints("");
+    });
+    assert_eq!(fs::metadata(farm.path(1, "file")).unwrap().len(), 3);
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), [7, 0, 0]);
+    drop(mapping);
+    farm.finish();
+}

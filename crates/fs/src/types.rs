@@ -172,6 +172,8 @@ pub enum WriteAt {
     Offset(u64),
     /// At the end of the file, wherever that is by then.
     End,
+    /// At this offset, leaving out whatever lies past the end of the file by then.
+    Within(u64),
 }
 
 /// What [`Fs::allocate`](crate::Fs::allocate) does to a range.

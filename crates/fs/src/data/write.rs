@@ -23,7 +23,7 @@ const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 const MAPPINGS_PER_SPLIT: u64 = 32;
 
 impl Fs {
-    /// Writes all of `data`, as one, and returns the offset that it went to. Every node sees it from
+    /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
     /// now on; it is durable after [`Fs::flush`].
     pub async fn write(
         &self,
@@ -36,9 +36,12 @@ impl Fs {
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = self.growable(handle.file()).await?;
-            let offset = match at {
-                WriteAt::Offset(offset) => offset,
-                WriteAt::End => locked.size(),
+            let (offset, data) = match at {
+                WriteAt::Offset(offset) => (offset, data),
+                WriteAt::End => (locked.size(), data),
+                WriteAt::Within(offset) => {
+                    (offset, &data[..locked.size().saturating_sub(offset).min(data.len() as u64) as usize])
+                }
             };
             if data.is_empty() {
                 return Ok(offset);

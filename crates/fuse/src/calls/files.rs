@@ -9,7 +9,6 @@ use std::rc::Rc;
 use allmend_env::failpoint;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Allocate, Attr, Claim, Error, Handle, IfExists, Locker, Seek, SetAttr, WriteAt};
-use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::names::new_file;
@@ -137,7 +136,7 @@ impl Calls {
             let answer = |result: Result<(), Errno>| {
                 self.cache.device.reply(request.header.unique, result.map(|()| written));
             };
-            node.contents().write_back.run(self.write_mapped(node, &open, offset, data), answer).await;
+            node.contents().write_back.run(self.write_mapped(&open, offset, &data), answer).await;
             return Ok(Reply::None);
         }
 
@@ -176,19 +175,9 @@ impl Calls {
     }
 
     /// A store to a mapping never extends a file, even one that another node has just shortened.
-    async fn write_mapped(
-        &self,
-        node: &Node,
-        open: &OpenFile,
-        offset: u64,
-        mut data: Bytes,
-    ) -> Result<(), Errno> {
-        let size = self.fs.getattr(node.file).await.map_err(errno)?.size;
-        data.truncate(usize::try_from(size.saturating_sub(offset)).unwrap_or(usize::MAX));
-        if !data.is_empty() {
-            self.fs.write(&open.handle, WriteAt::Offset(offset), &data, false).await.map_err(errno)?;
-        }
-        Ok(())
+    async fn write_mapped(&self, open: &OpenFile, offset: u64, data: &[u8]) -> Result<(), Errno> {
+        failpoint("fuse.write_mapped.before_write").await;
+        self.fs.write(&open.handle, WriteAt::Within(offset), data, false).await.map(drop).map_err(errno)
     }
 
     /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.

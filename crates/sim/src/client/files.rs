@@ -259,9 +259,10 @@ impl Client {
         let op = match at {
             WriteAt::Offset(offset) => File::Write(offset, noise),
             WriteAt::End => File::Append(None, noise),
+            WriteAt::Within(_) => unreachable!("no client maps a file"),
         };
         let landed = |_, offset: &u64| match at {
-            WriteAt::Offset(_) => File::Write(*offset, noise),
+            WriteAt::Offset(_) | WriteAt::Within(_) => File::Write(*offset, noise),
             WriteAt::End => File::Append(Some(*offset), noise),
         };
         let write = self.fs.write(&open.handle, at, noise.bytes(), one_in(2));
