@@ -134,3 +134,4 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a mapped page's error went to whichever writer closed first,** and the mapper's `msync` succeeded. It took a page written during a recall, of whose failure the kernel knows nothing. Each descriptor now counts what it has heard. Found by reading; no test had mapped a file on a full volume. Test: `a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_first`.
 - **FUSE: `SIGTERM` lost the dirty pages of mappings, and the node exited with 0.** It refused every request from the signal on. Now it has the kernel drop those pages, and serves only their writes meanwhile; `syncfs` was not used, since it needs a path to the mount and lets pages be dirtied again. Found by reading; the test of leaving used only `write`. Test: `a_node_that_is_told_to_leave_first_writes_back_dirty_pages`.
 - **FUSE: a mapped page could undo another node's `truncate`.** It was cut to the file's size under one lock and written under another. Found by reading; the gap is a few microseconds unless the lock must travel. Test: `a_page_on_its_way_does_not_undo_another_nodes_truncate`.
+- **The simulation's search spent its memory on a long guess before it tried the quick ones** ([tangled-histories](tangled-histories.md)). Found by seed 24508399; in its tests no loss was followed by hundreds of kept writes. Test: `a_loss_may_come_to_light_only_after_hundreds_of_later_writes`.

@@ -42,3 +42,8 @@ that were lost; in 23000194 five nodes crashed together with nine, of which none
 changes of a crash take effect. If that finds no order, the search goes on as before. The first try counted for each mount apart, which decided the first seed but does not thin the second's crowd.
 On the code that they were found in, both seeds now pass in 0.3 s, with their traces unchanged.
 Seed 23982556 needs that guess and a detour together: 300 writes were cut short while another node had two truncations unanswered. It gave up after 93 s, and passes in 1.4 s.
+
+**Seed 24508399** stayed undecided after all that, and so was worked out by hand. A node wrote to a file twice, confirmed neither write, and was killed within 0.4 s.
+Both were lost, as they may be. That showed 350 calls later, when a read found zeros; the rest of its 64 KiB is as the other writes left it. The guesses above find that order in 0.6 s, but were not
+reached: first came the search by bursts, with its million dead ends, and that had taken 12 GB when it was stopped. Now every quick guess comes before any long search.
+They are the same searches, and a history passes if any finds an order, so no verdict can change. On the code of `87dbf0f` the seed now passes in 2.5 s and 370 MB.

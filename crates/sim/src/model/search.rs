@@ -68,7 +68,7 @@ struct World<S> {
 
 struct Search<'a, S: State> {
     calls: &'a [Call<'a, S::Op>],
-    points: Vec<Point>,
+    points: &'a [Point],
     /// Whether a node loses only its last changes. No document says so, but it is the quickest guess.
     loses_in_order: bool,
     /// Whether a burst shares one fate, with nothing in between. That is a guess too: without it, the ways
@@ -96,30 +96,28 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     }
     points.sort_unstable();
     points.dedup();
-    let points = points.into_iter().map(|(_, point)| point).collect();
-    let mut search =
-        Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: true, ventures_max: None };
-    // A guess only leaves orders out, so whatever order it finds is as good as any.
-    if (0..calls.len()).any(|index| search.is_in_burst(index)) && search.run(DEAD_ENDS_MAX, &label).is_ok() {
+    let points = &Vec::from_iter(points.into_iter().map(|(_, point)| point));
+
+    let plain =
+        Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: false, ventures_max: None };
+    let has_burst = (0..calls.len()).any(|index| plain.is_in_burst(index));
+    let by_bursts = || has_burst.then_some(Search { keeps_bursts_whole: true, ..plain }).into_iter();
+    let by_ventures = || (0..=VENTURES_FEW).map(|max| Search { ventures_max: Some(max), ..plain });
+    // A guess only leaves orders out, so whatever order it finds is as good as any. The long searches come
+    // last because they remember their dead ends, and a million states of a large file take many gigabytes.
+    let is_guessed = by_bursts().any(|search| search.run(DEAD_ENDS_FEW, &label).is_ok())
+        || plain.run(DEAD_ENDS_FEW, &label).is_ok()
+        || plain.finds_by_detours(1)
+        || by_ventures().any(|search| search.finds_by_detours(1))
+        || by_bursts().chain(by_ventures()).any(|search| search.run(DEAD_ENDS_MAX, &label).is_ok());
+    if is_guessed {
         return Ok(());
     }
-    search.keeps_bursts_whole = false;
-    if search.run(DEAD_ENDS_FEW, &label).is_ok() || search.finds_by_detours(1) {
+    let Err(story) = plain.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
+    if plain.finds_by_detours(2) {
         return Ok(());
     }
-    for ventures_max in 0..=VENTURES_FEW {
-        search.ventures_max = Some(ventures_max);
-        if search.finds_by_detours(1) || search.run(DEAD_ENDS_MAX, &label).is_ok() {
-            return Ok(());
-        }
-    }
-    search.ventures_max = None;
-    let Err(story) = search.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
-    if search.finds_by_detours(2) {
-        return Ok(());
-    }
-    search.loses_in_order = false;
-    search.run(DEAD_ENDS_MAX, &label).map_err(|_| story)
+    Search { loses_in_order: false, ..plain }.run(DEAD_ENDS_MAX, &label).map_err(|_| story)
 }
 
 impl<S: State> Search<'_, S> {

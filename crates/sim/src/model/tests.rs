@@ -44,6 +44,34 @@ fn sees(mount: usize, at: Tick, name: Name, exists: bool) -> (usize, Tick, Tick,
     (mount, at, at + 1, names::Op::Sees(name, exists.then(Alias::default)))
 }
 
+fn stat(size: u64) -> file::Op {
+    file::Op::SeesAttr { size: Some(size), permissions: file::PERMISSIONS, gid: 0, modified: None }
+}
+
+/// Whether `history`, which may be long, can end in a file of `size` after the recovery.
+fn may_leave(size: u64, mut history: Vec<(usize, Tick, Tick, file::Op)>) -> bool {
+    history.push((LIVING, 1010, 1011, stat(size)));
+    is_allowed_with_burial::<File>(&history, 1000)
+}
+
+/// One write after another by `mount`, each to a place of its own.
+fn burst(mount: usize, from: Tick, writes: u64) -> impl Iterator<Item = (usize, Tick, Tick, file::Op)> {
+    (0..writes).map(move |n| (mount, from + 2 * n, from + 2 * n + 1, file::Op::Write(8192 * n, NEW)))
+}
+
+/// Two bursts, one by each of `mounts`, to the same places, each write at the same time as its counterpart.
+fn two_streams(
+    mounts: [usize; 2],
+    from: Tick,
+    pairs: u64,
+) -> impl Iterator<Item = (usize, Tick, Tick, file::Op)> {
+    let write = move |number: u64, stream: u64| {
+        let (at, noise) = (from + 4 * number + stream, Noise { from: 2000 * stream, ..NEW });
+        (mounts[stream as usize], at, at + 2, file::Op::Write(8192 * number, noise))
+    };
+    (0..pairs).flat_map(move |number| [write(number, 0), write(number, 1)])
+}
+
 fn made(mount: usize, ended: Tick) -> (usize, Tick, Tick, names::Op) {
     (mount, 1, ended, names::Op::Make(A, FILE))
 }
@@ -132,13 +160,10 @@ fn a_lost_append_is_never_torn() {
 
 #[test]
 fn a_burst_of_writes_may_be_lost_from_any_point_but_leaves_no_other_size() {
-    let leaves = |writes: u64, size| {
-        let write = |number| (DYING, 10 + 2 * number, 11 + 2 * number, file::Op::Write(8192 * number, NEW));
-        let stat = file::Op::SeesAttr { size: Some(size), permissions: 0o666, gid: 0, modified: None };
+    let leaves = |writes, size| {
         let mut history = vec![(2, 1, 0, file::Op::Truncate(0)), (DYING, 2, 3, file::Op::Truncate(500))];
-        history.extend((0..writes).map(write));
-        history.push((LIVING, 1010, 1011, stat));
-        is_allowed_with_burial::<File>(&history, 1000)
+        history.extend(burst(DYING, 10, writes));
+        may_leave(size, history)
     };
     assert!(leaves(300, 500));
     assert!(leaves(11, 8192 * 9 + NEW.length));
@@ -147,42 +172,27 @@ fn a_burst_of_writes_may_be_lost_from_any_point_but_leaves_no_other_size() {
 
 #[test]
 fn two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point() {
-    let write = |number: u64, stream: u64| {
-        let (at, noise) = (10 + 4 * number + stream, Noise { from: 2000 * stream, ..NEW });
-        (DYING, at, at + 2, file::Op::Write(8192 * number, noise))
-    };
-    let mut history = Vec::from_iter((0..100).flat_map(|number| [write(number, 0), write(number, 1)]));
-    let size = Some(8192 * 9 + NEW.length);
-    history.insert(0, (2, 1, 2, file::Op::Truncate(0)));
-    history.push((
-        LIVING,
-        1010,
-        1011,
-        file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None },
-    ));
-    assert!(is_allowed_with_burial::<File>(&history, 1000));
+    let mut history = vec![(2, 1, 2, file::Op::Truncate(0))];
+    history.extend(two_streams([DYING; 2], 10, 100));
+    assert!(may_leave(8192 * 9 + NEW.length, history));
 }
 
 /// The dying node's truncation was lost, and with it the write before. Another truncation is under way.
 #[test]
 fn changes_may_be_lost_from_before_a_crowd_of_unanswered_ones() {
-    let sees = |mount, began, ended, size| {
-        let op = file::Op::SeesAttr { size: Some(size), permissions: 0o666, gid: 0, modified: None };
-        (mount, began, ended, op)
-    };
     let leaves = |crowd: u64, size| {
         let mut history = vec![
             (LIVING, 1, 2, file::Op::Write(0, OLD)),
             (DYING, 5, 6, file::Op::Write(2048, NEW)),
             (DYING, 7, 30, file::Op::Truncate(5000)),
-            sees(DYING, 7, 30, 5000),
+            (DYING, 7, 30, stat(5000)),
             (2, 10, 120, file::Op::Truncate(0)),
-            sees(2, 10, 120, 0),
-            sees(LIVING, 20, 110, size),
+            (2, 10, 120, stat(0)),
+            (LIVING, 20, 110, stat(size)),
         ];
         let append = |number| file::Op::Append(None, Noise { from: 10_000 * number, ..NEW });
         history.extend((0..crowd).map(|number| (DYING, 40 + number, 0, append(number))));
-        history.push(sees(LIVING, 130, 131, 0));
+        history.push((LIVING, 130, 131, stat(0)));
         is_allowed::<File>(&history)
     };
     assert!(leaves(10, OLD.length));
@@ -193,9 +203,8 @@ fn changes_may_be_lost_from_before_a_crowd_of_unanswered_ones() {
 fn any_number_of_unanswered_changes_may_have_happened() {
     let leaves = |appends: u64| {
         let append = |number: u64| (DYING, 5 + number, 0, file::Op::Append(None, NEW));
-        let size = Some(appends * NEW.length);
-        let stat = file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None };
-        is_allowed::<File>(&Vec::from_iter((0..5).map(append).chain([(LIVING, 110, 111, stat)])))
+        let last = (LIVING, 110, 111, stat(appends * NEW.length));
+        is_allowed::<File>(&Vec::from_iter((0..5).map(append).chain([last])))
     };
     assert!((0..=5).all(leaves));
     assert!(!leaves(6));
@@ -203,15 +212,22 @@ fn any_number_of_unanswered_changes_may_have_happened() {
 
 #[test]
 fn a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen() {
-    let write = |number: u64| (DYING, 10 + 2 * number, 11 + 2 * number, file::Op::Write(8192 * number, NEW));
-    let size = Some(8192 * 60 + NEW.length);
-    let mut history = Vec::from_iter((0..300).map(write));
+    let mut history = Vec::from_iter(burst(DYING, 10, 300));
     history.extend([1, 2].map(|began| (ALSO_DYING, began, 0, file::Op::Truncate(0))));
-    history.push((
-        LIVING,
-        1010,
-        1011,
-        file::Op::SeesAttr { size, permissions: 0o666, gid: 0, modified: None },
-    ));
-    assert!(is_allowed_with_burial::<File>(&history, 1000));
+    assert!(may_leave(8192 * 60 + NEW.length, history));
+}
+
+/// Depth first, all 2^30 orders of the streams come before the change of group is doubted.
+#[test]
+fn a_loss_may_come_to_light_only_after_hundreds_of_later_writes() {
+    let mut history = vec![
+        (LIVING, 1, 2, file::Op::Write(0, OLD)),
+        (DYING, 3, 4, file::Op::SetGroup(7)),
+        (ALSO_DYING, 5, 0, file::Op::Truncate(0)),
+        (ALSO_DYING, 6, 0, file::Op::Truncate(0)),
+        (LIVING, 110, 111, file::Op::SeesBytes { offset: 0, asked: 4096, seen: Seen(OLD.bytes().into()) }),
+    ];
+    history.extend(burst(3, 200, 300).chain(two_streams([2, 3], 850, 30)));
+    history.push((LIVING, 1010, 1011, stat(8192 * 299 + NEW.length)));
+    assert!(is_allowed::<File>(&history));
 }
