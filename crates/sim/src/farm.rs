@@ -12,7 +12,7 @@ use allmend_env::sleep;
 use allmend_iscsi::{Disk, Options};
 use tokio::sync::Notify;
 
-use crate::client::Tenure;
+use crate::client::LockRequest;
 use crate::history::{Event, History, Op};
 use crate::model::{Outcome, file};
 use crate::mount::Mount;
@@ -36,16 +36,17 @@ pub struct Farm {
     pub registry: Registry,
     pub budget: Budget,
     /// Every advisory lock that was ever asked for.
-    pub tenures: RefCell<Vec<Rc<Tenure>>>,
+    pub lock_requests: RefCell<Vec<Rc<LockRequest>>>,
     pub watch: watch::Watch,
-    /// Starts a rush.
-    pub bell: Notify,
+    /// Wakes the clients that rest: for a rush, or to find that they are to stop.
+    pub rush_begins: Notify,
     /// Set when the faults and the clients are to stop.
     pub is_calm: Cell<bool>,
     /// Set when nodes that end are no longer mounted again.
     pub is_closing: Cell<bool>,
     /// What was done to the cluster, and how often.
     pub faults: RefCell<BTreeMap<&'static str, u64>>,
+    /// How many calls have ended.
     pub calls: Cell<u64>,
 }
 
@@ -68,9 +69,9 @@ impl Farm {
             history: History::default(),
             registry: Registry::default(),
             budget: Budget::default(),
-            tenures: RefCell::default(),
+            lock_requests: RefCell::default(),
             watch: watch::Watch::default(),
-            bell: Notify::new(),
+            rush_begins: Notify::new(),
             is_calm: Cell::new(false),
             is_closing: Cell::new(false),
             faults: RefCell::default(),
@@ -91,8 +92,8 @@ impl Farm {
         self.mounts.borrow().iter().filter(|mount| mount.fs().is_some()).cloned().collect()
     }
 
-    pub fn count_fault(&self, kind: &'static str, times: u64) {
-        *self.faults.borrow_mut().entry(kind).or_default() += times;
+    pub fn count_fault(&self, kind: &'static str) {
+        *self.faults.borrow_mut().entry(kind).or_default() += 1;
     }
 
     /// Holds the whole history to the model.

@@ -20,6 +20,7 @@ const OUTAGES_MS: &[u64] = &[30, 400, 1200, 5000, 6000];
 
 const GROWTH_BYTES: u64 = 160 * MIB;
 
+/// A fault that falls at a random moment, and not at a failpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blow {
     Kill,
@@ -70,7 +71,7 @@ impl Farm {
         let blows_in_four = pick(&[1, 3, 4, 4]);
         let (mut growths, rushes) = (0, self.scenario.rushes);
         for rush in 0..rushes {
-            self.bell.notify_waiters();
+            self.rush_begins.notify_waiters();
             if dice::between(1..=rushes - rush) <= self.scenario.growths - growths {
                 growths += 1;
                 self.start_growth(growths);
@@ -99,7 +100,7 @@ impl Farm {
     /// Ends every fault.
     pub fn calm(&self) {
         self.is_calm.set(true);
-        self.bell.notify_waiters();
+        self.rush_begins.notify_waiters();
         sim::on_failpoint(|_, _| None);
         sim::mend_all();
         sim::set_network(Default::default());
@@ -116,7 +117,7 @@ impl Farm {
 
     /// Half the time, the node that holds a common directory: the others are then waiting on it.
     fn victim(&self) -> Host {
-        let holders = self.holders(Lock::File(pick(&self.layout().commons).known.id));
+        let holders = self.checked_holders(Lock::File(pick(&self.layout().commons).known.id));
         match pick_any(holders).filter(|_| one_in(2)) {
             Some((mount, _)) => self.mounts.borrow()[mount].host,
             None => pick(&self.hosts),
@@ -131,7 +132,7 @@ impl Farm {
             return;
         }
         tracing::info!("fault: {blow:?} (of {}, {}, {outage:?})", host.name(), other.name());
-        self.count_fault(blow.name(), 1);
+        self.count_fault(blow.name());
         match blow {
             Blow::Kill => host.kill(),
             Blow::PowerOff => host.power_off(),
@@ -211,7 +212,7 @@ impl Farm {
             ];
             let (kind, fault) =
                 dice::weighted(&faults[..if farm.scenario.weather == Weather::Storm { 4 } else { 2 }]);
-            farm.count_fault(kind, 1);
+            farm.count_fault(kind);
             Some(fault)
         });
     }

@@ -29,8 +29,8 @@ pub struct Mount {
     pub buried: Cell<Option<Moment>>,
     /// The files that its clients have come across, newest last. Ids do not pass between nodes.
     pub known: RefCell<Vec<Known>>,
-    /// The calls that are running, by when they began.
-    pub running: RefCell<BTreeSet<(u64, String)>>,
+    /// By when they began.
+    pub calls_under_way: RefCell<BTreeSet<(u64, String)>>,
     pub clients: Cell<usize>,
     fs: RefCell<Option<Rc<Fs>>>,
     is_leaving: Cell<bool>,
@@ -59,7 +59,7 @@ impl Mount {
             joined: Cell::default(),
             buried: Cell::default(),
             known: RefCell::default(),
-            running: RefCell::default(),
+            calls_under_way: RefCell::default(),
             clients: Cell::new(0),
             fs: RefCell::default(),
             is_leaving: Cell::new(false),
@@ -168,7 +168,7 @@ impl Mount {
     pub fn tell_to_leave(&self, farm: &Farm) {
         self.is_leaving.set(true);
         self.told_to_leave.notify_one();
-        farm.bell.notify_waiters();
+        farm.rush_begins.notify_waiters();
     }
 
     pub fn death(&self, weather: Weather) -> Option<Death> {
@@ -182,8 +182,8 @@ impl Mount {
         let title = format!("mount {} on {}", self.number, self.host.name());
         let Some(fs) = self.fs() else { return (!self.has_ended()).then(|| format!("{title} is mounting")) };
         let waits = self.host.enter(|| fs.locks().waits());
-        let (me, leaving, running) = (fs.cluster().me(), self.is_leaving(), self.running.borrow());
-        Some(format!("{title} is node {me}, leaving: {leaving}, in calls {running:?}, waiting for {waits:?}"))
+        let (me, leaving, calls) = (fs.cluster().me(), self.is_leaving(), self.calls_under_way.borrow());
+        Some(format!("{title} is node {me}, leaving: {leaving}, in calls {calls:?}, waiting for {waits:?}"))
     }
 }
 

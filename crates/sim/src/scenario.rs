@@ -10,6 +10,7 @@ use crate::dice::{between, one_in, pick, skewed, weighted};
 use crate::faults::Blow;
 
 pub const MIB: u64 = 1 << 20;
+pub const BLOCK: u64 = 4096;
 
 const FOCUSES: &[&str] = &[
     "nothing",
@@ -50,9 +51,10 @@ pub struct Scenario {
 
     /// How many directories all plots share. With one, every name operation contends for it.
     pub commons: usize,
+    /// A plot is a set of names that no call spans, and so is checked alone.
     pub plots: usize,
     /// How many names a plot has in each directory.
-    pub names: u8,
+    pub names_per_dir: u8,
     pub name_bytes: usize,
     /// How many names that never change each common directory has, to give its tree some depth.
     pub fixed_names: usize,
@@ -96,7 +98,7 @@ impl Scenario {
             cache_bytes: pick(&[0, 0, 200 << 10, 512 << 20, 512 << 20]),
             commons: if is_hot { pick(&[1, 1, 2]) } else { pick(&[1, 2, 3]) },
             plots: (nodes * clients_per_node).div_ceil(pick(&[2, 4, 8])),
-            names: pick(&[1, 2, 3, 3, 5]),
+            names_per_dir: pick(&[1, 2, 3, 3, 5]),
             name_bytes: pick(&[8, 8, 120, 255]),
             fixed_names: weighted(&[(12, 0), (4, 12), (1, 60)]),
             activities: client::draw_activities(is_hot, free_blocks),

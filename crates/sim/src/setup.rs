@@ -5,6 +5,7 @@ use allmend_fs::{Allocate, FileId, FileKind, Fs, IfExists, NewFile, Result, SetA
 use crate::farm::Farm;
 use crate::model::{Kind, file};
 use crate::registry::{Known, recipe};
+use crate::scenario::BLOCK;
 
 pub struct Layout {
     pub commons: Vec<Common>,
@@ -52,7 +53,7 @@ pub async fn lay_out(farm: &Farm, fs: &Fs) -> Result<Layout> {
     }
     if let Some(free_blocks) = scenario.free_blocks {
         let blocks = fs.statfs().await?.free_blocks - free_blocks;
-        fs.allocate(&ballast, Allocate::Reserve { keep_size: false }, 0, blocks * 4096).await?;
+        fs.allocate(&ballast, Allocate::Reserve { keep_size: false }, 0, blocks * BLOCK).await?;
     }
     fs.sync().await?;
     farm.budget.free_blocks.set(fs.statfs().await?.free_blocks);

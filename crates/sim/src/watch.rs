@@ -67,7 +67,7 @@ impl Farm {
     }
 
     /// The mounts that hold `lock` under a valid lease. Panics if they conflict.
-    pub fn holders(&self, lock: Lock) -> Vec<(usize, Mode)> {
+    pub fn checked_holders(&self, lock: Lock) -> Vec<(usize, Mode)> {
         let mounts = self.mounts.borrow();
         let holders = mounts.iter().filter_map(|mount| {
             let fs = mount.fs().filter(|_| mount.has_lease())?;
@@ -105,7 +105,7 @@ impl Farm {
             let group = Lock::Group(GroupId(dice::below(superblock.groups as usize) as u32));
             let ledger = Lock::Ledger(Slot(dice::below(superblock.slots.into()) as u16));
             for lock in [Lock::Shortage, group, ledger] {
-                sim::trace(self.holders(lock).len() as u64);
+                sim::trace(self.checked_holders(lock).len() as u64);
             }
         }
     }

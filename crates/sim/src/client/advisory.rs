@@ -18,7 +18,7 @@ use crate::mount::Mount;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// One lock, from when it is asked for.
-pub struct Tenure {
+pub struct LockRequest {
     mount: Rc<Mount>,
     file: FileId,
     claim: Claim,
@@ -27,7 +27,7 @@ pub struct Tenure {
     ended: Cell<Option<Tick>>,
 }
 
-impl Tenure {
+impl LockRequest {
     fn conflicts_with(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.claim, &other.claim);
         self.file == other.file
@@ -59,7 +59,7 @@ impl Client {
         };
         let claim =
             Claim { locker, mode: pick(&[Mode::Shared, Mode::Exclusive, Mode::Exclusive]), bytes, pid: 1 };
-        let tenure = Rc::new(Tenure {
+        let request = Rc::new(LockRequest {
             mount: self.mount.clone(),
             file,
             claim: claim.clone(),
@@ -67,7 +67,7 @@ impl Client {
             was_overridden: Cell::new(false),
             ended: Cell::new(None),
         });
-        farm.tenures.borrow_mut().push(tenure.clone());
+        farm.lock_requests.borrow_mut().push(request.clone());
         let lock = async {
             Ok(match below(3) {
                 0 => fs.test_lock(handle, &claim).await?.map(|_| false),
@@ -75,9 +75,9 @@ impl Client {
                 _ => timeout(WAIT_MAX, fs.lock(handle, &claim)).await.ok().transpose()?.map(|()| true),
             })
         };
-        let is_granted = self.call((&claim, tenure.file), lock).await?.1.expect("a lock failed");
+        let is_granted = self.call((&claim, request.file), lock).await?.1.expect("a lock failed");
         let rivals: Vec<_> =
-            farm.tenures.borrow().iter().filter(|it| it.conflicts_with(&tenure)).cloned().collect();
+            farm.lock_requests.borrow().iter().filter(|it| it.conflicts_with(&request)).cloned().collect();
         if is_granted == Some(false) {
             reached("an advisory lock was refused");
             assert!(rivals.iter().any(|it| it.lasted_until(began)), "nothing was in the way of {claim:?}");
@@ -86,14 +86,14 @@ impl Client {
                 assert!(!rival.mount.has_lease(), "conflicting locks: {claim:?} and {:?}", rival.claim);
                 rival.was_overridden.set(true);
             }
-            tenure.is_held.set(true);
+            request.is_held.set(true);
             sleep(dice::up_to_ms(&[2, 20, 20, 700])).await;
-            let is_sound = !(tenure.was_overridden.get() && self.mount.has_lease());
+            let is_sound = !(request.was_overridden.get() && self.mount.has_lease());
             assert!(is_sound, "conflicting locks: {claim:?} was lost by a node that went on");
             fs.unlock(handle, locker, claim.bytes);
         }
-        tenure.is_held.set(false);
-        tenure.ended.set(Some(farm.history.now().tick));
+        request.is_held.set(false);
+        request.ended.set(Some(farm.history.now().tick));
         Some(())
     }
 }

@@ -6,6 +6,7 @@ use allmend_fs::{Allocate, Error, FileId};
 
 use super::Client;
 use crate::model::Kind;
+use crate::scenario::BLOCK;
 
 impl Client {
     /// Returns how many files have a name, the root aside.
@@ -46,11 +47,11 @@ impl Client {
         let (mut end, mut blocks) = (attr.size, free_blocks.saturating_sub(8).max(1));
         while blocks > 0 {
             let reserve =
-                self.fs.allocate(&handle, Allocate::Reserve { keep_size: false }, end, blocks * 4096);
+                self.fs.allocate(&handle, Allocate::Reserve { keep_size: false }, end, blocks * BLOCK);
             match self.call(("exhaust", blocks), reserve).await?.1 {
                 Ok(()) => {
                     (end, blocks) =
-                        (end + blocks * 4096, if blocks > 8 { blocks / 16 + 1 } else { blocks * 2 })
+                        (end + blocks * BLOCK, if blocks > 8 { blocks / 16 + 1 } else { blocks * 2 })
                 }
                 Err(Error::NoSpace) => blocks = u64::from(blocks > 1).max(blocks / 16),
                 Err(error) => panic!("a preallocation failed: {error}"),

@@ -10,7 +10,7 @@ use crate::history::{Event, Moment, Op};
 use crate::kernel::RestsOn;
 use crate::model::{Outcome, file, names};
 use crate::registry::Known;
-use crate::scenario::Weather;
+use crate::scenario::{BLOCK, Weather};
 
 /// How many changes to one subject may be under way at once. Each more multiplies the search.
 const CHANGES_MAX: usize = 7;
@@ -43,11 +43,11 @@ impl Client {
     ) -> Option<(Span, Result<T>)> {
         let (farm, kernel_epoch) = (&self.farm, self.mount.kernel.epoch());
         let (began, refunded_blocks) = (farm.history.now(), farm.budget.refunded_blocks());
-        let running = (began.tick, format!("{what:?}"));
+        let under_way = (began.tick, format!("{what:?}"));
         tracing::debug!("mount {} calls {what:?}", self.mount.number);
-        self.mount.running.borrow_mut().insert(running.clone());
+        self.mount.calls_under_way.borrow_mut().insert(under_way.clone());
         let answer = call.await;
-        self.mount.running.borrow_mut().remove(&running);
+        self.mount.calls_under_way.borrow_mut().remove(&under_way);
         tracing::debug!("mount {} ends {what:?}: {:?}", self.mount.number, answer.as_ref().map(drop));
         sim::trace(answer.as_ref().map_or_else(|error| error.errno() as u64, |_| 0));
         farm.calls.update(|calls| calls + 1);
@@ -84,7 +84,7 @@ impl Client {
         if under_way >= CHANGES_MAX {
             return None;
         }
-        farm.budget.charge(CHANGE_BLOCKS + bytes.div_ceil(4096) * 5 / 4);
+        farm.budget.charge(CHANGE_BLOCKS + bytes.div_ceil(BLOCK) * 5 / 4);
         kernel.begin_change(op.subject());
         let (mount, began) = (self.mount.number, farm.history.now());
         let entry = farm.history.add(Event {
@@ -148,7 +148,7 @@ impl Client {
             seen.clone(),
         );
         seen.into_iter().for_each(|seen| self.saw(span, seen));
-        self.farm.holders(Lock::File(known.id));
+        self.farm.checked_holders(Lock::File(known.id));
 
         if known.plot.is_some() {
             let mut all = self.mount.known.borrow_mut();

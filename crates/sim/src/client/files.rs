@@ -15,8 +15,7 @@ use crate::model::contents::{Noise, Seen};
 use crate::model::file::{Op as File, PERMISSIONS, SET_SECONDS_MAX};
 use crate::model::{Kind, names};
 use crate::registry::{Known, link_target};
-
-const BLOCK: u64 = 4096;
+use crate::scenario::BLOCK;
 
 /// No file grows much beyond this, so that reading one whole is cheap.
 const FAR: u64 = 3 << 20;

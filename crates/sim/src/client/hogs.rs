@@ -7,6 +7,7 @@ use allmend_fs::{Allocate, Error, FileKind, IfExists, NewFile, SetAttr, WriteAt}
 
 use super::Client;
 use crate::dice::{between, one_in, pick_any};
+use crate::scenario::BLOCK;
 use crate::space::Hog;
 
 /// What a hog needs for its inode, its name and its tree.
@@ -45,7 +46,7 @@ impl Client {
         let created = self.call(("create", &hog.name), create).await?.1;
         hog.is_made.set(true);
         let handle = unless_full(created)?.1;
-        let reserve = self.fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, blocks * 4096);
+        let reserve = self.fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, blocks * BLOCK);
         let reserved = unless_full(self.call(("reserve", &hog.name, blocks), reserve).await?.1);
         if reserved.is_none() || one_in(2) {
             self.unlink_hog(&hog).await?;
@@ -86,7 +87,7 @@ impl Client {
                 files.push(self.fs.create(yard, name.as_bytes(), new, IfExists::Fail).await?.1);
             }
             for (block, file) in (0..LEDGER_CELLS * 3 / 2).zip(files.iter().cycle()) {
-                self.fs.allocate(file, Allocate::Reserve { keep_size: true }, block * 4096, 4096).await?;
+                self.fs.allocate(file, Allocate::Reserve { keep_size: true }, block * BLOCK, BLOCK).await?;
             }
             self.fs.setattr(files[0].file(), SetAttr { size: Some(0), ..SetAttr::default() }).await?;
             self.fs.write(&files[0], WriteAt::Offset(8192), b"x", false).await?;

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use allmend_env::{sleep, yield_now};
 use allmend_fs::{Fs, Handle};
 
-pub use self::advisory::Tenure;
+pub use self::advisory::LockRequest;
 use crate::dice::{self, below, one_in};
 use crate::farm::Farm;
 use crate::mount::Mount;
@@ -56,7 +56,9 @@ pub enum Activity {
     Lock,
 
     Statfs,
+    /// Preallocates much of the space that is left.
     Hog,
+    /// Unlinks what a hog took.
     Reap,
     /// Deletes more files at once than a ledger can list.
     Churn,
@@ -121,7 +123,7 @@ impl Client {
         let mut rests = farm.layout.get().is_none();
         while !farm.is_calm.get() && !self.mount.is_leaving() {
             if rests {
-                farm.bell.notified().await;
+                farm.rush_begins.notified().await;
                 rests = farm.layout.get().is_none();
                 continue;
             }

@@ -44,7 +44,11 @@ impl Client {
     }
 
     pub(super) fn any_name(&self) -> Place {
-        Place { dir: self.any_dir(), plot: self.plot, number: below(self.farm.scenario.names.into()) as u8 }
+        Place {
+            dir: self.any_dir(),
+            plot: self.plot,
+            number: below(self.farm.scenario.names_per_dir.into()) as u8,
+        }
     }
 
     fn spell(&self, place: Place) -> Vec<u8> {
@@ -96,7 +100,7 @@ impl Client {
 
     fn saw_name(&self, span: Span, place: Place, found: Option<FileId>, valid_until: Instant) {
         self.saw_and_cache(span, self.sees(place, found), RestsOn::Entries(place.dir.id), valid_until);
-        self.farm.holders(Lock::File(place.dir.id));
+        self.farm.checked_holders(Lock::File(place.dir.id));
     }
 
     fn saw_entry(&self, span: Span, place: Place, entry: &Entry) -> Option<Known> {
@@ -149,9 +153,9 @@ impl Client {
             self.saw_and_cache(span, seen, RestsOn::Entries(dir.id), valid_until);
         }
         let mut present = Vec::new();
-        for place in plots
-            .flat_map(|plot| (0..self.farm.scenario.names).map(move |number| Place { dir, plot, number }))
-        {
+        for place in plots.flat_map(|plot| {
+            (0..self.farm.scenario.names_per_dir).map(move |number| Place { dir, plot, number })
+        }) {
             let found = names.remove(&self.spell(place));
             self.saw_and_cache(span, self.sees(place, found), RestsOn::Entries(dir.id), valid_until);
             present.extend(found.map(|_| place));
