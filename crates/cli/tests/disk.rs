@@ -78,3 +78,22 @@ fn a_full_host_fails_the_writes_that_need_space_and_nothing_else() {
         other.write(1 << 40, vec![4; 4 << 20].into()).await.unwrap();
     });
 }
+
+#[test]
+fn a_disk_that_has_lost_a_file_is_not_served() {
+    let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (serving, url) = serve(Command::new(ALLMEND), &dir, "127.0.0.1:0");
+    block_on(async { drop(registered(&url, 1).await) });
+    drop(serving);
+    for name in ["stripe-0003", "reservations", "disk.json"] {
+        let (path, aside) = (dir.path().join(name), dir.path().join("aside"));
+        std::fs::rename(&path, &aside).unwrap();
+        // The address is no good either, so that a disk which overlooks the loss still exits.
+        let mut command = Command::new(ALLMEND);
+        command.args(["disk", "serve", "--size", "200T", "--listen", "192.0.2.1:1", "--dir"]).arg(dir.path());
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(said.contains(&format!("{name} is missing")) && !path.exists(), "{name}: {said}");
+        std::fs::rename(aside, path).unwrap();
+    }
+    serve(Command::new(ALLMEND), &dir, "127.0.0.1:0");
+}

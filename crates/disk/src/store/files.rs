@@ -27,6 +27,7 @@ const STRIPES_IN_MEMORY: u64 = 251;
 const STRIPES_ON_DISK: u64 = 13;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const LAYOUT_FILE: &str = "disk.json";
+const RECORD_FILE: &str = "reservations";
 
 /// What is decided when the disk is made. Only the capacity can change.
 #[derive(Serialize, Deserialize)]
@@ -64,12 +65,12 @@ impl FileStore {
             Err(error) => return Err(error),
         };
         let stripe = |index| {
-            let file = Arc::new(open_file(&dir.join(format!("stripe-{index:04}")))?);
+            let file = Arc::new(open_file(dir, &stripe_name(index))?);
             let syncer = (!in_memory).then(|| Syncer::start(file.clone())).transpose()?;
             Ok(Stripe { file, syncer })
         };
         let stripes = (0..layout.stripes).map(stripe).collect::<io::Result<_>>()?;
-        let record = Mutex::new(RecordFile::open(open_file(&dir.join("reservations"))?)?);
+        let record = Mutex::new(RecordFile::open(open_file(dir, RECORD_FILE)?)?);
         // The files' names must be durable before their contents are said to be, and so must the directory's.
         for ancestor in dir.canonicalize()?.ancestors().filter_map(|path| File::open(path).ok()).skip(1) {
             let _ = ancestor.sync_all();
@@ -100,13 +101,19 @@ impl Layout {
         {
             return Err(io::Error::other("give a size that is a multiple of 512 bytes, and at most 16P"));
         }
-        if dir.join("reservations").exists() {
-            return Err(io::Error::other(format!(
-                "{LAYOUT_FILE} is missing; restore it, or empty the directory"
-            )));
-        }
         let stripes = if in_memory { STRIPES_IN_MEMORY } else { STRIPES_ON_DISK };
         let stripes = stripes.max(capacity_bytes.div_ceil(FILE_BYTES_MAX) | 1);
+        let names = (0..stripes).map(stripe_name).chain([RECORD_FILE.to_owned()]);
+        let paths: Vec<_> = names.map(|name| dir.join(name)).collect();
+        // Empty files are what a crash in here leaves.
+        if paths.iter().any(|path| path.metadata().is_ok_and(|file| file.len() > 0)) {
+            return Err(missing(LAYOUT_FILE));
+        }
+        for path in paths {
+            OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+        }
+        // The layout comes last: once it is there, a file that is not has been lost.
+        File::open(dir)?.sync_all()?;
         Layout { capacity_bytes, stripes, serial: allmend_env::random() }.save(dir)
     }
 
@@ -154,8 +161,20 @@ fn lock(dir: &Path) -> io::Result<File> {
     Err(io::Error::other("another process serves this disk; stop it first"))
 }
 
-fn open_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+fn stripe_name(index: u64) -> String {
+    format!("stripe-{index:04}")
+}
+
+/// Never makes the file. A new stripe would read as zeros, and a new record would lift every fence.
+fn open_file(dir: &Path, name: &str) -> io::Result<File> {
+    match OpenOptions::new().read(true).write(true).open(dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(missing(name)),
+        opened => opened,
+    }
+}
+
+fn missing(name: &str) -> io::Error {
+    io::Error::other(format!("{name} is missing; restore it, or empty the directory to start afresh"))
 }
 
 impl Store for FileStore {
