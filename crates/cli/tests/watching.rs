@@ -166,7 +166,7 @@ fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
 fn clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape() {
     let farm = with_metrics();
     let node = farm.node(0);
-    let _silent = connect(&node);
+    let _silent: Vec<_> = (0..100).map(|_| connect(&node)).collect();
     let mut flood = connect(&node);
     while flood.write_all(&[0xff; 4096]).is_ok() {}
     assert!(get(&node, "/").starts_with("HTTP/1.1 404"));

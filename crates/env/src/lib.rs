@@ -6,6 +6,7 @@
 
 mod alarm;
 mod faults;
+mod lobby;
 pub mod net;
 #[cfg(feature = "sim")]
 pub mod sim;
@@ -14,6 +15,7 @@ mod time;
 
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
+pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::net::{Listener, Stream};
-use allmend_env::{spawn, timeout};
+use allmend_env::{Lobby, timeout, yield_now};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const CLIENTS_MAX: usize = 16;
@@ -18,13 +18,13 @@ const PATIENCE: Duration = Duration::from_secs(5);
 type Page = Rc<dyn Fn() -> Option<String>>;
 
 pub(crate) async fn serve(listener: Listener, page: Page) {
+    let mut lobby = Lobby::new(CLIENTS_MAX);
     loop {
         let (stream, _) = listener.accept().await;
-        // Each client's task has one reference.
-        if Rc::strong_count(&page) <= CLIENTS_MAX {
-            let page = page.clone();
-            spawn(async move { drop(timeout(PATIENCE, answer(stream, &page)).await) });
-        }
+        let page = page.clone();
+        lobby.admit(async move { drop(timeout(PATIENCE, answer(stream, &page)).await) });
+        // A client that has asked already is not to be turned out by those queued behind it.
+        yield_now().await;
     }
 }
 

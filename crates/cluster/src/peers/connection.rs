@@ -6,14 +6,15 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use allmend_env::net::{self, Listener, ReadHalf, Stream};
-use allmend_env::{now, reached, sleep, timeout};
-use allmend_format::NodeId;
+use allmend_env::{Lobby, now, reached, sleep, timeout};
+use allmend_format::{NodeId, SLOTS_MAX};
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
 
@@ -27,6 +28,8 @@ use super::visitor::VISITOR;
 use crate::slots::Reading;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Room for every node of the largest cluster to call at once, and for tools.
+const HANDSHAKES_MAX: usize = SLOTS_MAX as usize + 256;
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(1);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
 
@@ -36,27 +39,34 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 impl Peers {
     /// Takes connections from peers and visitors, for as long as the node runs.
     pub(super) async fn accept(self: Rc<Self>, listener: Listener) {
+        let mut lobby = Lobby::new(HANDSHAKES_MAX);
         loop {
-            let (mut stream, from) = listener.accept().await;
-            self.me.spawn(self.clone(), async move |peers| {
-                let shake = handshake::answer(&mut stream, &peers.me.superblock, peers.id);
-                match timeout(HANDSHAKE_TIMEOUT, shake).await {
-                    Ok(Ok(VISITOR)) => drop(peers.receive_visitor(stream).await),
-                    Ok(Ok(peer)) => {
-                        if let Some(link) = peers.link(peer) {
-                            peers.adopt(peer, link, stream, peer);
-                        }
-                    }
-                    Ok(Err(Failure::Io(_))) | Err(_) => {}
-                    Ok(Err(failure)) => {
-                        peers.me.count(|stats| stats.strangers += 1);
-                        // A scanner must not be able to fill the log.
-                        if peers.me.stats.borrow().strangers.is_power_of_two() {
-                            tracing::warn!("dropped a connection from {from}: {failure}");
-                        }
-                    }
+            let (stream, from) = listener.accept().await;
+            let peers = self.clone();
+            lobby.admit(async move { drop(peers.me.unless_stopped(peers.greet(stream, from)).await) });
+        }
+    }
+
+    /// Finds out who has called, and gives the connection to a task of its own or drops it.
+    async fn greet(self: &Rc<Self>, mut stream: Stream, from: SocketAddr) {
+        let shake = handshake::answer(&mut stream, &self.me.superblock, self.id);
+        match timeout(HANDSHAKE_TIMEOUT, shake).await {
+            Ok(Ok(VISITOR)) => {
+                self.me.spawn(self.clone(), async move |peers| drop(peers.receive_visitor(stream).await));
+            }
+            Ok(Ok(peer)) => {
+                if let Some(link) = self.link(peer) {
+                    self.adopt(peer, link, stream, peer);
                 }
-            });
+            }
+            Ok(Err(Failure::Io(_))) | Err(_) => {}
+            Ok(Err(failure)) => {
+                self.me.count(|stats| stats.strangers += 1);
+                // A scanner must not be able to fill the log.
+                if self.me.stats.borrow().strangers.is_power_of_two() {
+                    tracing::warn!("dropped a connection from {from}: {failure}");
+                }
+            }
         }
     }
 

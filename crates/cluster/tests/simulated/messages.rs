@@ -1,6 +1,6 @@
 //! Messages between members. Every simulated node also checks their order all the time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use allmend_cluster::{Channel, Gone};
@@ -120,5 +120,29 @@ fn a_stranger_is_dropped_and_changes_nothing() {
         }
         sleep(ms(1000)).await;
         assert_eq!((node.stats().strangers, node.view().number), (3, view));
+    });
+}
+
+#[test]
+fn silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster() {
+    simulate(1, async || {
+        let farm = Farm::start(4, 1).await;
+        let address = farm.control(farm.node(0).me().slot).tenant.unwrap().address;
+        let nodes = usize::from(allmend_format::SLOTS_MAX);
+        let waiting = Rc::new([Cell::new(0), Cell::new(0)]);
+        for (wave, callers) in [2 * nodes, nodes].into_iter().enumerate() {
+            for _ in 0..callers {
+                let waiting = waiting.clone();
+                allmend_env::spawn(async move {
+                    let mut stream = net::connect(address, None).await.unwrap();
+                    waiting[wave].update(|count| count + 1);
+                    let _ = stream.read_to_end(&mut Vec::new()).await;
+                    waiting[wave].update(|count| count - 1);
+                });
+            }
+            sleep(ms(500)).await;
+        }
+        assert!(waiting[0].get() < nodes / 2, "{} of the first wave still wait", waiting[0].get());
+        assert_eq!(waiting[1].get(), nodes);
     });
 }
