@@ -36,7 +36,7 @@ const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 pub struct Args {
     #[command(flatten)]
     disk: DiskArgs,
-    /// Where to mount it. A dead mount that is there is cleared.
+    /// Where to mount it. A dead mount that is there stays until this one replaces it.
     dir: PathBuf,
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
@@ -83,16 +83,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
-    prepare(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
+    check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     allmend_env::block_on(args.serve())?;
     Ok(ExitCode::SUCCESS)
 }
 
-/// Clears a dead mount from `dir`, and checks what can be checked before the cluster is joined.
-fn prepare(dir: &Path) -> Result<()> {
-    if allmend_fuse::clear_dead(dir).context("a dead mount is in the way; remove it with `umount -l`")? {
-        tracing::info!("cleared a dead mount from {}", dir.display());
+/// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
+fn check(dir: &Path) -> Result<()> {
+    if !allmend_fuse::is_dead(dir) {
+        check_vacant(dir)?;
     }
+    match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
+        Err(Errno::NOENT) => {
+            bail!("there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse")
+        }
+        Err(Errno::ACCESS) => bail!("you may not use /dev/fuse; use sudo, or give it mode 666 as is usual"),
+        _ => {}
+    }
+    Ok(())
+}
+
+fn check_vacant(dir: &Path) -> Result<()> {
     match dir.metadata() {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             bail!("it is another user's directory or mount; choose one of your own")
@@ -103,19 +114,10 @@ fn prepare(dir: &Path) -> Result<()> {
     if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
         bail!("a running mount is there already; unmount it, or choose another directory");
     }
-    // The mount would fail on these later. Finding them now spares the cluster a node that joins only to
-    // leave.
     ensure!(
         geteuid().is_root() || rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
         "you may not write to it; choose a directory of your own, or use sudo"
     );
-    match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
-        Err(Errno::NOENT) => {
-            bail!("there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse")
-        }
-        Err(Errno::ACCESS) => bail!("you may not use /dev/fuse; use sudo, or give it mode 666 as is usual"),
-        _ => {}
-    }
     Ok(())
 }
 

@@ -93,8 +93,9 @@ impl Farm {
         self.format_if_blank(&url).await?;
         for index in 0..self.args.nodes {
             let mount = self.mount(index);
-            allmend_fuse::clear_dead(&mount)?;
-            fs::create_dir_all(&mount)?;
+            if !allmend_fuse::is_dead(&mount) {
+                fs::create_dir_all(&mount)?;
+            }
             let name = format!("node{index}");
             let mut command = allmend(["mount", &url.to_string(), "--name", &name])?;
             self.nodes.push(Process::start(

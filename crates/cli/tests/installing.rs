@@ -125,6 +125,54 @@ fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
     assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
 }
 
+/// Runs `script` with a volume, where `start COMMAND...` waits until the node has mounted, `crash` kills it,
+/// and `replaced` expects one mount on `own`, which works.
+fn with_remounts(script: &str) {
+    let farm = Farm::new(0);
+    let url = farm.url();
+    let script = format!(
+        r#"mount="./allmend mount {url}"; install -d -o nobody own
+        start() {{ : >log; "$@" >log 2>&1 & node=$!
+            until grep -q ' mounted ' log; do kill -0 $node || {{ cat log; exit 1; }}; sleep 0.05; done; }}
+        crash() {{ kill -9 $node; wait $node || true; }}
+        replaced() {{ "$@" stat -f own; [ $("$@" grep -c ' /mnt/own .*nosuid,nodev,noatime.* fuse.allmend {url} ' /proc/self/mountinfo) = 1 ]; }}
+        {script}"#
+    );
+    with_a_user(&farm, &script).expect_success();
+}
+
+#[test]
+fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
+    with_remounts(
+        "mount=\"setpriv --reuid nobody --regid nogroup --clear-groups $mount\"
+        start $mount own; crash
+        refused 127.0.0.1:1 user ./allmend mount iscsi://127.0.0.1:1 own
+        refused 'not connected' user stat -f own
+        start $mount own/; replaced user",
+    );
+}
+
+#[test]
+fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
+    with_remounts(
+        "start $mount own; crash; start $mount own --oldest-kernel; replaced
+        mount --bind own own; crash; start $mount own/; replaced",
+    );
+}
+
+/// Under systemd mounts are shared, and many services have a namespace of their own.
+#[test]
+fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
+    with_remounts(
+        r#"mount --make-shared /mnt; start $mount own
+        unshare --mount --propagation slave sh -c 'touch apart; exec sleep 600' & service=$!
+        until [ -e apart ]; do sleep 0.05; done; crash
+        mount -t tmpfs none /sbin; ln -s /mnt/allmend /sbin/mount.allmend
+        echo "${mount##* } /mnt/own allmend log=/mnt/log 0 0" >fstab; mount --fstab fstab /mnt/own
+        replaced; replaced nsenter --target $service --mount --wd"#,
+    );
+}
+
 #[test]
 fn whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched() {
     let script = "mkdir roots; install -d -o nobody own; mount='./allmend mount iscsi://127.0.0.1:1'

@@ -60,6 +60,42 @@ fn a_killed_nodes_mount_fails_calls_until_it_is_mounted_over() {
 }
 
 #[test]
+fn a_dead_mount_stays_when_the_next_attempt_fails() {
+    let farm = Farm::new(1);
+    farm.node(0).kill();
+    farm.run(["mount", "iscsi://127.0.0.1:1", farm.node(0).root().to_str().unwrap()])
+        .expect_refusal("127.0.0.1:1");
+    assert_eq!(rustix::fs::mkdir(farm.path(0, "dir"), 0o777.into()), Err(Errno::NOTCONN));
+    farm.mount(0);
+    farm.finish();
+}
+
+#[test]
+fn no_call_finds_the_bare_directory_while_a_node_is_killed_and_mounted_again() {
+    let farm = Farm::new(1);
+    let (root, file) = (farm.node(0).root().to_owned(), farm.path(0, "file"));
+    File::create(&file).unwrap().sync_all().unwrap();
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    if release.split(['.', '-']).take(2).map(|number| number.parse::<u32>().unwrap()).lt([6, 5]) {
+        eprintln!("skipped: Linux {release} cannot mount beneath another mount");
+        return farm.finish();
+    }
+    std::thread::scope(|scope| {
+        let remounts = scope.spawn(|| {
+            for _ in 0..3 {
+                farm.node(0).kill();
+                farm.mount(0);
+            }
+        });
+        while !remounts.is_finished() {
+            assert_ne!(rustix::fs::statfs(&file).err(), Some(Errno::NOENT));
+        }
+    });
+    farm.finish();
+    assert!(!is_mounted(&root), "a dead mount is still underneath");
+}
+
+#[test]
 fn a_fenced_node_fails_every_call_and_exits() {
     let farm = Farm::new(2);
     farm.must(["fence", &farm.url(), "node1"]);

@@ -10,7 +10,7 @@ mod calls;
 mod kernel;
 mod session;
 
-pub use kernel::mountpoint::clear_dead;
+pub use kernel::mountpoint::{clear_dead, is_dead};
 pub use session::{Ending, Session};
 
 /// The attribute of a mount's root that reads as the node's counters, in JSON. It is not listed.

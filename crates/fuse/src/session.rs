@@ -65,9 +65,12 @@ pub enum Ending {
 }
 
 impl Session {
-    /// Mounts `fs` on `path`. Calls wait until [`Session::serve`].
+    /// Mounts `fs` on `path`, in place of a dead mount if there is one. Calls wait until [`Session::serve`].
     pub async fn mount(fs: Rc<Fs>, path: &Path, options: &Options) -> io::Result<Self> {
-        let (mountpoint, fd) = Mountpoint::attach(path, options)?;
+        // On another thread, since emptying a dead mount's caches can outlast a lease.
+        let (path, settings) = (path.to_owned(), options.clone());
+        let (mountpoint, fd) =
+            tokio::task::spawn_blocking(move || Mountpoint::attach(&path, &settings)).await??;
         let watchdog = Watchdog::start(mountpoint.connection()).inspect_err(|error| {
             tracing::warn!(
                 "if killed, this node may linger ({error}); mount fusectl on /sys/fs/fuse/connections"
@@ -84,7 +87,7 @@ impl Session {
             tracing::debug!("read-ahead stays at the kernel's default: {error}");
         }
         let calls = Rc::new(Calls::new(fs, cache, features));
-        Ok(Self { calls, mountpoint: Arc::new(mountpoint), buffer, _watchdog: watchdog.ok() })
+        Ok(Self { calls, mountpoint: Arc::new(mountpoint.ready()), buffer, _watchdog: watchdog.ok() })
     }
 
     /// A way to read the counters of every layer, which asks nothing of the kernel.

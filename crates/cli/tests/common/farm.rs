@@ -173,7 +173,7 @@ impl Farm {
         adjust: impl FnOnce(&mut Command),
     ) -> Arc<Node> {
         let mount = self.dir.join(format!("mnt/{index}"));
-        // This fails on a dead mount, which the node is to clear.
+        // This fails on a dead mount, which the node is to replace.
         let _ = fs::create_dir_all(&mount);
         let table = self.dir.join(format!("failpoints-{}", next_number()));
         fs::write(&table, failpoints).unwrap();

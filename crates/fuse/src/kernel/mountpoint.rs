@@ -2,6 +2,8 @@
 //!
 //! Root mounts by itself; anyone else goes through `fusermount3`. Nothing here ever sends a
 //! request to the mount, which nobody may be serving, and nothing unmounts a successor.
+//!
+//! A dead mount keeps programs out of the bare directory, so it goes only when its successor comes.
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -12,7 +14,8 @@ use std::process::{Command, Stdio};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
+use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
@@ -22,17 +25,30 @@ use crate::Options;
 pub struct Mountpoint {
     path: PathBuf,
     connection: u32,
+    /// It has taken a dead mount's place and has not served yet. If it is dropped now, it stays, dead in turn.
+    stays: bool,
 }
 
 impl Mountpoint {
-    /// Mounts, and returns the device that the requests will arrive on.
+    /// Mounts, in place of a dead mount if there is one, and returns the device that the requests will
+    /// arrive on. It blocks while the kernel empties the dead mount's caches.
     pub fn attach(path: &Path, options: &Options) -> io::Result<(Self, OwnedFd)> {
-        let path = std::fs::canonicalize(path)?;
-        let device = match geteuid().is_root() {
-            true => mount_directly(&path, options)?,
-            false => mount_with_helper(&path, options)?,
-        };
-        Ok((Self { connection: connection_at(&path)?, path }, device))
+        // While this is open, a dead mount's caches stay, so emptying them cannot keep the directory bare.
+        let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        // `realpath` can fail on a dead mount.
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))?;
+        while is_dead(&path) && covers_another(&path)? {
+            unmount(&path)?;
+        }
+        let replaces = is_dead(&path);
+        let device = if replaces { replace_dead(&path, options)? } else { mount(&path, options)? };
+        Ok((Self { connection: connection_at(&path)?, path, stays: replaces }, device))
+    }
+
+    /// Says that the mount is ready to serve.
+    pub fn ready(mut self) -> Self {
+        self.stays = false;
+        self
     }
 
     /// The number by which the kernel's control files know this mount.
@@ -58,32 +74,95 @@ impl Mountpoint {
 
 impl Drop for Mountpoint {
     fn drop(&mut self) {
-        self.detach();
+        if !self.stays {
+            self.detach();
+        }
     }
 }
 
-/// Detaches whatever mounts at `path` have lost their process. Returns whether there were any.
-pub fn clear_dead(path: &Path) -> io::Result<bool> {
-    let mut cleared = false;
+/// Whether `path` is on a mount that has lost its process.
+pub fn is_dead(path: &Path) -> bool {
     // Unlike `stat`, `statfs` is never answered from a cache.
-    while matches!(rustix::fs::statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED)) {
+    matches!(rustix::fs::statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED))
+}
+
+/// Detaches whatever mounts at `path` have lost their process.
+pub fn clear_dead(path: &Path) -> io::Result<()> {
+    while is_dead(path) {
         unmount(path)?;
-        cleared = true;
     }
-    Ok(cleared)
+    Ok(())
+}
+
+/// Whether the mount at `path` lies on another of ours, as after a crash in [`replace_dead`].
+fn covers_another(path: &Path) -> io::Result<bool> {
+    let top = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let table = String::from_utf8_lossy(&table);
+    // A line begins with the mount's id, its parent's, its device, its root and its path.
+    let fields = |id: &str| {
+        let line = table.lines().find(|line| line.split(' ').next() == Some(id))?;
+        line.contains(" - fuse.allmend ").then(|| line.split(' ').collect::<Vec<_>>())
+    };
+    let Some(top) = fields(&top.to_string()) else { return Ok(false) };
+    Ok(fields(top[1]).is_some_and(|parent| parent[4] == top[4]))
+}
+
+fn replace_dead(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    if geteuid().is_root() && !options.oldest_kernel {
+        match mount_beneath(path, options) {
+            Ok(device) => return unmount(path).map(|()| device),
+            Err(error) => tracing::info!("{} will be bare for an instant: {error}", path.display()),
+        }
+    }
+    unmount(path)?;
+    mount(path, options)
 }
 
 fn connection_at(path: &Path) -> io::Result<u32> {
     Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor)
 }
 
-fn mount_directly(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+fn mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    if geteuid().is_root() { mount_directly(path, options) } else { mount_with_helper(path, options) }
+}
+
+/// Opens a new connection, and returns it with the settings by which root mounts it.
+fn open_device() -> io::Result<(OwnedFd, String)> {
     let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
-    let data = std::ffi::CString::new(format!(
+    let settings = format!(
         "fd={},rootmode=40000,user_id=0,group_id={},default_permissions,allow_other",
         device.as_raw_fd(),
         getegid().as_raw(),
-    ))?;
+    );
+    Ok((device, settings))
+}
+
+/// Mounts under the mount that is at `path`. It takes Linux 6.5.
+fn mount_beneath(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    let (device, settings) = open_device()?;
+    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&context, "source", &options.source)?;
+    fsconfig_set_string(&context, "subtype", "allmend")?;
+    for setting in settings.split(',') {
+        match setting.split_once('=') {
+            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
+            None => fsconfig_set_flag(&context, setting)?,
+        }
+    }
+    fsconfig_create(&context)?;
+    let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !options.suid);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !options.devices);
+    let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)?;
+    let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    move_mount(&mount, "", CWD, path, beneath)?;
+    Ok(device)
+}
+
+fn mount_directly(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    let (device, settings) = open_device()?;
+    let data = std::ffi::CString::new(settings)?;
     let mut flags = MountFlags::NOATIME;
     flags.set(MountFlags::NOSUID, !options.suid);
     flags.set(MountFlags::NODEV, !options.devices);

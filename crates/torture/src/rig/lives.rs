@@ -23,7 +23,7 @@ impl Rig {
         let life = LifeId(self.timeline.lives.len() as u32);
         let port = self.port_for(node);
         self.timeline.lives.push(Life { node, port, started: self.clock.now(), ..Life::default() });
-        // A dead mount is left for its successor to clear. A stopped process still uses its mount point, so
+        // A dead mount is left for its successor to replace. A stopped process still uses its mount point, so
         // each node has a second.
         let places = [format!("mnt/{node}"), format!("mnt/{node}b")].map(|place| self.dir.join(place));
         let is_free = |dir: &PathBuf| self.running.values().all(|node| node.mount.dir != *dir);
