@@ -135,3 +135,6 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `SIGTERM` lost the dirty pages of mappings, and the node exited with 0.** It refused every request from the signal on. Now it has the kernel drop those pages, and serves only their writes meanwhile; `syncfs` was not used, since it needs a path to the mount and lets pages be dirtied again. Found by reading; the test of leaving used only `write`. Test: `a_node_that_is_told_to_leave_first_writes_back_dirty_pages`.
 - **FUSE: a mapped page could undo another node's `truncate`.** It was cut to the file's size under one lock and written under another. Found by reading; the gap is a few microseconds unless the lock must travel. Test: `a_page_on_its_way_does_not_undo_another_nodes_truncate`.
 - **The simulation's search spent its memory on a long guess before it tried the quick ones** ([tangled-histories](tangled-histories.md)). Found by seed 24508399; in its tests no loss was followed by hundreds of kept writes. Test: `a_loss_may_come_to_light_only_after_hundreds_of_later_writes`.
+- **Mount: every remount showed the bare directory, from the new process's start until it had joined, and for good if it could not.** Found by a review; tests and `torture` looked only before and after a remount. The new mount now goes beneath the dead one, which is then removed; mounting on top would have piled them up. Tests: `a_dead_mount_stays_when_the_next_attempt_fails`, `no_call_finds_the_bare_directory_while_a_node_is_killed_and_mounted_again`.
+- **Disk: a missing file was made anew, so a lost stripe read as zeros and a lost record lifted every fence.** Found by a review; tests damaged files and never removed one. Test: `a_disk_that_has_lost_a_file_is_not_served`.
+- **Ports: sixteen silent clients kept out every scrape, and silent callers on a node's port could use up its descriptors.** Found by a review; the tests had one silent caller. Tests: `clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape`, `silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster`.
