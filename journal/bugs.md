@@ -138,3 +138,4 @@ What it was, what found it, and why earlier tests had not.
 - **Mount: every remount showed the bare directory, from the new process's start until it had joined, and for good if it could not.** Found by a review; tests and `torture` looked only before and after a remount. The new mount now goes beneath the dead one, which is then removed; mounting on top would have piled them up. Tests: `a_dead_mount_stays_when_the_next_attempt_fails`, `no_call_finds_the_bare_directory_while_a_node_is_killed_and_mounted_again`.
 - **Disk: a missing file was made anew, so a lost stripe read as zeros and a lost record lifted every fence.** Found by a review; tests damaged files and never removed one. Test: `a_disk_that_has_lost_a_file_is_not_served`.
 - **Ports: sixteen silent clients kept out every scrape, and silent callers on a node's port could use up its descriptors.** Found by a review; the tests had one silent caller. Tests: `clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape`, `silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster`.
+- **Fencing: when the disk lost its reservation under running mounts, a fenced node wrote again,** renewed its lease and never stopped, and nobody could be recovered. A session now looks for the reservation at each login, and logs in again after a unit attention that bears on it. That was not enough: a unit attention stops one command of a burst, and a node that is already fenced is sent none for a CLEAR. So a pause of its own also costs it the connection. It looks for the reservation and not for its key, since a RELEASE leaves the keys. A node also stops when the view has dropped it. Found by reading; the simulated disk had never lost a reservation. Tests: `lost_reservation.rs`, in `crates/cluster/tests/simulated` and in `crates/cli/tests/recovery`.

@@ -50,6 +50,11 @@ pub enum Stopped {
     Fenced,
     #[error("this node is being fenced: it was cut off from the others, or it was ordered; mount again")]
     Evicted,
+    #[error(
+        "this node has stopped: the disk has lost the reservation that keeps fenced nodes out; \
+         run `allmend fsck`, which takes it again, and then mount again"
+    )]
+    ReservationLost,
     #[error("this node has left the cluster")]
     Left,
     #[error("this node has stopped: {0}")]

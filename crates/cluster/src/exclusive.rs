@@ -122,6 +122,7 @@ async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
         mkfs::reserve(&me.disk).await?;
         me.views.edit(|roster| roster.head.sentinel = me.key).await?;
     }
+    me.disk.rely_on_reservation();
 
     // Whoever registers from now on sees the mark before it writes anything that matters.
     let tenants = async || -> Result<Vec<NodeId>> {

@@ -19,6 +19,7 @@ use crate::{Error, Replay, Result, exclusive, mkfs};
 /// Gives a slot to a registrant that listens on `address`.
 pub(crate) async fn take_slot(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
     exclusive::clear_if_abandoned(me).await?;
+    me.disk.rely_on_reservation();
     if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
         return Err(Error::NoReservation);
     }

@@ -131,6 +131,9 @@ impl Registrant {
     pub fn stop(&self, reason: Stopped) {
         self.lease.end_for_good();
         if self.why_stopped().is_none() {
+            // Whoever met the failure first could not tell it from a fence.
+            let is_lost = reason != Stopped::Left && self.disk.has_lost_reservation();
+            let reason = if is_lost { Stopped::ReservationLost } else { reason };
             if reason != Stopped::Left {
                 tracing::error!("{reason}");
             }

@@ -99,11 +99,14 @@ impl Watch {
         Ok(if is_idle { Pace::Idle } else { Pace::Busy })
     }
 
-    /// Stops this node if it has been evicted, and clears it if it is wrongly suspected.
+    /// Stops this node if it has been evicted or recovered, and clears it if it is wrongly suspected.
     async fn mind_own_standing(&self) -> Result<()> {
         let Node { me, id, is_leaving, is_isolated, .. } = &*self.node;
         match me.views.roster().state(*id) {
             Some(State::Evicted) => me.stop(Stopped::Evicted),
+            // The disk should refuse the next heartbeat, but this does not depend on it. A node that is
+            // leaving gives up its slot before it takes itself out of the view.
+            None | Some(State::Expired) if me.node.get().is_some() => me.stop(Stopped::Fenced),
             Some(State::Suspect) if me.is_beating() && !is_isolated.get() => {
                 let state = || if is_leaving.get() { State::Leaving } else { State::Active };
                 if me.views.edit(|roster| roster.shift(*id, &[State::Suspect], state())).await? {

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use allmend_env::net::Listener;
 use allmend_env::sim::Host;
-use allmend_iscsi::Url;
+use allmend_iscsi::wire::scsi::action;
+use allmend_iscsi::{ReservationKind, Url};
 
 use crate::connection::{self, Addresses};
 use crate::medium::Depth;
-use crate::store::MemoryStore;
+use crate::reservations::{Change, Port};
+use crate::store::{MemoryStore, Store};
 use crate::target::Target;
 use crate::{Counters, Faults, Report, SECTOR, TARGET_NAME};
 
@@ -75,6 +77,28 @@ impl SimDisk {
         }
         self.forget();
         self.listen();
+    }
+
+    /// The reservation and the keys that it would restart with.
+    pub fn saved_reservations(&self) -> Vec<u8> {
+        self.0.store.load_record()
+    }
+
+    /// Restarts it as no correct array would: with reservations that it had `saved` earlier, or with none.
+    pub fn restart_with_reservations(&self, saved: &[u8]) {
+        self.0.store.save_record(saved).expect("memory does not fail");
+        self.restart();
+    }
+
+    /// Sends CLEAR or RELEASE from a port of its own, as an administrator might. No connection breaks.
+    pub fn end_reservation(&self, action: u8) {
+        let target = self.target();
+        let nexus = target.nexus(Port { name: "administrator".to_owned(), isid: 0 });
+        let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
+        for (action, own_key) in [(action::REGISTER_AND_IGNORE, 0), (action, 1)] {
+            let change = Change { action, kind, own_key, other_key: 1, aptpl: true };
+            target.change_reservations(&nexus, nexus.ticket(0), &change).expect("it is registered");
+        }
     }
 
     /// Makes it larger, as an array's administrator would.

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::login::Link;
 use crate::queue::{Command, Lane};
-use crate::session::Session;
+use crate::session::{Fence, Session};
 use crate::wire::framing::{Inbox, Outbox};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, distance, flag, opcode};
 use crate::wire::scsi::{Sense, status};
@@ -27,6 +27,8 @@ const PING_AFTER_TICKS: u64 = 2;
 const SILENT_TICKS_MAX: u64 = 10;
 /// A target that answers pings but sits on a command this long has lost it.
 const COMMAND_TICKS_MAX: u64 = 60;
+/// Neither a tick nor a command for this long means that this process was paused, and may have been fenced.
+const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// The most ordinary commands to have in flight.
 const DEPTH_MAX: usize = 120;
 /// Places in the target's queue that only urgent commands may take.
@@ -57,6 +59,8 @@ pub(crate) struct Connection<'a> {
     tick: u64,
     /// The last tick at which the target was heard, or owed nothing.
     heard_tick: u64,
+    /// The time of the last tick or command.
+    awake: Instant,
 }
 
 impl Connection<'_> {
@@ -74,6 +78,7 @@ impl Connection<'_> {
             exp_stat_sn,
             tick: 0,
             heard_tick: 0,
+            awake: allmend_env::now(),
         };
         let result = connection.run(stream, inbox).await;
         let mut unanswered: Vec<_> = connection.flights.into_iter().collect();
@@ -93,7 +98,7 @@ impl Connection<'_> {
             while let Some(pdu) = inbox.take()? {
                 self.receive(pdu)?;
             }
-            self.dispatch();
+            self.dispatch()?;
             tokio::select! {
                 biased;
                 sent = self.outbox.send_some(&mut writer), if !self.outbox.is_empty() => sent?,
@@ -121,19 +126,20 @@ impl Connection<'_> {
     }
 
     /// Sends as many commands as the target has room for, the urgent ones first.
-    fn dispatch(&mut self) {
+    fn dispatch(&mut self) -> io::Result<()> {
         let mut queue = self.session.queue.borrow_mut();
         while let Ok(spare) = usize::try_from(distance(self.cmd_sn, self.max_cmd_sn)) {
             let in_flight = self.flights.len();
             let has_room = in_flight < self.depth && spare >= URGENT_PLACES.min(in_flight);
             match queue.pop_urgent().or_else(|| has_room.then(|| queue.pop_ordinary()).flatten()) {
-                Some(command) => self.issue(command),
+                Some(command) => self.issue(command)?,
                 None => break,
             }
         }
+        Ok(())
     }
 
-    fn issue(&mut self, command: Command) {
+    fn issue(&mut self, command: Command) -> io::Result<()> {
         let request = &command.request;
         let tag = self.cmd_sn % HOUSEKEEPING_TAG;
         let direction = match (request.data_out.len(), request.data_in_bytes) {
@@ -154,8 +160,19 @@ impl Connection<'_> {
         let immediate_bytes = if immediate_data { first_burst_bytes.min(segment_bytes) } else { 0 };
         self.outbox.push(header, request.data_out.slice(..request.data_out.len().min(immediate_bytes)));
         self.cmd_sn = self.cmd_sn.wrapping_add(1);
-        let flight = Flight { command, sent: allmend_env::now(), sent_tick: self.tick, received: Vec::new() };
-        self.flights.insert(tag, flight);
+        let sent = allmend_env::now();
+        self.flights.insert(tag, Flight { command, sent, sent_tick: self.tick, received: Vec::new() });
+        self.note_awake(sent)
+    }
+
+    /// Fails after a pause, before the outbox is sent. If the reservation has gone meanwhile, a unit
+    /// attention would stop only the first command of a burst, and the rest would land.
+    fn note_awake(&mut self, now: Instant) -> io::Result<()> {
+        let gap = now - std::mem::replace(&mut self.awake, now);
+        if gap >= PAUSE_MIN && self.session.fence.get() == Fence::ReliedOn {
+            return Err(io::Error::other(format!("this node was paused for {gap:.1?}")));
+        }
+        Ok(())
     }
 
     fn receive(&mut self, Pdu { header, data }: Pdu) -> io::Result<()> {
@@ -237,12 +254,18 @@ impl Connection<'_> {
         }
         let data = data.unwrap_or_else(|| flight.received.into());
         self.session.conclude(flight.command, header.status(), sense, data);
+        if sense.casts_doubt_on_reservation() && self.session.fence.get() == Fence::ReliedOn {
+            return Err(io::Error::other(format!(
+                "it reports a reset or a change of reservations ({sense})"
+            )));
+        }
         Ok(())
     }
 
     /// Runs at each tick, to tell a slow target from a lost one: pings it if it is quiet, and gives up if
     /// it stays so.
     fn watch(&mut self) -> io::Result<()> {
+        self.note_awake(allmend_env::now())?;
         self.tick += 1;
         self.depth = (self.depth * 2).min(DEPTH_MAX);
         if self.flights.is_empty() && distance(self.cmd_sn, self.max_cmd_sn) >= 0 {

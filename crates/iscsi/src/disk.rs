@@ -62,7 +62,7 @@ pub struct Disk {
 }
 
 pub(crate) struct Shared {
-    session: Owned,
+    pub session: Owned,
     pub unit: Unit,
     local_ip: IpAddr,
     command_timeout: Duration,
@@ -71,7 +71,7 @@ pub(crate) struct Shared {
 }
 
 /// Closes the session when dropped, which ends its task.
-struct Owned(Rc<Session>);
+pub(crate) struct Owned(pub Rc<Session>);
 
 impl Drop for Owned {
     fn drop(&mut self) {

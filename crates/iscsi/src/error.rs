@@ -8,7 +8,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why a command, or the first connection, failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A reservation conflict: this initiator was preempted, or never registered.
+    /// A reservation conflict: this initiator was preempted, or never registered. Also what a session
+    /// answers in the disk's place, once the reservation that it relies on is lost.
     #[error("the disk refuses this node's writes: it has been fenced, or never registered")]
     Fenced,
     /// The disk failed the command at every attempt. A write may have landed in part.

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use crate::queue::Request;
 use crate::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
+use crate::wire::scsi::{Sense, sense_key, status};
 use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
-use crate::{Options, Url, probe};
+use crate::{Options, Url};
 
 /// A connection is tried afresh after this long. TCP would wait ever longer between its own attempts, and
 /// so be late when the disk comes back.
@@ -227,32 +228,48 @@ impl Link {
         Err(violation("the target's answer does not end"))
     }
 
-    /// The unit's serial number, asked for before any other command may use the link.
-    pub async fn serial(&mut self, lun: u64) -> io::Result<Bytes> {
-        let Request { cdb, data_in_bytes, .. } = probe::serial_request();
-        let request = Header::new(opcode::COMMAND).with_flags(flag::FINAL | flag::READ | flag::SIMPLE);
-        let request = request.with_lun(lun).with_expected_bytes(data_in_bytes).with_cdb(cdb);
-        let mut outbox = Outbox::default();
-        outbox.push(request.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
-        self.cmd_sn = self.cmd_sn.wrapping_add(1);
-        let round_trip = async {
-            outbox.send_all(&mut self.stream).await?;
-            let mut serial = Bytes::new();
-            loop {
-                let Pdu { header, data } = self.inbox.receive(&mut self.stream).await?;
-                let is_data = header.opcode() == opcode::DATA_IN;
-                if is_data {
-                    serial = data;
-                }
-                if header.opcode() == opcode::RESPONSE || (is_data && header.has(flag::STATUS)) {
-                    (self.exp_stat_sn, self.max_cmd_sn) =
-                        (header.stat_sn().wrapping_add(1), header.max_cmd_sn());
-                    return Ok(serial);
+    /// Carries out a small command that reads, before any other may use the link.
+    pub async fn ask(&mut self, lun: u64, request: &Request) -> io::Result<Bytes> {
+        for _ in 0..ROUNDS_MAX {
+            let answer = allmend_env::timeout(ANSWER_TIMEOUT, self.ask_once(lun, request)).await;
+            match answer
+                .map_err(|_| io::Error::other("the target accepts a login but answers no command"))??
+            {
+                (status::GOOD, _, data) => return Ok(data),
+                (_, Sense { key: sense_key::UNIT_ATTENTION, .. }, _) => {}
+                (status, sense, _) => {
+                    return Err(io::Error::other(format!(
+                        "a command fails with status {status:#04x} ({sense})"
+                    )));
                 }
             }
-        };
-        let answer = allmend_env::timeout(ANSWER_TIMEOUT, round_trip).await;
-        answer.map_err(|_| io::Error::other("the target accepts a login but answers no command"))?
+        }
+        Err(violation("the target's unit attentions do not end"))
+    }
+
+    async fn ask_once(&mut self, lun: u64, request: &Request) -> io::Result<(u8, Sense, Bytes)> {
+        let command = Header::new(opcode::COMMAND).with_flags(flag::FINAL | flag::READ | flag::SIMPLE);
+        let command = command.with_lun(lun).with_expected_bytes(request.data_in_bytes).with_cdb(request.cdb);
+        let mut outbox = Outbox::default();
+        outbox.push(command.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
+        self.cmd_sn = self.cmd_sn.wrapping_add(1);
+        outbox.send_all(&mut self.stream).await?;
+        let (mut sense, mut answer) = (Sense::NONE, Bytes::new());
+        loop {
+            let Pdu { header, data } = self.inbox.receive(&mut self.stream).await?;
+            match header.opcode() {
+                opcode::DATA_IN => answer = data,
+                opcode::RESPONSE if header.response() != 0 => {
+                    return Err(violation("the target failed internally"));
+                }
+                opcode::RESPONSE => sense = Sense::parse(data.get(2..).unwrap_or_default()),
+                _ => continue,
+            }
+            if header.opcode() == opcode::RESPONSE || header.has(flag::STATUS) {
+                (self.exp_stat_sn, self.max_cmd_sn) = (header.stat_sn().wrapping_add(1), header.max_cmd_sn());
+                return Ok((header.status(), sense, answer));
+            }
+        }
     }
 
     /// Asks a discovery session for the name of the portal's one target.

@@ -75,10 +75,11 @@ impl Unit {
             Err(Error::Rejected(_)) => Bytes::new(),
             other => other?,
         };
-        match session.submit(lun, Lane::Urgent, serial_request()).await.result {
-            Err(Error::Rejected(_)) => {}
-            serial => drop(session.identity.set((lun, serial?))),
-        }
+        let serial = match session.submit(lun, Lane::Urgent, serial_request()).await.result {
+            Err(Error::Rejected(_)) => Bytes::new(),
+            other => other?,
+        };
+        let _ = session.identity.set((lun, serial));
         Ok(Unit {
             lun,
             capacity_bytes,

@@ -143,8 +143,8 @@ impl Queue {
         }
     }
 
-    /// Forgets every waiting command, which tells its caller that the session is closed.
-    pub fn clear(&mut self) {
-        self.lanes.iter_mut().for_each(|window| window.waiting.clear());
+    /// Takes out every waiting command.
+    pub fn drain(&mut self) -> impl Iterator<Item = Command> {
+        self.lanes.iter_mut().flat_map(|window| window.waiting.drain(..))
     }
 }

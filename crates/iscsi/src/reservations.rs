@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use crate::queue::{Reply, Request};
+use crate::session::Fence;
 use crate::wire::scsi::{APTPL, Cdb, ReservationKind, action, op};
 use crate::wire::{number, put_number};
 use crate::{Disk, Error, Result};
@@ -38,6 +39,20 @@ impl Reservation {
     /// Whether it is the one that [`Disk::reserve`] takes.
     pub fn is_fence(&self) -> bool {
         self.kind == FENCE
+    }
+
+    pub(crate) fn request() -> Request {
+        report_request(action::READ_RESERVATION, 24)
+    }
+
+    /// Reads the answer to [`Self::request`].
+    pub(crate) fn parse(data: &[u8]) -> Result<Option<Self>> {
+        if number(data, 4, 4) == 0 {
+            return Ok(None);
+        }
+        let kind = ReservationKind::from_code(number(data, 21, 1) as u8 & 0x0f)
+            .ok_or_else(|| Error::Protocol("a reservation of an unknown type".to_owned()))?;
+        Ok(Some(Self { key: number(data, 8, 8), kind }))
     }
 }
 
@@ -115,13 +130,19 @@ impl Disk {
 
     /// The reservation, if one stands.
     pub async fn read_reservation(&self) -> Result<Option<Reservation>> {
-        let data = self.reserve_in(action::READ_RESERVATION, 24).await?;
-        if number(&data, 4, 4) == 0 {
-            return Ok(None);
+        Reservation::parse(&self.urgent().submit(Reservation::request()).await.result?)
+    }
+
+    /// From now on, if the disk loses the reservation, every command fails with [`Error::Fenced`].
+    pub fn rely_on_reservation(&self) {
+        if !self.has_lost_reservation() {
+            self.shared.session.0.fence.set(Fence::ReliedOn);
         }
-        let kind = ReservationKind::from_code(number(&data, 21, 1) as u8 & 0x0f)
-            .ok_or_else(|| Error::Protocol("a reservation of an unknown type".to_owned()))?;
-        Ok(Some(Reservation { key: number(&data, 8, 8), kind }))
+    }
+
+    /// Whether that is why commands fail.
+    pub fn has_lost_reservation(&self) -> bool {
+        self.shared.session.0.fence.get() == Fence::Lost
     }
 
     /// What the disk claims to support.
@@ -146,8 +167,7 @@ impl Disk {
     }
 
     async fn reserve_in(&self, action: u8, bytes: usize) -> Result<Bytes> {
-        let cdb = Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64);
-        self.urgent().submit(Request::reading(cdb, bytes)).await.result
+        self.urgent().submit(report_request(action, bytes)).await.result
     }
 
     async fn reserve_out(&self, action: u8, own_key: u64, other_key: u64) -> Reply {
@@ -163,4 +183,8 @@ impl Disk {
         }
         self.urgent().submit(Request::writing(cdb, parameters.into())).await
     }
+}
+
+fn report_request(action: u8, bytes: usize) -> Request {
+    Request::reading(Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64), bytes)
 }

@@ -2,6 +2,10 @@
 //!
 //! A command is reissued only after its last attempt has been answered, or after a new login has made the
 //! target drop it. So once a caller has its answer, no copy of the command is left anywhere.
+//!
+//! A disk that has lost its reservation takes anybody's writes, even those of a node that was fenced. So a
+//! session that relies on the reservation looks for it at each login, before any command may follow, and
+//! logs in again whenever it may have missed the loss.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
@@ -12,11 +16,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 
-use crate::Error;
 use crate::connection::Connection;
 use crate::login::{Link, Portal};
 use crate::queue::{Command, Lane, Queue, Reply, Request};
 use crate::wire::scsi::{Sense, sense_key, status};
+use crate::{Error, Reservation, probe};
 
 const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
@@ -49,6 +53,16 @@ pub struct Stats {
     pub reconnects: u64,
 }
 
+/// What the reservation is to a session.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Fence {
+    #[default]
+    Unneeded,
+    ReliedOn,
+    /// It was relied on, and found missing. Nothing is sent again, even if it comes back.
+    Lost,
+}
+
 /// What the handles on a disk share with its connection.
 #[derive(Default)]
 pub(crate) struct Session {
@@ -58,8 +72,9 @@ pub(crate) struct Session {
     pub closed: Cell<bool>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
-    /// The LUN and its serial number, if it has one.
+    /// The LUN and its serial number, which is empty if it has none.
     pub identity: OnceCell<(u64, Bytes)>,
+    pub fence: Cell<Fence>,
     pub stats: RefCell<Stats>,
 }
 
@@ -84,7 +99,8 @@ impl Session {
 
     pub fn close(&self) {
         self.closed.set(true);
-        self.queue.borrow_mut().clear();
+        // Dropping a command tells its caller that the session is closed.
+        self.queue.borrow_mut().drain().for_each(drop);
         self.work.notify_one();
     }
 
@@ -139,6 +155,10 @@ impl Session {
             self.epoch.set(self.epoch.get() + 1);
             let lost = allmend_env::now();
             let Some(next) = self.reconnect(&portal).await else { return };
+            if self.fence.get() == Fence::Lost {
+                drop(next);
+                return self.refuse_everything().await;
+            }
             tracing::info!("the disk is back after {:.1?}", lost.elapsed());
             // Once more, so that a number read during the outage is not mistaken for the new session's.
             self.epoch.set(self.epoch.get() + 1);
@@ -151,11 +171,27 @@ impl Session {
     /// against us, and must not get our writes.
     async fn log_in_again(&self, portal: &Portal) -> io::Result<Link> {
         let mut link = portal.log_in().await?;
-        match self.identity.get() {
-            Some((lun, serial)) if link.serial(*lun).await? != serial => {
-                Err(io::Error::other("what is served there now is not the same disk; bring that one back"))
+        let Some((lun, serial)) = self.identity.get() else { return Ok(link) };
+        if !serial.is_empty() && link.ask(*lun, &probe::serial_request()).await? != serial {
+            return Err(io::Error::other(
+                "what is served there now is not the same disk; bring that one back",
+            ));
+        }
+        // While the reservation stands, the disk itself knows whether this session may write.
+        if self.fence.get() == Fence::ReliedOn {
+            let answer = link.ask(*lun, &Reservation::request()).await?;
+            if !Reservation::parse(&answer).map_err(io::Error::other)?.is_some_and(|it| it.is_fence()) {
+                self.fence.set(Fence::Lost);
             }
-            _ => Ok(link),
+        }
+        Ok(link)
+    }
+
+    /// Takes the place of the fence that the disk has lost, until the session is closed.
+    async fn refuse_everything(&self) {
+        while !self.closed.get() {
+            self.queue.borrow_mut().drain().for_each(|command| command.finish(Err(Error::Fenced)));
+            self.work.notified().await;
         }
     }
 

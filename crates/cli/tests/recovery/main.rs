@@ -12,6 +12,7 @@ mod worker;
 
 mod full_journal;
 mod full_volume;
+mod lost_reservation;
 mod outages;
 mod partitions;
 mod pauses;

@@ -6,6 +6,7 @@
 mod chaos;
 mod exclusive;
 mod farm;
+mod lost_reservation;
 mod membership;
 mod messages;
 mod outages;

@@ -188,6 +188,15 @@ impl Sense {
     pub fn is_reset(self) -> bool {
         self.key == sense_key::UNIT_ATTENTION && self.code >> 8 == 0x29
     }
+
+    /// Whether the disk reports something that a reservation may not have outlasted.
+    pub fn casts_doubt_on_reservation(self) -> bool {
+        self.is_reset()
+            || matches!(
+                self,
+                Sense::RESERVATIONS_PREEMPTED | Sense::RESERVATIONS_RELEASED | Sense::REGISTRATIONS_PREEMPTED
+            )
+    }
 }
 
 impl fmt::Display for Sense {
