@@ -4,6 +4,8 @@
 //! opposite order, except that the slot is freed before the view says so, just as in a recovery.
 //! Whichever step it dies after, `watch` or `strays` finds what it left.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use allmend_env::{failpoint, random, reached, sleep};
@@ -16,22 +18,18 @@ use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, exclusive, mkfs};
 
-/// Gives a slot to a registrant that listens on `address`.
+/// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
 pub(crate) async fn take_slot(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
     exclusive::clear_if_abandoned(me).await?;
     me.disk.rely_on_reservation();
     if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
         return Err(Error::NoReservation);
     }
-    let node = Claim { me, address, replay }.find_slot().await?;
-    me.node.set(Some(node));
-    Ok(node)
+    Claim { me, address, replay, unwritable: RefCell::default() }.find_slot().await
 }
 
 /// Takes a registrant that has just become `node` into the view.
 pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
-    failpoint("cluster.join.after_claim").await;
-    me.beat().await?;
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
         exclusive::clear_if_abandoned(me).await?;
@@ -52,6 +50,12 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
 /// Gives up the slot, if any, and the key. The journal is empty and no lock is held.
 pub(crate) async fn leave(me: &Registrant) -> Result<()> {
     me.lease.end_for_good();
+    give_up_slot(me).await?;
+    failpoint("cluster.leave.before_unregister").await;
+    me.unregister().await
+}
+
+async fn give_up_slot(me: &Registrant) -> Result<()> {
     if let Some(node) = me.node.take() {
         // A heartbeat still in flight must not land on the next tenant's.
         drop(me.beats.lock().await);
@@ -66,8 +70,7 @@ pub(crate) async fn leave(me: &Registrant) -> Result<()> {
         failpoint("cluster.leave.before_view").await;
         me.views.edit(|roster| roster.remove(node)).await?;
     }
-    failpoint("cluster.leave.before_unregister").await;
-    me.unregister().await
+    Ok(())
 }
 
 /// A joining node's search for a slot.
@@ -75,6 +78,8 @@ struct Claim<'a> {
     me: &'a Registrant,
     address: SocketAddr,
     replay: &'a Replay,
+    /// The slots whose heartbeat sectors could not be written, and the disk's errors.
+    unwritable: RefCell<BTreeMap<Slot, Error>>,
 }
 
 impl Claim<'_> {
@@ -104,15 +109,17 @@ impl Claim<'_> {
             let is_settled =
                 |(_, control): &(_, Control)| control.tenant.as_ref().is_some_and(|it| !it.fenced);
             if controls == before && controls.iter().all(is_settled) {
-                return Err(Error::NoFreeSlot(self.me.superblock.open_slots));
+                let failure = self.unwritable.take().into_values().next();
+                return Err(failure.unwrap_or(Error::NoFreeSlot(self.me.superblock.open_slots)));
             }
         }
     }
 
     /// Leaves out the slots that a growth has not opened yet. They have no journal, or not every member
-    /// knows where it is.
+    /// knows where it is. Those that have proved unwritable are left out too.
     fn only_open(&self, mut controls: Vec<(Slot, Control)>) -> Vec<(Slot, Control)> {
         controls.truncate(self.me.superblock.open_slots.into());
+        controls.retain(|(slot, _)| !self.unwritable.borrow().contains_key(slot));
         controls
     }
 
@@ -177,9 +184,12 @@ impl Claim<'_> {
         Ok(tenants)
     }
 
-    /// Claims `slot` if it is free.
+    /// Claims `slot` if it is free, and keeps it if a heartbeat can be written there.
     async fn claim(&self, slot: Slot) -> Result<Option<NodeId>> {
         let Self { me, address, .. } = *self;
+        if self.unwritable.borrow().contains_key(&slot) {
+            return Ok(None);
+        }
         let claim = |control: &mut Control| {
             if control.tenant.is_none() {
                 control.name.clone_from(&me.name);
@@ -187,7 +197,19 @@ impl Claim<'_> {
             }
         };
         let control = me.edit_control(slot, claim).await?;
-        let is_mine = control.tenant.as_ref().is_some_and(|tenant| tenant.key == me.key);
-        Ok(is_mine.then_some(control.node_in(slot)))
+        if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
+            return Ok(None);
+        }
+        me.node.set(Some(control.node_in(slot)));
+        failpoint("cluster.join.after_claim").await;
+        match me.beat().await {
+            Err(error @ Error::Disk(allmend_iscsi::Error::Medium(_))) => {
+                tracing::warn!("passing over slot {slot}, whose heartbeat cannot be written: {error}");
+                self.unwritable.borrow_mut().insert(slot, error);
+                give_up_slot(me).await?;
+                Ok(None)
+            }
+            beat => beat.map(|()| me.node.get()),
+        }
     }
 }

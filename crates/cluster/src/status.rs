@@ -6,6 +6,9 @@ use allmend_format::slot::{Control, Recovery};
 use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, SECTOR_BYTES, Slot, Superblock};
 use allmend_iscsi::Disk;
+use allmend_iscsi::Error::Medium;
+use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::Serialize;
 
 use crate::slots::{self, Reading};
@@ -84,9 +87,7 @@ pub enum SlotState {
 
 /// Reads the state of the cluster. If any slot is taken this lasts a moment, to see who beats.
 pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
-    let heartbeats =
-        async || disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await;
-    let before = heartbeats().await?;
+    let before = heartbeats(disk, superblock).await?;
     let mut controls = slots::read_all(disk, superblock).await?;
     let mut is_beating = vec![false; controls.len()];
     let (timing, began) = (Timing::default(), allmend_env::now());
@@ -95,7 +96,7 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         && controls.iter().zip(&is_beating).any(|((_, control), beats)| is_taken(control) && !beats)
     {
         allmend_env::sleep(timing.tick()).await;
-        let after = heartbeats().await?;
+        let after = heartbeats(disk, superblock).await?;
         is_beating =
             before.chunks(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES)).map(|(a, b)| a != b).collect();
         controls = slots::read_all(disk, superblock).await?;
@@ -112,6 +113,18 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         exclusive: roster.head.exclusive.is_some(),
         slots: controls.into_iter().zip(is_beating).map(describe).filter(exists).collect(),
     })
+}
+
+/// Every slot's heartbeat sector. One that cannot be read is given as zeros, and so looks silent.
+async fn heartbeats(disk: &Disk, superblock: &Superblock) -> Result<Bytes> {
+    let read_one = async |slot| match disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await {
+        Err(Medium(_)) => Ok(vec![0; SECTOR_BYTES].into()),
+        sector => sector,
+    };
+    match disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await {
+        Err(Medium(_)) => Ok(try_join_all(superblock.possible_slots().map(read_one)).await?.concat().into()),
+        table => Ok(table?),
+    }
 }
 
 fn describe(slot: Slot, control: Option<Control>, roster: &Roster, is_beating: bool) -> SlotStatus {

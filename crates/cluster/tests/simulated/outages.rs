@@ -1,6 +1,6 @@
 //! Trouble with the disk, which must cost time and nothing else.
 
-use allmend_cluster::{SlotState, status};
+use allmend_cluster::{Error, SlotState, status};
 use allmend_disk::{BadRange, Faults};
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
@@ -229,4 +229,30 @@ fn an_unreadable_heartbeat_sector_holds_up_no_recovery() {
             assert_eq!(farm.members(), [0, 3, 4]);
         });
     }
+}
+
+/// The sector is that of the slot which has the node's name, whether it died there or left.
+#[test]
+fn a_slot_whose_heartbeat_cannot_be_written_is_passed_over() {
+    simulate(8, async || {
+        let farm = Farm::start(3, 2).await;
+        let bad = farm.node(0).me().slot;
+        if pick(&[false, true]) {
+            farm.host(0).kill()
+        } else {
+            farm.latest(0).unmount().await
+        }
+        let offset = farm.superblock.heartbeat_offset(bad);
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: pick(&[false, true]), writes: true }];
+        farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+        for _ in 0..2 {
+            farm.mount_all([0]).await;
+            assert_ne!(farm.node(0).me().slot, bad);
+            // With no other slot left, the disk's error is the reason.
+            let refusal = farm.refusal(2).await;
+            assert!(matches!(refusal, Error::Disk(allmend_iscsi::Error::Medium(_))), "{refusal}");
+            farm.check_nothing_leaks().await;
+            farm.latest(0).unmount().await;
+        }
+    });
 }
