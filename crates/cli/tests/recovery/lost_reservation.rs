@@ -19,7 +19,7 @@ fn a_lost_reservation_stops_every_node_and_costs_nothing_that_was_confirmed() {
     lives.iter().for_each(|life| life.doom());
     sleeper.signal(Signal::STOP);
     rig.farm.disk().kill();
-    fs::remove_file(rig.farm.dir().join("disk/reservations")).unwrap();
+    fs::write(rig.farm.dir().join("disk/reservations"), "").unwrap();
     rig.farm.start_disk();
     fenced.resume();
     for life in awake.iter().chain([fenced]) {
