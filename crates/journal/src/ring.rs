@@ -60,21 +60,31 @@ impl Ring {
         Error::UnreadableEnd { slot: self.slot, offset: self.offset(position) }
     }
 
-    /// Reads the head. It counts as damaged only if the disk cannot read it, or keeps giving the same bytes.
     pub async fn read_head(&self) -> Result<Head> {
+        let decode = |sector: &[u8]| Head::decode(sector, self.volume, self.slot);
+        self.read_sound(self.head_offset, SECTOR_BYTES, decode).await?.ok_or(Error::DamagedHead(self.slot))
+    }
+
+    /// Reads until `decode` succeeds. `None` only if the disk cannot read there, or keeps giving the same bytes.
+    pub async fn read_sound<T>(
+        &self,
+        offset: u64,
+        bytes: usize,
+        decode: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>> {
         let mut unsound = Vec::new();
         while unsound.len() < READ_ATTEMPTS {
-            let sector = match self.disk.read(self.head_offset, SECTOR_BYTES).await {
-                Err(DiskError::Medium(_)) => return Err(Error::DamagedHead(self.slot)),
-                sector => sector?,
+            let read = match self.disk.read(offset, bytes).await {
+                Err(DiskError::Medium(_)) => return Ok(None),
+                read => read?,
             };
-            if let Some(head) = Head::decode(&sector, self.volume, self.slot) {
-                return Ok(head);
+            if let Some(sound) = decode(&read) {
+                return Ok(Some(sound));
             }
-            unsound.push(sector);
+            unsound.push(read);
         }
         let is_steady = unsound.windows(2).any(|pair| pair[0] == pair[1]);
-        Err(if is_steady { Error::DamagedHead(self.slot) } else { Error::Unsteady(self.slot) })
+        if is_steady { Ok(None) } else { Err(Error::Unsteady(self.slot)) }
     }
 
     pub async fn write_head(&self, head: Head) -> Result<()> {

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use allmend_format::{BLOCK_BYTES, Block, BlockKind};
-use allmend_iscsi::Error as DiskError;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Result;
@@ -27,11 +26,9 @@ pub(crate) async fn without_outdated(ring: &Ring, mut images: Vec<Block>) -> Res
 }
 
 async fn is_outdated(ring: &Ring, image: &Block) -> Result<bool> {
-    let home = match ring.disk.read(image.addr().offset(), BLOCK_BYTES).await {
-        Err(DiskError::Medium(_)) => return Ok(false),
-        home => Block::verify(&home?, ring.volume, image.addr()),
-    };
+    let verify = |bytes: &[u8]| Block::verify(bytes, ring.volume, image.addr()).ok();
+    let home = ring.read_sound(image.addr().offset(), BLOCK_BYTES, verify).await?;
     // A tombstone has no version, and comes last.
     let rank = |block: &Block| (block.kind() == Some(BlockKind::Tombstone), block.version());
-    Ok(home.is_ok_and(|home| home.owner() == image.owner() && rank(&home) > rank(image)))
+    Ok(home.is_some_and(|home| home.owner() == image.owner() && rank(&home) > rank(image)))
 }
