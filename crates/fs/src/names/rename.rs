@@ -76,8 +76,10 @@ impl Fs {
         }
         scope.inode(moved.file).expect_rights(rights[0])?;
         other.iter().try_for_each(|other| scope.inode(other.file).expect_rights(rights[1]))?;
-        // The name may be vacant by another node's doing, and the move will show in places that know nothing of that.
-        self.await_swaps(scope.inode(to_dir)).await?;
+        if to_dir != from_dir {
+            // The name may be vacant by another node's doing, and those who look in `from_dir` do not wait for that.
+            self.await_swaps(scope.inode(to_dir)).await?;
+        }
         let swapped = other.filter(|_| rule == Rename::Exchange);
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
