@@ -140,3 +140,4 @@ What it was, what found it, and why earlier tests had not.
 - **Ports: sixteen silent clients kept out every scrape, and silent callers on a node's port could use up its descriptors.** Found by a review; the tests had one silent caller. Tests: `clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape`, `silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster`.
 - **Fencing: when the disk lost its reservation under running mounts, a fenced node wrote again,** renewed its lease and never stopped, and nobody could be recovered. A session now looks for the reservation at each login, and logs in again after a unit attention that bears on it. That was not enough: a unit attention stops one command of a burst, and a node that is already fenced is sent none for a CLEAR. So a pause of its own also costs it the connection. It looks for the reservation and not for its key, since a RELEASE leaves the keys. A node also stops when the view has dropped it. Found by reading; the simulated disk had never lost a reservation. Tests: `lost_reservation.rs`, in `crates/cluster/tests/simulated` and in `crates/cli/tests/recovery`.
 - **Cluster: a heartbeat sector that could not be written kept one name from ever mounting,** because each attempt went back to the slot with that name. The first heartbeat is now part of the claim, and a slot that fails it is given back. The test also showed that `status` failed if one such sector could not be read. Found by reading; the earlier test had a sector that was only unreadable. Test: `a_slot_whose_heartbeat_cannot_be_written_is_passed_over`.
+- **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of that mend, the same hour. It has no test of its own.

@@ -166,6 +166,9 @@ impl Args {
         }
         match session.serve(quit).await {
             Ending::Left => tracing::info!("unmounted {dir} and left the cluster"),
+            Ending::LostPages => bail!(
+                "unmounted {dir}, but some stores to mapped files are lost; next time stop the programs first"
+            ),
             Ending::Stopped(reason) => bail!("{reason}; every call on {dir} fails until it is mounted again"),
         }
         Ok(())

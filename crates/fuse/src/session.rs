@@ -60,6 +60,8 @@ pub struct Session {
 pub enum Ending {
     /// It is unmounted, and the node has left the cluster with everything durable.
     Left,
+    /// As [`Ending::Left`], but for pages that programs had dirtied through mappings.
+    LostPages,
     /// The node has stopped, for this reason. Its mount stays in place and fails every call.
     Stopped(String),
 }
@@ -111,14 +113,14 @@ impl Session {
                     let _ = tokio::task::spawn_blocking(move || mountpoint.detach()).await;
                 }
             }
-            calls.close().await;
+            let ending = if calls.close().await { Ending::Left } else { Ending::LostPages };
             // Programs may still have files open. Their calls are refused from now on, and the
             // locks stay until what the kernel was told has timed out.
             let timed_out = calls.fs().cluster().lease_end();
             if !calls.cache().unmounted.get() {
                 let _ = timeout(timed_out.saturating_duration_since(now()), &mut requests).await;
             }
-            calls.fs().unmount().await
+            calls.fs().unmount().await.map(|()| ending)
         };
         let stopped = async {
             match calls.fs().stopped().await {
@@ -129,7 +131,7 @@ impl Session {
         let ending = tokio::select! {
             biased;
             reason = stopped => Ending::Stopped(reason.to_string()),
-            left = leave => left.map_or_else(|error| Ending::Stopped(error.to_string()), |()| Ending::Left),
+            left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
         requests.abort();
         if matches!(ending, Ending::Stopped(_)) {

@@ -26,18 +26,19 @@ pub enum Stage {
 
 impl Calls {
     /// Refuses new requests, saves dirty pages, finishes what is under way, and closes every file.
-    pub async fn close(&self) {
+    /// Returns whether every page was saved.
+    pub async fn close(&self) -> bool {
         self.stage.set(Stage::SavingPages);
         self.lock_waits.end_all();
-        if !self.cache.unmounted.get() && timeout(SAVING_MAX, self.save_pages()).await.is_err() {
-            tracing::error!("the kernel has not written back all mapped pages; stores to the rest are lost");
-        }
+        let saved =
+            self.cache.unmounted.get() || timeout(SAVING_MAX, self.save_pages()).await.unwrap_or(false);
         self.stage.set(Stage::Closed);
         while self.unanswered.get() > 0 {
             self.all_answered.notified().await;
         }
         self.open.take();
         self.retries.clear();
+        saved
     }
 
     pub(super) fn refuses(&self, opcode: Opcode, request: &Request) -> bool {
@@ -49,7 +50,7 @@ impl Calls {
         }
     }
 
-    async fn save_pages(&self) {
+    async fn save_pages(&self) -> bool {
         // A mapping keeps its descriptor open.
         let writable = |open: &Open| match open {
             Open::File(file) if file.writable => self.cache.nodes.borrow().find(file.handle.file()),
@@ -62,12 +63,15 @@ impl Calls {
         join_all(nodes.iter().map(|node| self.cache.notifier.drop_pages(node.inode, WHOLE_FILE))).await;
         // Older kernels do not wait for the writes that they had begun by themselves.
         self.cache.hear_backlog().await;
+        let mut saved = true;
         for node in nodes {
             let write_back = &node.contents().write_back;
             write_back.settled().await;
             if let Some((errno, _)) = write_back.report(write_back.reported()) {
                 tracing::error!("stores to a mapping of inode {} are lost: {errno}", node.file);
+                saved = false;
             }
         }
+        saved
     }
 }
