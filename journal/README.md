@@ -56,6 +56,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
 - [torture-checker](torture-checker.md): judging what clients saw while nodes died.
 - [tangled-histories](tangled-histories.md): deciding an order when a hundred calls failed at once.
+- [hostile-reading](hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
 - [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
@@ -63,4 +64,4 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [scale](scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](idle-cost.md): what an idle node wakes for, and why its disk commands stay.
 - [baseline](baseline.md): the commit that gains are measured against, and why it is not untuned.
-- [bugs](bugs.md): every bug that a test found, and why earlier tests had not.
+- [bugs](bugs.md): every bug that a test or a review found, and why earlier tests had not.

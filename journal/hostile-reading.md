@@ -1,0 +1,30 @@
+# Reading for bugs, once the campaigns had stopped finding them
+
+**Problem.** `9c4f4f9` passed a million simulated seeds and an hour of faults on 64 nodes. The question was whether to call it checked, or where to look next.
+
+| what was done on that code | cost | bugs in the product |
+|---|---|--:|
+| A million new seeds | about 15 core-hours | 0 |
+| An hour of faults with a new seed, 154 million calls | about 27 core-hours | 0 |
+| The ordinary tests, on a machine starved by that hour | nothing more | 1 |
+| Listing the promises again, and adding a fault for one that had no check | a few short runs | 1 |
+| Reading each crate, by someone who had not written it, for a concrete way to break a promise | no machine time | 26 |
+
+They are the entries of [bugs](bugs.md) from the false `ENOENT` of `RENAME_NOREPLACE` on. Nearly each was made to fail in a test before it was mended.
+A further reading, of the mends themselves, found one more, and a stall that one mend had put on a hot path.
+
+**Why the campaigns missed them.** A campaign varies what its author thought of varying. Almost all of these lay outside that:
+
+- **Faults that last.** The simulated disk's errors pass. A sector that stays bad cost a whole journal, in two ways, and let an `fsync` confirm lost writes.
+- **The operator.** No campaign runs `mkfs` on the wrong disk, clears a reservation, or looks at the mount point between two mounts.
+- **Other users.** Clients race for names and not for rights. The sticky bit and an owner's checks were only the kernel's, made against an older lookup.
+- **Limits.** Nothing held thousands of deleted files open, or nested 50,000 directories.
+- **Who hears of an error.** The checks ask whether a loss is reported, through one descriptor. A child's `close` could take the report.
+
+**What made a reading pay.** It was given the last few bugs and asked for their siblings, told what the campaigns already cover, and had to give a
+scenario with file and line. "List every path from an uncommitted change to a caller" found two that seeds had not, after seeds had found two others.
+
+**Wrong guess.** We had taken the falling rate of failing seeds for a measure of the bugs that were left. It measures only those that a seed can reach.
+
+**What follows.** No reading came back empty, so another is likely to find more. These have had none of this kind: most of `fuse/src/cache`, the stand-in
+disk's command loop, and the monitor's display. The simulation should get sectors that stay bad, and clients of several users.
