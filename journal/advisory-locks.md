@@ -10,7 +10,8 @@ Until this, the kernel kept these locks by itself, so each node had its own and 
   asking everybody. An unlock, and so a `close`, would need the cluster lock. Not built.
 - *Each node records only its own* (chosen). There is nothing to rebuild or to clean up after a death, and unlocking is local. The
   question is whom to ask. Asking every member would make the first lock on any file wait for any dead node. The lock service already
-  knew who has a key pinned, and voids pins exactly when a node is fenced and its lease is out. So a node with locks pins the file's turn.
+  knew who has a key pinned, and voids pins exactly when a node is fenced and its lease is out. So each file has a second cluster lock, its
+  *turn*, which a node takes before it grants a lock, and which it keeps pinned while it has any.
 
 The turn's key is not born with the file: a born key that nobody holds waits for its creator's replay.
 
@@ -19,7 +20,7 @@ The price is that shared locks take the turn exclusively too, and ask every node
 ## Fairness
 
 We planned to make a holder stand back after waking a waiter. It needs no code: the waiter asked last, so it has the turn cached, and
-the holder that locks again at once has to fetch it first. `a_holder_that_locks_again_at_once_…` shows it.
+the holder that locks again at once has to fetch it first. `a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere` shows it.
 
 ## Closes
 

@@ -1,4 +1,4 @@
-# Bugs that tests found
+# Bugs that tests and readings found
 
 What it was, what found it, and why earlier tests had not.
 
@@ -91,7 +91,7 @@ What it was, what found it, and why earlier tests had not.
 - **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.
 - **Cluster: for 6 s after many nodes had mounted, one of them read the lobby hundreds of times a second.** It took the keys of those who were joining for strays, and watched the places that they had already left. A key is now watched only if it is unaccounted for in two rounds. Found by `an_idle_node_does_no_more_in_a_large_cluster_than_in_a_small_one` with `ALLMEND_SEEDS=100` (seeds 23, 25 and 59); its one usual seed has no round during the mounts.
 - **FUSE: `link` gave `ENOENT` a third time.** The kernel took one off a count that was true when told, but older than the name being removed ([kernel-races](kernel-races.md)). Found by the fault test, in 3 runs of 92; the two earlier mends had no test. Test: `a_file_can_be_linked_to_while_another_of_its_names_is_being_removed`.
-- **FUSE: `ESTALE` reached a caller in three more ways:** after its retry had waited seconds for a lock in the kernel (found by the fault test), on a path that begins with a moved directory, and for a directory that was removed under both attempts (both found by reading). The fault test's paths all begin at the root. Tests: `cli/tests/retrying.rs`.
+- **FUSE: `ESTALE` reached a caller in three more ways:** after its retry had waited seconds for a lock in the kernel (found by the fault test), on a path that begins with a moved directory, and for a directory that was removed under both attempts (both found by reading). The fault test's paths all begin at the root. Tests: `crates/cli/tests/retrying.rs`.
 - **FUSE: a former owner could `chmod` a file on a node that had not heard of the `chown`,** for ever if he had it open. It was documented as a limit of FUSE, and as lasting a lease; neither was so. Test: `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.
 - **The fault test's checker gave up on objects with many failed changes, and let a second shadow excuse a stale read** ([tangled-histories](tangled-histories.md)). Found by the runs on 64 nodes; its toy file system has three. Tests: `blackouts_with_over_a_hundred_failed_changes_are_decided_either_way`, `the_search_agrees_with_one_that_tries_everything`.
 - **The simulation's search gave up on long runs of lost writes.** Found by 2 seeds in 200,000; its test had one stream of writes. Test: `two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point`.
@@ -111,14 +111,14 @@ What it was, what found it, and why earlier tests had not.
 - **Data: a node whose buffer the fence had refused still handed the file's lock on,** if its journal had nothing to release. Another node then appended at an offset that the first had just returned, before that one had stopped. The lock now waits for the replay. Found by the simulation, one seed in a million (23298058); in the other tests the receiver knew of the fence, and no longer listened. Test: `a_lock_whose_buffered_write_the_fence_refused_goes_to_nobody_before_the_replay`.
 - **The simulation's search gave up among several unanswered changes** ([tangled-histories](tangled-histories.md)). Found by three seeds in two million; its tests had one such change at a time. Tests: `changes_may_be_lost_from_before_a_crowd_of_unanswered_ones`, `a_burst_may_be_cut_short_while_another_nodes_unanswered_truncations_never_happen`.
 - **Names: a holder's own callers could see another node's change before it was durable, in two ways.** A lookup of the held directory itself took its attributes by a shortcut, and a create that had set out to ask a holder found that its own node had become one. The holder then died, and the change was undone and made again. Found by the simulation, 4 seeds in 2 million; the earlier test looked only at names. Tests: `a_holders_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`, `a_create_whose_node_became_the_holder_under_it_shows_no_unlink_that_a_crash_can_undo`.
-- **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a link led it through another that was named like its target,** or for a file in that place, which is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_...` and `..._cannot_pass_through_a_file_...`.
+- **FUSE: a `RENAME_NOREPLACE` got a false `ENOENT` if a symbolic link on its path led through another that was named like its target.** So it did for a regular file in that place, where the answer is `ENOTDIR` ([kernel-races](kernel-races.md)). Found by rereading the mend for a losing rename of a symbolic link, above; its test had named the link in the path. Tests: `a_rename_that_must_not_replace_may_be_led_by_another_link_through_one_that_is_called_like_its_target`, `a_rename_that_must_not_replace_cannot_pass_through_a_file_that_is_called_like_its_target`.
 - **FUSE: on a busy machine the loser of a claim by `RENAME_NOREPLACE` could still get `EEXIST`,** if it had known the file under the target's name. Found by an old test, once that ran beside heavy load. Test: `a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target`.
-- **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_...`, `a_holders_touch_of_its_directory_...`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.
-- **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `formatting.rs`.
+- **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_undo_that`, `a_holders_touch_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.
+- **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `crates/fs/tests/fs/formatting.rs`.
 - **Names: the sticky bit could be got round by a race between nodes.** Only the kernel checked it, against the file that it had looked up, and another node could then give that name to somebody else's. It is now checked again with the file locked. Found by reading; pjdfstest runs on one node. Test: `a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked`.
 - **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, so there is no test.
 - **Space: a crowd of frees could overflow the ledger, and abort the node.** Each had found room before any had used it ([ledger-room](ledger-room.md)). Found by a review; no test had a hundred fragmented files freed at once. Test: `a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume`.
-- **Space: a truncation could be too large for the journal, if the ledger grew while it waited to commit.** Found by reading for the last one's like; every test had the smallest ledger, which fits in a transaction whole. Test: `a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction`.
+- **Space: a truncation could be too large for the journal, if the ledger grew while it waited to commit.** Found by looking for others like the last; every test had the smallest ledger, which fits in a transaction whole. Test: `a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction`.
 - **Space: with 3,000 unlinked files open, every `unlink`, `rmdir`, `rename`, `truncate` and `fallocate` on the node gave `ENOSPC`,** also if it had only adopted them. Found by a review; the tests' thousands of orphans were all closed. Tests: `thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files`, `a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete`.
 - **Data: an `fsync` succeeded though another node had just lost its writes to a bad sector** ([lost-writes](lost-writes.md)). Found by a review; the simulation's disk errors pass when they are retried. Test: `an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector`.
 - **Names: a file with buffered writes kept its old `ctime` when it lost one of several names.** Found by a review; the tests of times closed the file first. Test: `a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names`.
@@ -140,4 +140,4 @@ What it was, what found it, and why earlier tests had not.
 - **Ports: sixteen silent clients kept out every scrape, and silent callers on a node's port could use up its descriptors.** Found by a review; the tests had one silent caller. Tests: `clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape`, `silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster`.
 - **Fencing: when the disk lost its reservation under running mounts, a fenced node wrote again,** renewed its lease and never stopped, and nobody could be recovered. A session now looks for the reservation at each login, and logs in again after a unit attention that bears on it. That was not enough: a unit attention stops one command of a burst, and a node that is already fenced is sent none for a CLEAR. So a pause of its own also costs it the connection. It looks for the reservation and not for its key, since a RELEASE leaves the keys. A node also stops when the view has dropped it. Found by reading; the simulated disk had never lost a reservation. Tests: `lost_reservation.rs`, in `crates/cluster/tests/simulated` and in `crates/cli/tests/recovery`.
 - **Cluster: a heartbeat sector that could not be written kept one name from ever mounting,** because each attempt went back to the slot with that name. The first heartbeat is now part of the claim, and a slot that fails it is given back. The test also showed that `status` failed if one such sector could not be read. Found by reading; the earlier test had a sector that was only unreadable. Test: `a_slot_whose_heartbeat_cannot_be_written_is_passed_over`.
-- **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of that mend, the same hour. It has no test of its own.
+- **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of the mend that added the salvage, the same hour. It has no test of its own.

@@ -47,3 +47,4 @@ a second, for 5 ms each, took 38 s to count 3. The allowance is now at most four
 **One missing answer cost the winning side a node,** in 2 of the 55 partitions of an hour on 64 nodes. Why it was missing is not known, and the logs name
 no such link. Waiting three times as long for any split that is not clean would hold everyone up for 8 s. Instead the verdict spares whoever reaches most of the
 winners, and leaves a real cut to the next survey. Only that was built, and no run long enough to show its worth has followed.
+(The cause was found later, and was another: see the one-way split of 32 from 32 in [bugs](bugs.md).)

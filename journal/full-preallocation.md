@@ -12,7 +12,7 @@ nodes which that could take at worst: two or more, where nearly always it takes 
 
 Only the last was built. The others fail on paper, and speed is not at stake.
 
-**The price.** Each such write first waits to be refused, which takes a round of all nodes, and then for the disk. The zeros are at most one extent, which is at most
-one allocation group. An extent that reaches past the file's size cannot be filled, since nothing written may lie there; appending to it adds one mapping in all.
+**The price.** Each such write first waits to be refused, which takes a round of all nodes, and then for the disk. The zeros fill only the extents that the write touches,
+and an extent is at most one allocation group. An extent that reaches past the file's size cannot be filled, since nothing written may lie there; appending to it adds one mapping in all.
 
 **Why it was missed.** The simulation allows `ENOSPC` whenever the volume is nearly full, and every other test had filled it only by writing.

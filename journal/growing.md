@@ -30,6 +30,7 @@ none is free, so it asks a mounted node, and mounts only if there is none.
 
 The replay now reads the superblock each time, because a node that is still joining may recover one that knew more.
 So a damaged superblock now holds up recoveries, as it already held up mounts, until `fsck --repair` has restored it.
+(Later a mounted node came to fall back on the superblock that it knows: see [bugs](bugs.md).)
 
 ## What the tests catch
 

@@ -10,8 +10,9 @@
 | Listing the promises again, and adding a fault for one that had no check | a few short runs | 1 |
 | Reading each crate, by someone who had not written it, for a concrete way to break a promise | no machine time | 26 |
 
-They are the entries of [bugs](bugs.md) from the false `ENOENT` of `RENAME_NOREPLACE` on. Nearly each was made to fail in a test before it was mended.
-A further reading, of the mends themselves, found one more, and a stall that one mend had put on a hot path.
+These 28 are counted as entries of [bugs](bugs.md), from the false `ENOENT` of `RENAME_NOREPLACE` to the heartbeat sector that could not be written; a few
+entries hold two bugs of one kind. (One more entry in that stretch, on the simulation's search, is no bug in the product.) Nearly every one was made to fail in
+a test before it was mended. A further reading, of the mends themselves, found one more bug, in `fsck`'s salvage, and a stall that one mend had put on a hot path.
 
 **Why the campaigns missed them.** A campaign varies what its author thought of varying. Almost all of these lay outside that:
 
@@ -21,10 +22,10 @@ A further reading, of the mends themselves, found one more, and a stall that one
 - **Limits.** Nothing held thousands of deleted files open, or nested 50,000 directories.
 - **Who hears of an error.** The checks ask whether a loss is reported, through one descriptor. A child's `close` could take the report.
 
-**What made a reading pay.** It was given the last few bugs and asked for their siblings, told what the campaigns already cover, and had to give a
-scenario with file and line. "List every path from an uncommitted change to a caller" found two that seeds had not, after seeds had found two others.
+**What made a reading pay.** The reader was given the last few bugs and asked for others like them, was told what the campaigns already cover, and had to
+give a scenario with file and line. "List every path from an uncommitted change to a caller" found two bugs that no seed had hit, after seeds had found two of that kind.
 
 **Wrong guess.** We had taken the falling rate of failing seeds for a measure of the bugs that were left. It measures only those that a seed can reach.
 
-**What follows.** No reading came back empty, so another is likely to find more. These have had none of this kind: most of `fuse/src/cache`, the stand-in
+**What follows.** No reading came back empty, so another is likely to find more. These parts have had no such reading: most of `fuse/src/cache`, the stand-in
 disk's command loop, and the monitor's display. The simulation should get sectors that stay bad, and clients of several users.

@@ -11,11 +11,13 @@ The same check refused every `unlink`, `rename`, `truncate` and `fallocate` once
 - *Refuse the commit, and start the call again.* Chosen, on paper. An edit that is dropped has done nothing, and calls already start again when the
   pool is short. The commit also knows whether it lists an orphan at all, so calls that list none are never refused for that.
 
-Write-backs and the ends of doubts cannot start again. They have the last sixteenth of the cells to themselves, and would wait in the commit beyond it.
+A write-back cannot start again, and nor can the transaction that settles a name in doubt. They have the last sixteenth of the cells to themselves,
+and if even those are full they wait in the commit.
 They seldom need any: a block that is taken from the edge of an extent needs no cell.
 
 **The limit on open orphans stays,** at a quarter: 64,000 a node with the 256 MiB journals of a large volume. Lifting it means listing orphans
-in blocks taken from the pool, and then deleting needs space. Other orphans get a thirty-second beyond whatever a sweep had to leave.
+in blocks taken from the pool, and then deleting needs space. So that closed files can still be deleted, other orphans get 1/32 of the cells on top of
+whatever the last sweep had to leave.
 
 **A second overflow.** An edit judged how many ledger pages it could change by how many there were, but the ledger can grow before it commits. A
 test made a transaction of 134 blocks that way, where the journal takes 96. Such an edit is now turned back too, and a write-back assumes the

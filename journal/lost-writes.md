@@ -1,6 +1,6 @@
 # When the disk refuses data that a `write` has already accepted
 
-**Problem.** A has buffered writes, and B's `fsync` recalls the lock. The disk fails A's data write at every attempt. A dropped
+**Problem.** Node A has buffered writes, and an `fsync` on node B recalls the lock. The disk fails A's data write at every attempt. A dropped
 the buffer and told only its own descriptors, so B's `fsync` succeeded without the data. A review found this, and a bad range on
 the simulated disk showed it. The options were weighed on paper; only the last was built.
 

@@ -4,7 +4,7 @@
 the real thing tend to sleep and hope. These had to hit an exact step, and to pass on a machine at a load of 200.
 
 **Aiming.** Often nobody knows beforehand which node will recover another, or hold a directory. `kill` on all of them
-would kill several. So the failpoint is `stop` on all, the first to freeze is killed there, and the rest are let go. A
+would kill several. So the failpoint is set to `stop` on all, the first to freeze is killed there, and the rest are let go. A
 kill at the step itself loses whatever the step did in memory, so each step is also *held* for one commit interval first.
 
 **Judging.** Each worker confirms a change before it starts the next, so after a crash its files have exactly two allowed
