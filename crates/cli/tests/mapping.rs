@@ -49,7 +49,13 @@ fn a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_fi
     assert_eq!(close(bystander), Err(Errno::NOSPC));
     assert_eq!(close(mapper.try_clone().unwrap()), Err(Errno::NOSPC));
     assert_eq!(close(read_write(&path)), Ok(()), "it was reported before this was opened");
+    let syncs = || farm.node(0).counter("/fuse/calls/fsync");
+    let before = syncs();
     assert_eq!(mapping.try_sync(), Err(Errno::NOSPC));
+    if syncs() == before {
+        // The kernel had tried some pages before the recall, and reported those without asking the node.
+        assert_eq!(mapping.try_sync(), Err(Errno::NOSPC));
+    }
     assert_eq!(mapping.try_sync(), Ok(()));
     drop((mapping, ballast));
     assert_eq!(close(mapper), Ok(()));
