@@ -141,3 +141,4 @@ What it was, what found it, and why earlier tests had not.
 - **Fencing: when the disk lost its reservation under running mounts, a fenced node wrote again,** renewed its lease and never stopped, and nobody could be recovered. A session now looks for the reservation at each login, and logs in again after a unit attention that bears on it. That was not enough: a unit attention stops one command of a burst, and a node that is already fenced is sent none for a CLEAR. So a pause of its own also costs it the connection. It looks for the reservation and not for its key, since a RELEASE leaves the keys. A node also stops when the view has dropped it. Found by reading; the simulated disk had never lost a reservation. Tests: `lost_reservation.rs`, in `crates/cluster/tests/simulated` and in `crates/cli/tests/recovery`.
 - **Cluster: a heartbeat sector that could not be written kept one name from ever mounting,** because each attempt went back to the slot with that name. The first heartbeat is now part of the claim, and a slot that fails it is given back. The test also showed that `status` failed if one such sector could not be read. Found by reading; the earlier test had a sector that was only unreadable. Test: `a_slot_whose_heartbeat_cannot_be_written_is_passed_over`.
 - **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of the mend that added the salvage, the same hour. It has no test of its own.
+- **FUSE: a `stat` showed a time of 0.** A lookup that cannot get a file's attributes soon leaves a guess in the kernel, with no validity, and the guess had no times. We believe that the `stat` read it while another thread was storing the truth, whose validity the kernel stores first; that race has not been reproduced. A guess now repeats the last times told, and what replaces it has no validity for 0.2 s. Found by the hour of faults, once in 154 million calls, during a partition. Test, of the times only: `a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel`.

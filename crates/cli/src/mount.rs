@@ -24,8 +24,9 @@ Examples:
   allmend mount iscsi://127.0.0.1:3260 /mnt/farm
   allmend mount iscsi://san1:3260 /mnt/farm --name render17 --listen 10.0.0.17:7260 --cache-size 1G
 
-It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0. A node
-that has been fenced exits with 1, and its mount fails every call until it is mounted again.
+It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
+stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
+call until it is mounted again.
 The node's counters: getfattr --only-values -n user.allmend.stats /mnt/farm";
 
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;

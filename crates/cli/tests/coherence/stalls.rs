@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, open, statx};
+
 use crate::common::{Farm, in_parallel, wait_until};
 use crate::open_cached;
 
@@ -73,4 +75,25 @@ fn a_paused_node_answers_nothing_stale_from_the_kernel() {
             }
         }
     });
+}
+
+/// A `stat` can read the kernel's inode while another thread is storing a reply in it.
+#[test]
+fn a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel() {
+    let farm = Farm::new(2);
+    farm.shell("touch -d @1000000 0/file");
+    let path = farm.path(1, "file");
+    let pin = open(&path, OFlags::PATH, 0.into()).unwrap();
+    let kept =
+        || statx(&pin, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).unwrap();
+    statx(CWD, &path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS).unwrap();
+    farm.shell("ln 0/file 0/other; ls -f --color=never 1");
+    farm.node(0).set_failpoints("fs.handoff.before_write_back hold");
+    let other = open(farm.path(1, "other"), OFlags::PATH, 0.into()).unwrap();
+    let guessed = kept();
+    farm.node(0).set_failpoints("");
+    assert_eq!(guessed.stx_nlink, u32::from(u16::MAX), "the lookup gave up");
+    assert_eq!(guessed.stx_mtime.tv_sec, 1_000_000);
+    drop((pin, other));
+    farm.finish();
 }

@@ -28,7 +28,7 @@ use allmend_fs::Attr;
 use bytes::Bytes;
 
 use self::names::{Belief, LATE_START_MAX};
-use self::news::News;
+use self::news::{News, WAKING_MAX};
 use self::nodes::{Access, Directory, Node, Nodes};
 use crate::kernel::abi;
 use crate::kernel::device::{Device, Entry};
@@ -96,6 +96,10 @@ impl Cache {
     /// The attributes for a reply that the kernel must not keep.
     pub fn tell_attributes(&self, node: &Node, attr: &Attr) -> abi::Attr {
         node.size.tell(attr.size);
+        node.times.set([attr.modified, attr.changed]);
+        if node.guessed_until.get() == Instant::MAX {
+            node.guessed_until.set(now() + WAKING_MAX);
+        }
         if let Some(directory) = node.directory().filter(|_| attr.contended) {
             directory.recalled.set(Some(now()));
         }
@@ -136,7 +140,15 @@ impl Cache {
         // Only the `GETATTR` that then follows shows that the kernel has moved its entry.
         let is_moving = node.is_moving();
         let unguarded = node.is_stand_in || node.acl_unguarded.get();
-        if gate_closed || is_moving || unguarded || node.size.is_changing() || attr.valid_until <= now() {
+        // The kernel stores a reply's validity before its contents, and a `stat` in between would see the guess.
+        let replaces_guess = now() < node.guessed_until.get();
+        if gate_closed
+            || is_moving
+            || unguarded
+            || replaces_guess
+            || node.size.is_changing()
+            || attr.valid_until <= now()
+        {
             return Instant::ZERO;
         }
         node.attributes_live.set(true);
@@ -183,13 +195,19 @@ impl Cache {
     ) -> Entry {
         let node = self.nodes.borrow_mut().introduce(found.file, found.kind, 0);
         node.guesses.update(|guesses| guesses.wrapping_add(1));
+        node.guessed_until.set(Instant::MAX);
         node.note_name(parent, &name);
         if let Some(directory) = self.record(parent) {
             directory.names().looked_up(name, belief(found), None);
         }
         let access = node.access.get().unwrap_or(Access { permissions: 0, uid: caller, gid: 0 });
+        let [modified, changed] = node.times.get();
         let attributes = abi::Attr {
             ino: found.file.block().0,
+            mtime: modified.seconds(),
+            ctime: changed.seconds(),
+            mtime_ns: modified.nanos(),
+            ctime_ns: changed.nanos(),
             size: node.size.last_told(),
             mode: found.kind.mode_bits() | access.permissions,
             // The kernel counts down from this, and refuses to link to a file that has reached zero.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use allmend_env::{Instant, now};
 use allmend_format::FileId;
-use allmend_format::inode::FileKind;
+use allmend_format::inode::{FileKind, Time};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -32,6 +32,10 @@ pub struct Node {
 
     /// How many replies have made attributes up, or repeated old ones.
     pub guesses: Cell<u32>,
+    /// The times of the last change to its contents and to its inode, as last told, for a guess to repeat.
+    pub times: Cell<[Time; 2]>,
+    /// Until when the kernel may hold a guess. `Instant::MAX` until it has been told better.
+    pub guessed_until: Cell<Instant>,
     /// How many callers are waiting for its attributes who could not be sent back if a guess crossed them.
     insisters: Cell<u32>,
     pub open_count: Cell<u32>,
@@ -224,6 +228,8 @@ impl Nodes {
             access: Cell::default(),
 
             guesses: Cell::default(),
+            times: Cell::default(),
+            guessed_until: Cell::new(Instant::ZERO),
             insisters: Cell::default(),
             open_count: Cell::default(),
             writer_count: Cell::default(),
