@@ -27,5 +27,6 @@ give a scenario with file and line. "List every path from an uncommitted change 
 
 **Wrong guess.** We had taken the falling rate of failing seeds for a measure of the bugs that were left. It measures only those that a seed can reach.
 
-**What follows.** No reading came back empty, so another is likely to find more. These parts have had no such reading: most of `fuse/src/cache`, the stand-in
+**What follows.** The next hour of faults, on the mended code, failed by one call, for a cause that no reading had found: neither method replaces the other.
+No reading came back empty, so another is likely to find more. These parts have had no such reading: most of `fuse/src/cache`, the stand-in
 disk's command loop, and the monitor's display. The simulation should get sectors that stay bad, and clients of several users.
