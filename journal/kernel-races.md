@@ -107,3 +107,26 @@ It serves directories too. It cannot tell the old name from the new, so equal la
 **A wrong guess:** running those tests beside a load of 64 nodes made an old one fail, and we took it for the new code's fault. The old code failed too. It relied on a
 *glance* at the caller, which is skipped after a slow one. Our first mend, to record the source's name on the real inode, passed a new test that held each step and still failed the
 old one: a log showed the kernel forgetting the inode between its two lookups of the target. The file is now remembered by the thread that is after it (`Claims`).
+
+## A guess that showed
+
+A lookup that cannot get a file's attributes within 30 ms answers with a guess that has no validity, so that the directory is not held up. The hour of faults on
+`5286525` had one `stat` in 154 million calls return the guess's mtime of 0. **The wrong belief** was that an answer with no validity can never be seen. We now think that
+the kernel stores the next reply's validity before its contents, and that a `stat` fell in between. That is inferred, and has not been reproduced.
+
+| option | |
+|---|---|
+| Never guess, or not within a lease of the last validity | The lookup then keeps its directory locked, and other files in it wait for a dead node. Not built. |
+| Treat what replaces a guess as news | It would also bring in the pausing of writers and their restarts. Not built. |
+| **Repeat the last times told, and give what replaces a guess no validity for 0.2 s** | Chosen. It narrows the race and does not close it. Its cost is not measured, and it has not had an hour of faults. |
+
+## Rights, checked again under the lock
+
+The kernel checks the sticky bit and a file's owner and group against what it looked up, and another node can change those before our call locks the file. Held-step tests
+removed another user's file from a sticky directory, and a stale group let an owner set its id.
+
+- *Read the owner first, then make the change.* The old way, for owners. The two steps take the lock separately.
+- *Send along the file that the kernel judged, and start again if it differs.* The request does not name it, and there is only one restart. Not built.
+- *Ask the caller's `Rights` while the file is locked.* Chosen (`fs/src/rights.rs`). `/proc` is read only for a caller whom the request's own user and group would refuse.
+
+Permission to read and write is still only the kernel's to check.
