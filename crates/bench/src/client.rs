@@ -15,6 +15,7 @@ use crate::node::{DirId, Incarnation, Mount};
 use crate::random::Dice;
 use crate::recorder::Observation;
 use crate::site::Site;
+use crate::user::User;
 
 /// A step's calls are due this far apart. They run as soon as they can, and each is charged its own
 /// time or the time since it was due, whichever is longer. So a stall is charged to the rest of
@@ -49,6 +50,7 @@ pub struct Client<'a> {
     /// The directory that the calls are made in.
     pub directory: DirId,
     pub dice: Dice,
+    user: User,
     worker: &'a mut Worker,
     due: Option<Instant>,
 }
@@ -56,7 +58,16 @@ pub struct Client<'a> {
 impl<'a> Client<'a> {
     /// `None` while the node is down.
     pub fn new(site: &'a Site, worker: &'a mut Worker, node: usize, due: Option<Instant>) -> Option<Self> {
-        Some(Client { site, mount: site.nodes[node].mount()?, directory: 0, dice: Dice(0), worker, due })
+        let mount = site.nodes[node].mount()?;
+        Some(Client { site, mount, directory: 0, dice: Dice(0), user: User::ROOT, worker, due })
+    }
+
+    /// Makes the calls that follow as `user`.
+    pub fn act_as(&mut self, user: User) {
+        self.user = user;
+        if self.site.ordinary_users {
+            user.assume().expect("the run began by trying this");
+        }
     }
 
     pub fn me(&self) -> Incarnation {
@@ -153,7 +164,8 @@ impl<'a> Client<'a> {
 
     pub fn create(&mut self, path: &str) -> Outcome<OwnedFd> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        self.call(Call::Create, path, |root, _| fs::openat(root, path, flags, Mode::from(0o644)))
+        let mode = self.user.masked(0o666);
+        self.call(Call::Create, path, |root, _| fs::openat(root, path, flags, mode))
     }
 
     /// Reads up to `length` bytes; fewer only at the end of the file.
@@ -244,7 +256,8 @@ impl<'a> Client<'a> {
     }
 
     pub fn mkdir(&mut self, path: &str) -> Outcome {
-        self.call(Call::Mkdir, path, |root, _| fs::mkdirat(root, path, Mode::from(0o755)))
+        let mode = self.user.masked(0o777);
+        self.call(Call::Mkdir, path, |root, _| fs::mkdirat(root, path, mode))
     }
 
     pub fn rmdir(&mut self, path: &str) -> Outcome {

@@ -31,6 +31,8 @@ pub struct Config {
     pub warm_up: Duration,
     /// How long to measure.
     pub duration: Duration,
+    /// Whether to make every call as the caller, and not as the farm's ordinary users.
+    pub one_user: bool,
     /// Multiplies the numbers of jobs and files.
     pub scale: f64,
     /// Decides all names, sizes and contents.

@@ -25,6 +25,7 @@ mod shelf;
 mod site;
 mod svg;
 mod table;
+mod user;
 pub mod workload;
 
 pub use config::{Config, Part};

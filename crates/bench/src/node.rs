@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags};
 
 use crate::record::Outage;
+use crate::user::User;
 
 /// The cause of an outage that no mark announced.
 pub const UNPLANNED: &str = "died";
@@ -124,6 +125,8 @@ impl Node {
     pub fn reattach(self: &Arc<Node>, same_mount: bool) {
         let node = Arc::downgrade(self);
         thread::spawn(move || {
+            // The path to the mount may be closed to the user whose thread started this one.
+            let _unless_root = User::ROOT.assume();
             while node.upgrade().is_some_and(|node| node.attach(same_mount).is_err()) {
                 thread::sleep(REATTACH_INTERVAL);
             }

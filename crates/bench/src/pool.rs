@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::client::{Client, Worker};
 use crate::site::Site;
+use crate::user::User;
 use crate::workload::{Layout, Step, Workload};
 
 /// How many workers should be asleep with a ticket: more are called up below, and retire above.
@@ -202,6 +203,7 @@ impl<W: Workload> Pool<W> {
             return self.site.recorder.count(|counts| counts.steps_skipped += 1);
         };
         (client.directory, client.dice) = (step.directory, self.layout.dice(ticket));
+        client.act_as(User::of_job(step.turn.job));
         let _counted = self.workload.run(&mut client, step.turn, step.action);
     }
 }

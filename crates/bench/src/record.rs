@@ -20,6 +20,7 @@ pub const SAMPLE_EVERY: u64 = 64;
 pub struct Record {
     pub(crate) workload: String,
     pub(crate) nodes: usize,
+    pub(crate) ordinary_users: bool,
     pub(crate) target_rate: Option<f64>,
     pub(crate) start_unix_s: f64,
     pub(crate) seconds: f64,

@@ -25,6 +25,7 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Report {
     pub(crate) workload: String,
     pub(crate) nodes: usize,
+    pub(crate) ordinary_users: bool,
     pub(crate) seconds: f64,
     pub(crate) target_rate: Option<f64>,
     pub(crate) rate: f64,
@@ -136,6 +137,7 @@ impl Report {
         let mut report = Report {
             workload: record.workload.clone(),
             nodes: record.nodes,
+            ordinary_users: record.ordinary_users,
             seconds: record.seconds,
             target_rate: record.target_rate,
             rate: record.ticks.iter().map(|tick| tick.operations).sum::<u64>() as f64 / record.seconds,

@@ -20,6 +20,7 @@ use crate::pool::{Pool, Schedule};
 use crate::record::{Record, TICKS_PER_SECOND};
 use crate::recorder::HUNG;
 use crate::site::{Site, make_room_for_files, meet, open_site};
+use crate::user::User;
 use crate::workload::farm::Farm;
 use crate::workload::hotdir::Hotdir;
 use crate::workload::logs::Logs;
@@ -131,6 +132,7 @@ impl<W: Workload> Run<'_, W> {
         let (workload, part) = (self.workload.clone(), self.config.part);
         let units = workload.units().saturating_sub(part.index).div_ceil(part.count);
         let set_up = move |client: &mut Client, unit| {
+            client.act_as(User::COORDINATOR);
             let _counted = workload.set_up(client, unit * part.count + part.index);
         };
         let finished = self.share_out(units, set_up, |done| Progress::SettingUp { done, units })?;
@@ -181,6 +183,7 @@ impl<W: Workload> Run<'_, W> {
         Ok(Record {
             workload: config.workload.to_string(),
             nodes: self.layout.nodes,
+            ordinary_users: site.ordinary_users,
             target_rate: config.rate,
             start_unix_s,
             ..site.recorder.timings()
@@ -205,7 +208,10 @@ impl<W: Workload> Run<'_, W> {
 
     fn audit(&mut self) -> Result<()> {
         let (workload, units) = (self.workload.clone(), self.workload.units());
-        let audit = move |client: &mut Client, unit| workload.audit(client, unit);
+        let audit = move |client: &mut Client, unit| {
+            client.act_as(User::of_job(unit));
+            workload.audit(client, unit);
+        };
         if !self.share_out(units, audit, |done| Progress::Auditing { done, units })? {
             self.site.recorder.count(|counts| counts.hung_calls += 1);
         }

@@ -94,7 +94,7 @@ impl Shelf {
         let part = self.part_name(index, version);
         let outcome = self.write(client, &part, index, version).and_then(|()| {
             if chmod {
-                client.chmod(&part, 0o664)?;
+                client.chmod(&part, 0o644)?;
             }
             client.rename(&part, &self.name(index))
         });

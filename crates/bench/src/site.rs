@@ -4,18 +4,21 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, chown};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 
 use crate::config::Config;
 use crate::node::Node;
 use crate::recorder::Recorder;
 use crate::run::{CHORE_PATIENCE, POLL_INTERVAL};
+use crate::user::{GROUP, User};
 use crate::workload::Workload;
 
 const OPEN_FILES_MAX: u64 = 1 << 15;
@@ -24,6 +27,8 @@ const OPEN_FILES_MAX: u64 = 1 << 15;
 pub struct Site {
     pub nodes: Vec<Arc<Node>>,
     pub recorder: Recorder,
+    /// Whether calls are made as the farm's users, which takes root.
+    pub ordinary_users: bool,
 }
 
 /// Each time the kernel grows a process's descriptor table, every open in every thread waits about
@@ -39,8 +44,15 @@ pub fn make_room_for_files() -> rustix::io::Result<()> {
 /// Makes the run's directory and its upper levels, and opens it on every node.
 pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
     let root = config.mounts[0].join(&config.name);
+    let ordinary_users = !config.one_user && User::can_be_chosen();
+    // The users work in each other's directories.
+    umask(Mode::from(0o002));
+    let make_directory = |path: &Path| {
+        fs::DirBuilder::new().mode(0o775).create(path)?;
+        if ordinary_users { chown(path, Some(User::COORDINATOR.0), Some(GROUP)) } else { Ok(()) }
+    };
     if config.part.index == 0 {
-        match fs::create_dir(&root) {
+        match make_directory(&root) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 bail!("{} is left from an earlier run: remove it, or give another --name", root.display())
             }
@@ -48,7 +60,7 @@ pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
                 made.with_context(|| format!("cannot make {}: is it mounted and writable?", root.display()))?
             }
         }
-        workload.skeleton().iter().try_for_each(|path| fs::create_dir(root.join(path)))?;
+        workload.skeleton().iter().try_for_each(|path| make_directory(&root.join(path)))?;
     }
     meet(config, "opened")?;
 
@@ -60,7 +72,7 @@ pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
         })?;
         nodes.push(node);
     }
-    Ok(Site { nodes, recorder: Recorder::new(config.duration) })
+    Ok(Site { nodes, recorder: Recorder::new(config.duration), ordinary_users })
 }
 
 /// Waits for all the drivers to get this far. They meet in the file system under test.

@@ -43,7 +43,8 @@ impl Report {
     pub(crate) fn title(&self) -> String {
         let pace =
             self.target_rate.map_or("flat out".into(), |rate| format!("at {} a second", thousands(rate)));
-        format!("{} on {} nodes, {pace}, for {} s", self.workload, self.nodes, self.seconds)
+        let who = if self.ordinary_users { "" } else { ", as one user who owns everything" };
+        format!("{} on {} nodes, {pace}, for {} s{who}", self.workload, self.nodes, self.seconds)
     }
 
     fn write_calls(&self, f: &mut Formatter) -> fmt::Result {

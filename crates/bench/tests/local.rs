@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -27,6 +27,7 @@ fn config(dir: &TempDir, workload: Kind) -> Config {
         threads_per_node: Some(1),
         warm_up: Duration::ZERO,
         duration: Duration::from_secs(1),
+        one_user: false,
         scale: 0.02,
         seed: 1,
         part: Part { index: 0, count: 1 },
@@ -120,6 +121,20 @@ fn farm_makes_the_documented_mix_at_the_rate_asked_for() {
     if report["steps_behind"] == 0 {
         let operations = report["operations"]["count"].as_u64().unwrap();
         assert!((39_000..41_000).contains(&operations), "{operations}");
+    }
+}
+
+#[test]
+fn under_root_jobs_are_ordinary_users_who_do_not_own_the_assets() {
+    let dir = scratch();
+    let report = run_and(&Config { keep: true, ..config(&dir, Kind::Farm) }, |_| {});
+    assert_clean(&report);
+    if report["ordinary_users"] == true {
+        let frames = fs::read_dir(dir.path().join("run/shots/shot000/frames")).unwrap();
+        let owners: Vec<_> = frames.map(|frame| frame.unwrap().metadata().unwrap().uid()).collect();
+        let librarian = top_asset(&dir).metadata().unwrap().uid();
+        assert!(librarian != 0 && !owners.contains(&0) && !owners.contains(&librarian));
+        assert!(owners.iter().any(|&owner| owner != owners[0]));
     }
 }
 

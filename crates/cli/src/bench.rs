@@ -43,6 +43,9 @@ pub struct Args {
     /// Threads for each node when flat out. [default: 1 to 4, by workload]
     #[arg(long, conflicts_with = "rate", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
+    /// Make every call as the caller. Otherwise root runs jobs as ordinary users, who do not own the assets.
+    #[arg(long)]
+    one_user: bool,
     /// Multiplies the numbers of jobs and files, and the size of stream's frames.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -115,6 +118,7 @@ impl Args {
             threads_per_node: self.threads.map(usize::from),
             warm_up: self.warm_up,
             duration: self.duration,
+            one_user: self.one_user,
             scale: self.scale,
             seed: self.seed,
             part: self.part.unwrap_or(Part { index: 0, count: 1 }),

@@ -10,6 +10,7 @@ use crate::log::Log;
 use crate::node::DirId;
 use crate::random::{Dice, Zipf, mix};
 use crate::shelf::Shelf;
+use crate::user::User;
 
 const JOBS: usize = 3000;
 const SHOTS: usize = 200;
@@ -155,10 +156,14 @@ impl Farm {
             client.mkdir(&format!("{}/{name}", shot.path))?;
         }
         shot.frames.stock(client, 0..FRAMES)?;
-        shot.jobs.iter().try_for_each(|&job| self.logs[job].create(client))
+        shot.jobs.iter().try_for_each(|&job| {
+            client.act_as(User::of_job(job));
+            self.logs[job].create(client)
+        })
     }
 
     fn set_up_assets(&self, client: &mut Client, set: usize) -> Outcome {
+        client.act_as(User::LIBRARIAN);
         let mut made = Vec::new();
         for shelf in self.shelves_of(set) {
             client.directory = shelf.id;
@@ -306,6 +311,7 @@ impl Workload for Farm {
             }
             ListAssets => assets.list(client),
             ReplaceAsset if client.dice.chance(REPLACE_ASSET) => {
+                client.act_as(User::LIBRARIAN);
                 assets.publish(client, asset, |_| true, false).map(drop)
             }
             ReplaceAsset => Ok(()),
