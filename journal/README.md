@@ -29,6 +29,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 ## Files and space
 
+- [forged-metadata](forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.

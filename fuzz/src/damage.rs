@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, SECTOR_BYTES, Slot, Superblock, checksum};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, SECTOR_BYTES, SealKey, Slot, Superblock, checksum};
 use allmend_specimen::Specimen;
 
 const EDITS_MAX: usize = 32;
@@ -26,7 +26,7 @@ struct Place {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Seal {
-    /// A block that starts with the checksum of the rest.
+    /// A block that starts with the seal of the rest.
     Block,
     /// A sector that starts with the checksum of the rest.
     SectorStart,
@@ -63,7 +63,7 @@ pub(crate) fn apply(specimen: &Specimen, input: &[u8]) {
         }
         log(specimen, place, &old, &bytes);
         if action % 16 < 15 {
-            place.seal.renew(&mut bytes);
+            place.seal.renew(specimen.superblock().seal_key, &mut bytes);
         }
         specimen.disk.poke(place.offset, &bytes);
     }
@@ -94,7 +94,7 @@ fn places(specimen: &Specimen) -> Vec<Vec<Place>> {
     let superblock = specimen.superblock();
     let mut classes: BTreeMap<_, Vec<Place>> = BTreeMap::new();
     for (&addr, bytes) in &specimen.image.blocks {
-        if let Ok(block) = Block::verify(bytes, superblock.volume, addr) {
+        if let Ok(block) = Block::verify(bytes, superblock.seal_key, addr) {
             let kind = block.kind().map(|kind| kind as u8);
             let variety = match block.kind() {
                 Some(allmend_format::BlockKind::Inode) => {
@@ -171,9 +171,13 @@ impl Place {
 }
 
 impl Seal {
-    fn renew(self, bytes: &mut [u8]) {
+    fn renew(self, key: SealKey, bytes: &mut [u8]) {
         let (sum, covered) = match self {
-            Self::Block | Self::SectorStart => bytes.split_at_mut(4),
+            Self::Block => {
+                let seal = key.seal_of_rest(bytes);
+                return overwrite(bytes, 0, &seal);
+            }
+            Self::SectorStart => bytes.split_at_mut(4),
             Self::SectorEnd => {
                 let (covered, sum) = bytes.split_at_mut(SECTOR_BYTES - 4);
                 (sum, covered)

@@ -58,10 +58,10 @@ impl Cluster {
 
         let me = Registrant::register(&disk, &superblock, &config.name, config.timing).await?;
         let join = async {
-            let id = join::take_slot(&me, address, &replay).await?;
+            let id = join::take_slot(&me, address, config.protocols, &replay).await?;
             // The others may see it in the view long before it hears so from the disk. It must answer them
             // meanwhile, or it would be given no more time than a node that is paused.
-            let peers = Peers::start(me.clone(), id, listener, address.ip());
+            let peers = Peers::start(me.clone(), id, config.protocols, listener, address.ip());
             join::enter_view(&me, id).await?;
             Ok((id, peers))
         };
@@ -215,6 +215,12 @@ impl Cluster {
     /// Hints that `node` has not answered. It is checked on, and suspected if it is really silent.
     pub fn suspect(&self, node: NodeId) {
         self.0.peers.probe(node);
+    }
+
+    /// The version of the protocol that this node and `peer` have agreed on, once they have been connected.
+    /// What a later version has added must not be sent to it.
+    pub fn protocol_with(&self, peer: NodeId) -> Option<u16> {
+        self.0.peers.protocol_with(peer)
     }
 
     /// Sends a message, without waiting; `to` may be this node.

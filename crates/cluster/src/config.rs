@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use allmend_format::Protocols;
+
 /// How to join.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -13,6 +15,8 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// How patient to be.
     pub timing: Timing,
+    /// The versions of the protocol to offer to peers.
+    pub protocols: Protocols,
 }
 
 /// The protocol's timeouts. All nodes of a volume should use the same.

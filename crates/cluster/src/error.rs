@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use allmend_format::slot::NAME_BYTES_MAX;
-use allmend_format::{NodeId, Slot};
+use allmend_format::{NodeId, Protocols, Slot};
 
 /// Why a node could not join, or a tool could not do its work.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +22,11 @@ pub enum Error {
     NoReservation,
     #[error("all {0} slots belong to running nodes; unmount one of them, or add slots with `allmend grow`")]
     NoFreeSlot(u16),
+    #[error(
+        "node {node} speaks versions {theirs} of the protocol and this release {ours}; \
+         upgrade by way of a release that shares a version with both"
+    )]
+    Protocol { node: NodeId, theirs: Protocols, ours: Protocols },
     #[error("the volume is mounted by {0}; unmount it everywhere first")]
     Mounted(String),
     #[error("`allmend fsck` or `allmend mkfs` has the volume to itself; wait for it to end")]

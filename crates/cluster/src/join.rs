@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Tenant, Writer};
 use allmend_format::view::{Entry, State};
-use allmend_format::{NodeId, Slot};
+use allmend_format::{NodeId, Protocols, Slot};
 
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
@@ -19,13 +19,37 @@ use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, exclusive, mkfs};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
-pub(crate) async fn take_slot(me: &Registrant, address: SocketAddr, replay: &Replay) -> Result<NodeId> {
+pub(crate) async fn take_slot(
+    me: &Registrant,
+    address: SocketAddr,
+    protocols: Protocols,
+    replay: &Replay,
+) -> Result<NodeId> {
     exclusive::clear_if_abandoned(me).await?;
     me.disk.rely_on_reservation();
     if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
         return Err(Error::NoReservation);
     }
-    Claim { me, address, replay, unwritable: RefCell::default() }.find_slot().await
+    let node = Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await?;
+    check_protocols(me, protocols).await?;
+    Ok(node)
+}
+
+/// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
+/// would take each other for cut off, and the older might be the one to be fenced.
+///
+/// This node's own claim is written by now. So of two that join at once, at least one sees the other.
+async fn check_protocols(me: &Registrant, ours: Protocols) -> Result<()> {
+    for (slot, control) in me.controls().await? {
+        let node = control.node_in(slot);
+        let Some(tenant) = control.tenant.filter(|tenant| !tenant.fenced) else { continue };
+        if ours.agree(tenant.protocols).is_none()
+            && find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await?.is_none()
+        {
+            return Err(Error::Protocol { node, theirs: tenant.protocols, ours });
+        }
+    }
+    Ok(())
 }
 
 /// Takes a registrant that has just become `node` into the view.
@@ -77,6 +101,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
 struct Claim<'a> {
     me: &'a Registrant,
     address: SocketAddr,
+    protocols: Protocols,
     replay: &'a Replay,
     /// The slots whose heartbeat sectors could not be written, and the disk's errors.
     unwritable: RefCell<BTreeMap<Slot, Error>>,
@@ -186,14 +211,15 @@ impl Claim<'_> {
 
     /// Claims `slot` if it is free, and keeps it if a heartbeat can be written there.
     async fn claim(&self, slot: Slot) -> Result<Option<NodeId>> {
-        let Self { me, address, .. } = *self;
+        let Self { me, address, protocols, .. } = *self;
         if self.unwritable.borrow().contains_key(&slot) {
             return Ok(None);
         }
         let claim = |control: &mut Control| {
             if control.tenant.is_none() {
                 control.name.clone_from(&me.name);
-                control.tenant = Some(Tenant { key: me.key, address, fenced: false, recoverer: None });
+                control.tenant =
+                    Some(Tenant { key: me.key, address, protocols, fenced: false, recoverer: None });
             }
         };
         let control = me.edit_control(slot, claim).await?;

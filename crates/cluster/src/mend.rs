@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use allmend_env::{sleep, wall_clock};
 use allmend_format::slot::{Control, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
-use allmend_format::{InSector, Slot, Superblock};
+use allmend_format::{InSector, Protocols, Slot, Superblock};
 use allmend_iscsi::{Disk, Preempt};
 use bytes::Bytes;
 
@@ -115,7 +115,13 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
 /// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.
 fn control_for(entry: Entry) -> Control {
     let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-    let tenant = Tenant { key: ReservationKey(0), address, fenced: true, recoverer: None };
+    let tenant = Tenant {
+        key: ReservationKey(0),
+        address,
+        protocols: Protocols::SPOKEN,
+        fenced: true,
+        recoverer: None,
+    };
     let tenant = (entry.state != State::Absent).then_some(tenant);
     Control { generation: entry.generation.max(1), tenant, ..Control::default() }
 }

@@ -7,10 +7,10 @@ use std::fmt;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{BLOCK_BYTES, BlockAddr, Owner, VolumeId, checksum, inode, ledger, node};
+use crate::{BLOCK_BYTES, BlockAddr, Owner, SEAL_BYTES, Seal, SealKey, VolumeId, inode, ledger, node};
 
 const MAGIC: [u8; 4] = *b"AlMb";
 
@@ -21,10 +21,10 @@ pub(crate) const BODY_BYTES: usize = BLOCK_BYTES - size_of::<Header>();
 #[repr(C)]
 struct Header {
     /// Of all that follows it. Zero in memory; filled in on the way home.
-    checksum: U32,
+    seal: Seal,
     magic: [u8; 4],
     kind: U16,
-    reserved: [u8; 6],
+    reserved: [u8; 2],
     volume: VolumeId,
     addr: U64,
     owner: Owner,
@@ -54,13 +54,13 @@ pub enum Damage {
     /// The magic number is missing.
     #[error("it is not a metadata block")]
     Magic,
-    /// The contents do not match their checksum.
+    /// The contents do not match their seal: they are damaged, forged, or of another volume.
     #[error("its checksum is wrong")]
     Checksum,
-    /// A sound block, but of another volume, address, owner, kind or version.
+    /// A sound block, but of another address, owner, kind or version.
     #[error("it is not the block that belongs here")]
     Misplaced,
-    /// The checksum is right and the contents make no sense.
+    /// The seal is right and the contents make no sense.
     #[error("{0}")]
     Malformed(&'static str),
 }
@@ -74,10 +74,10 @@ impl Block {
     pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: Owner) -> Self {
         let mut block = Self(Rc::new([0; BLOCK_BYTES]));
         *block.header_mut() = Header {
-            checksum: 0.into(),
+            seal: Seal::default(),
             magic: MAGIC,
             kind: (kind as u16).into(),
-            reserved: [0; 6],
+            reserved: [0; 2],
             volume,
             addr: addr.0.into(),
             owner,
@@ -86,25 +86,22 @@ impl Block {
         block
     }
 
-    /// Accepts `bytes` as the block at `addr` of `volume`, if checksum, header and body all hold.
-    pub fn verify(bytes: &[u8], volume: VolumeId, addr: BlockAddr) -> Result<Self, Damage> {
-        let block = Self::verify_anywhere(bytes, volume)?;
+    /// Accepts `bytes` as the block at `addr` of the volume that has `key`, if seal, header and body all hold.
+    pub fn verify(bytes: &[u8], key: SealKey, addr: BlockAddr) -> Result<Self, Damage> {
+        let block = Self::verify_anywhere(bytes, key)?;
         if block.addr() == addr { Ok(block) } else { Err(Damage::Misplaced) }
     }
 
     /// Like [`Block::verify`], for a block that came from a peer and names its own address.
-    pub fn verify_anywhere(bytes: &[u8], volume: VolumeId) -> Result<Self, Damage> {
+    pub fn verify_anywhere(bytes: &[u8], key: SealKey) -> Result<Self, Damage> {
         let mut block = Self::from_image(bytes.try_into().map_err(|_| Damage::Magic)?);
         if block.header().magic != MAGIC {
             return Err(Damage::Magic);
         }
-        if block.header().checksum.get() != checksum(&bytes[size_of::<U32>()..]) {
+        if block.header().seal != key.seal_of_rest(bytes) {
             return Err(Damage::Checksum);
         }
-        if block.header().volume != volume {
-            return Err(Damage::Misplaced);
-        }
-        block.header_mut().checksum = 0.into();
+        block.header_mut().seal = Seal::default();
         match block.kind().ok_or(Damage::Malformed("its kind is unknown"))? {
             BlockKind::Inode => inode::verify(&block)?,
             BlockKind::Node => node::verify(block.node())?,
@@ -114,26 +111,32 @@ impl Block {
         Ok(block)
     }
 
+    /// Whether `bytes` begin like a block of `volume`, even if a few bits have flipped.
+    pub fn resembles(bytes: &[u8], volume: VolumeId) -> bool {
+        Header::ref_from_prefix(bytes)
+            .is_ok_and(|(header, _)| header.magic == MAGIC || header.volume == volume)
+    }
+
     /// Wraps an image unchecked. Only the header's accessors may be used on one from the disk.
     pub fn from_image(image: &[u8; BLOCK_BYTES]) -> Self {
         Self(Rc::new(*image))
     }
 
-    /// The block as it is written home: with its checksum.
-    pub fn sealed(&self) -> Bytes {
+    /// The block as it is written home: with its seal.
+    pub fn sealed(&self, key: SealKey) -> Bytes {
         let mut bytes = Vec::with_capacity(BLOCK_BYTES);
-        self.seal_into(&mut bytes);
+        self.seal_into(key, &mut bytes);
         bytes.into()
     }
 
     /// Appends [`Block::sealed`] to `buffer`.
-    pub fn seal_into(&self, buffer: &mut Vec<u8>) {
-        let covered = &self.0[size_of::<U32>()..];
-        buffer.extend_from_slice(&checksum(covered).to_le_bytes());
+    pub fn seal_into(&self, key: SealKey, buffer: &mut Vec<u8>) {
+        let covered = &self.0[SEAL_BYTES..];
+        buffer.extend_from_slice(&key.seal(covered));
         buffer.extend_from_slice(covered);
     }
 
-    /// The whole image, without a checksum.
+    /// The whole image, without a seal.
     pub fn bytes(&self) -> &[u8; BLOCK_BYTES] {
         &self.0
     }
@@ -214,22 +217,23 @@ mod tests {
     use crate::GroupId;
 
     const VOLUME: VolumeId = VolumeId([7; 16]);
+    const KEY: SealKey = SealKey([9; 16]);
 
     #[test]
     fn any_flipped_bit_is_noticed() {
         let block = Block::new(BlockKind::Bitmap, VOLUME, BlockAddr(9), GroupId(1).into());
-        assert_eq!(Block::verify(&block.sealed(), VOLUME, BlockAddr(9)), Ok(block.clone()));
+        assert_eq!(Block::verify(&block.sealed(KEY), KEY, BlockAddr(9)), Ok(block.clone()));
         for bit in 0..BLOCK_BYTES * 8 {
-            let mut bytes = block.sealed().to_vec();
+            let mut bytes = block.sealed(KEY).to_vec();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            assert!(Block::verify(&bytes, VOLUME, BlockAddr(9)).is_err());
+            assert!(Block::verify(&bytes, KEY, BlockAddr(9)).is_err());
         }
     }
 
     #[test]
     fn a_block_from_elsewhere_is_refused() {
-        let bytes = Block::new(BlockKind::Bitmap, VOLUME, BlockAddr(9), GroupId(1).into()).sealed();
-        assert_eq!(Block::verify(&bytes, VOLUME, BlockAddr(8)), Err(Damage::Misplaced));
-        assert_eq!(Block::verify(&bytes, VolumeId([8; 16]), BlockAddr(9)), Err(Damage::Misplaced));
+        let bytes = Block::new(BlockKind::Bitmap, VOLUME, BlockAddr(9), GroupId(1).into()).sealed(KEY);
+        assert_eq!(Block::verify(&bytes, KEY, BlockAddr(8)), Err(Damage::Misplaced));
+        assert_eq!(Block::verify(&bytes, SealKey([8; 16]), BlockAddr(9)), Err(Damage::Checksum));
     }
 }

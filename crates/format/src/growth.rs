@@ -62,7 +62,7 @@ impl Superblock {
         next
     }
 
-    /// Whether `later` is this volume, unchanged or grown.
+    /// Whether `later` is this volume, unchanged, grown or with more features.
     pub fn leads_to(&self, later: &Self) -> bool {
         let mut shrunk = later.clone();
         shrunk.blocks = later.blocks.min(self.blocks);
@@ -71,7 +71,8 @@ impl Superblock {
         (shrunk.groups, shrunk.open_groups) =
             (later.groups.min(self.groups), later.open_groups.min(self.open_groups));
         shrunk.annexes.truncate(self.annexes.len());
-        shrunk == *self
+        (shrunk.features, shrunk.spare) = (self.features, self.spare);
+        shrunk == *self && later.features.contains(self.features)
     }
 }
 

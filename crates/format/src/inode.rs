@@ -50,7 +50,12 @@ pub struct Inode {
     pub losses: U32,
     /// What `losses` was when an `fsync` last reported one.
     pub reported_losses: U32,
+    /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
+    spare: [u8; 128],
 }
+
+// A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
+const _: () = assert!(size_of::<Inode>() == 256);
 
 /// A fact about a file.
 #[derive(Clone, Copy, Debug)]

@@ -6,6 +6,7 @@
 
 mod block;
 mod delta;
+mod features;
 mod geometry;
 pub mod group;
 mod growth;
@@ -16,16 +17,21 @@ pub mod keepers;
 pub mod ledger;
 pub mod node;
 mod plan;
+mod protocol;
 pub mod record;
+mod seal;
 mod sector;
 pub mod slot;
 mod superblock;
 pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
+pub use features::Features;
 pub use growth::GrowthError;
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
 pub use plan::{Plan, PlanError};
+pub use protocol::Protocols;
+pub use seal::{SEAL_BYTES, Seal, SealKey};
 pub use sector::{InSector, Sector};
 pub use superblock::{Superblock, SuperblockError};
 
@@ -38,7 +44,7 @@ pub const SECTOR_BYTES: usize = 512;
 /// The most nodes that can mount one volume.
 pub const SLOTS_MAX: u16 = 1024;
 
-/// The CRC32C of `bytes`.
+/// The CRC32C of `bytes`. It is only for sectors in places that never hold a user's bytes: see [`SealKey`].
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }

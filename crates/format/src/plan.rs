@@ -2,7 +2,7 @@
 
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
 use crate::superblock::GROUPS_MAX;
-use crate::{BLOCK_BYTES, SLOTS_MAX, Superblock, VolumeId};
+use crate::{BLOCK_BYTES, Features, SLOTS_MAX, SealKey, Superblock, VolumeId};
 
 const MIB: u64 = 1 << 20;
 
@@ -56,6 +56,8 @@ impl Superblock {
             volume: VolumeId(std::array::from_fn(|_| random() as u8)),
             secret: std::array::from_fn(|_| random() as u8),
             name_key: std::array::from_fn(|_| random() as u8),
+            seal_key: SealKey(std::array::from_fn(|_| random() as u8)),
+            features: Features::KNOWN,
             blocks: disk_bytes / BLOCK_BYTES as u64,
             slots,
             journal_blocks,
@@ -70,6 +72,7 @@ impl Superblock {
             // Enough to spread the lock table evenly over a full cluster.
             partitions: (4 * slots).min(SLOTS_MAX),
             annexes: Vec::new(),
+            spare: [0; _],
         };
         let room = |superblock: &Self| (superblock.blocks - 1).saturating_sub(superblock.end().0);
         let free = room(&superblock);

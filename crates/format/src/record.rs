@@ -1,7 +1,7 @@
 //! What a journal holds: a head sector, and a ring of commits made of records.
 //!
 //! A *position* counts the bytes that an incarnation has written to its ring, and so never repeats.
-//! A commit starts on a sector, is padded to whole sectors and counts only if both its checksums hold,
+//! A commit starts on a sector, is padded to whole sectors and counts only if both its seals hold,
 //! its [`Stamp`] is the head's and it is at the position that it names. Nothing stale can pass for
 //! one, so a ring is never zeroed.
 
@@ -10,7 +10,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use crate::delta::Delta;
 use crate::delta::{self, DELTA_BYTES_MAX};
-use crate::{Block, BlockAddr, BlockKind, NodeId, Owner, SECTOR_BYTES, Slot, VolumeId, checksum};
+use crate::{
+    Block, BlockAddr, BlockKind, NodeId, Owner, SECTOR_BYTES, Seal, SealKey, Slot, VolumeId, checksum,
+};
 
 const HEAD_MAGIC: [u8; 4] = *b"AlJh";
 const COMMIT_MAGIC: [u8; 4] = *b"AlJc";
@@ -40,7 +42,7 @@ pub struct Stamp {
     volume: VolumeId,
     slot: U16,
     generation: U32,
-    /// Records hold bytes that users choose. This keeps a user from choosing ones that look like a commit.
+    /// Tells this journal from an earlier one even if a repair has had to guess the generation.
     nonce: U64,
 }
 
@@ -73,17 +75,17 @@ const _: () = assert!(size_of::<RawHead>() == SECTOR_BYTES);
 #[repr(C)]
 struct RawCommit {
     /// Of the rest of this header.
-    checksum: U32,
+    seal: Seal,
     magic: [u8; 4],
     stamp: Stamp,
     position: U64,
     acknowledged: U64,
     records_bytes: U32,
-    records_checksum: U32,
+    records_seal: Seal,
 }
 
-/// Both structures begin with the checksum of what follows it.
-fn checksum_of(raw: &(impl IntoBytes + Immutable)) -> U32 {
+/// A head begins with the checksum of what follows it.
+fn checksum_of(raw: &RawHead) -> U32 {
     checksum(&raw.as_bytes()[size_of::<U32>()..]).into()
 }
 
@@ -136,19 +138,20 @@ pub struct CommitHeader {
     /// is unreadable, it is damage and not merely the end.
     pub acknowledged: u64,
     records_bytes: usize,
-    records_checksum: u32,
+    records_seal: Seal,
+    key: SealKey,
 }
 
 impl CommitHeader {
     /// The header at the start of `sector`, if that begins the commit at `position` of the journal `stamp`.
-    pub fn decode(sector: &[u8], stamp: Stamp, position: u64) -> Option<Self> {
+    pub fn decode(sector: &[u8], key: SealKey, stamp: Stamp, position: u64) -> Option<Self> {
         let (raw, _) = RawCommit::ref_from_prefix(sector).ok()?;
         let records_bytes = raw.records_bytes.get() as usize;
         let sound = (raw.magic, raw.stamp, raw.position.get()) == (COMMIT_MAGIC, stamp, position)
-            && raw.checksum == checksum_of(raw)
+            && raw.seal == key.seal_of_rest(raw.as_bytes())
             && records_bytes <= COMMIT_BYTES_MAX - size_of::<RawCommit>();
-        let (acknowledged, records_checksum) = (raw.acknowledged.get(), raw.records_checksum.get());
-        sound.then_some(Self { acknowledged, records_bytes, records_checksum })
+        let (acknowledged, records_seal) = (raw.acknowledged.get(), raw.records_seal);
+        sound.then_some(Self { acknowledged, records_bytes, records_seal, key })
     }
 
     /// The length of the whole commit.
@@ -159,7 +162,7 @@ impl CommitHeader {
     /// The records of `commit`, which starts with this header, unless it is torn.
     pub fn records<'a>(&self, commit: &'a [u8]) -> Option<Records<'a>> {
         let records = commit.get(size_of::<RawCommit>()..)?.get(..self.records_bytes)?;
-        (checksum(records) == self.records_checksum).then_some(Records::new(records))
+        (self.key.seal(records) == self.records_seal).then_some(Records::new(records))
     }
 }
 
@@ -183,7 +186,7 @@ pub fn blank(volume: VolumeId, addr: BlockAddr, owner: Owner) -> Block {
     Block::new(BlockKind::Inode, volume, addr, owner)
 }
 
-/// Bytes with a right checksum that are not records.
+/// Bytes with a right seal that are not records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Malformed;
 
@@ -287,18 +290,18 @@ impl CommitBuilder {
     }
 
     /// The commit as it is written at `position`. See [`CommitHeader::acknowledged`].
-    pub fn finish(mut self, position: u64, acknowledged: u64) -> Vec<u8> {
+    pub fn finish(mut self, key: SealKey, position: u64, acknowledged: u64) -> Vec<u8> {
         let (header, records) = self.bytes.split_at_mut(size_of::<RawCommit>());
         let mut raw = RawCommit {
-            checksum: 0.into(),
+            seal: Seal::default(),
             magic: COMMIT_MAGIC,
             stamp: self.stamp,
             position: position.into(),
             acknowledged: acknowledged.into(),
             records_bytes: (records.len() as u32).into(),
-            records_checksum: checksum(records).into(),
+            records_seal: key.seal(records),
         };
-        raw.checksum = checksum_of(&raw);
+        raw.seal = key.seal_of_rest(raw.as_bytes());
         header.copy_from_slice(raw.as_bytes());
         self.bytes.resize(self.bytes.len().next_multiple_of(SECTOR_BYTES), 0);
         assert!(self.bytes.len() <= COMMIT_BYTES_MAX, "a replay would not accept this commit");
@@ -311,10 +314,11 @@ mod tests {
     use super::*;
 
     const VOLUME: VolumeId = VolumeId([7; 16]);
+    const KEY: SealKey = SealKey([9; 16]);
     const NODE: NodeId = NodeId { slot: Slot(2), generation: 5 };
 
     fn records(commit: &[u8], stamp: Stamp, position: u64) -> Option<Vec<Record<'_>>> {
-        CommitHeader::decode(commit, stamp, position)?.records(commit)?.collect::<Result<_, _>>().ok()
+        CommitHeader::decode(commit, KEY, stamp, position)?.records(commit)?.collect::<Result<_, _>>().ok()
     }
 
     #[test]
@@ -323,7 +327,7 @@ mod tests {
         let mut builder = CommitBuilder::new(stamp);
         builder.forget(BlockAddr(40));
         builder.release(owner, 513);
-        let commit = builder.finish(1024, 512);
+        let commit = builder.finish(KEY, 1024, 512);
         let expected = vec![Record::Forget { addr: BlockAddr(40) }, Record::Release { owner, before: 513 }];
         assert_eq!(records(&commit, stamp, 1024), Some(expected));
         assert_eq!(records(&commit, stamp, 1024 + (4 << 20)), None);
@@ -333,6 +337,28 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(records(&damaged, stamp, 1024), None);
         }
+    }
+
+    #[test]
+    fn a_commit_cannot_be_forged_by_one_who_knows_all_but_the_key() {
+        let stamp = Stamp::new(VOLUME, NODE, 9);
+        let mut builder = CommitBuilder::new(stamp);
+        builder.forget(BlockAddr(40));
+        assert!(CommitHeader::decode(&builder.finish(SealKey([0; 16]), 0, 0), KEY, stamp, 0).is_none());
+    }
+
+    /// After a torn write, a true header may be followed by what a user left in the ring a lap earlier.
+    #[test]
+    fn a_true_header_does_not_vouch_for_other_records_with_the_same_crc() {
+        const CRC_POLYNOMIAL: u64 = 0x1_05ec_76f1;
+        let stamp = Stamp::new(VOLUME, NODE, 9);
+        let mut builder = CommitBuilder::new(stamp);
+        builder.forget(BlockAddr(40));
+        let commit = builder.finish(KEY, 0, 0);
+        let (mut forged, start) = (commit.clone(), size_of::<RawCommit>());
+        forged[start + 1..][..8].copy_from_slice(&(40 ^ CRC_POLYNOMIAL).to_le_bytes());
+        assert_eq!(checksum(&forged[start..][..FORGET_BYTES]), checksum(&commit[start..][..FORGET_BYTES]));
+        assert_eq!(records(&forged, stamp, 0), None);
     }
 
     #[test]

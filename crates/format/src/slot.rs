@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InSector, NodeId, SLOTS_MAX, Slot};
+use crate::{InSector, NodeId, Protocols, SLOTS_MAX, Slot};
 
 /// The longest name that a node can have.
 pub const NAME_BYTES_MAX: usize = 64;
@@ -45,6 +45,8 @@ pub struct Tenant {
     pub key: ReservationKey,
     /// Where its peers reach it.
     pub address: SocketAddr,
+    /// What it can speak with them.
+    pub protocols: Protocols,
     /// Its key is gone and its last write has landed or never will.
     pub fenced: bool,
     /// The slot lock: who is replaying its journal. Only ever taken once it is fenced.
@@ -181,6 +183,7 @@ mod tests {
             tenant: Some(Tenant {
                 key,
                 address: "[fe80::1]:65535".parse().unwrap(),
+                protocols: Protocols { oldest: u16::MAX, newest: u16::MAX },
                 fenced: true,
                 recoverer: Some(Writer { key, node: Some(node) }),
             }),

@@ -10,10 +10,12 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
 use crate::growth::{ANNEXES_MAX, Annex};
-use crate::{BLOCK_BYTES, SECTOR_BYTES, SLOTS_MAX, VolumeId, checksum};
+use crate::{BLOCK_BYTES, Features, SECTOR_BYTES, SLOTS_MAX, SealKey, VolumeId, checksum};
 
 const MAGIC: [u8; 8] = *b"Allmend\0";
-const VERSION: u32 = 1;
+/// It is not meant to rise again: additions are [`Features`].
+const VERSION: u32 = 2;
+const SPARE_BYTES: usize = 160;
 
 pub(crate) const GROUPS_MAX: u32 = 1 << 16;
 pub(crate) const BLOCKS_MAX: u64 = 1 << 40;
@@ -27,6 +29,8 @@ struct Raw {
     volume: VolumeId,
     secret: [u8; 32],
     name_key: [u8; 16],
+    seal_key: SealKey,
+    features: Features,
     blocks: U64,
     slots: U16,
     journal_blocks: U32,
@@ -39,8 +43,17 @@ struct Raw {
     open_slots: U16,
     open_groups: U32,
     annexes: [RawAnnex; ANNEXES_MAX],
-    reserved: [u8; 200],
+    spare: [u8; SPARE_BYTES],
     checksum: U32,
+}
+
+impl Raw {
+    /// Of the sector with zeros in the checksum's place. Every version of the format has it so.
+    fn checksum(&self) -> U32 {
+        let mut sector = self.as_bytes().to_vec();
+        sector[SECTOR_BYTES - size_of::<U32>()..].fill(0);
+        checksum(&sector).into()
+    }
 }
 
 /// Zeros if unused.
@@ -62,6 +75,10 @@ pub struct Superblock {
     pub secret: [u8; 32],
     /// Keys the hash of names, so that nobody can choose names that collide.
     pub name_key: [u8; 16],
+    /// Keys the seals of blocks and commits, so that nobody can forge one.
+    pub seal_key: SealKey,
+    /// The additions to the format that the volume uses.
+    pub features: Features,
     /// The size of the volume.
     pub blocks: u64,
     /// How many slots have a journal and a ledger.
@@ -84,6 +101,8 @@ pub struct Superblock {
     pub open_groups: u32,
     pub(crate) partitions: u16,
     pub(crate) annexes: Vec<Annex>,
+    /// What features unknown to this program may have stored.
+    pub(crate) spare: [u8; SPARE_BYTES],
 }
 
 /// Why a disk's first sector is not a superblock that this program can use.
@@ -94,24 +113,42 @@ pub enum SuperblockError {
     NotAllmend,
     #[error("the volume has format {0} and this program knows format {VERSION}; upgrade it")]
     Version(u32),
+    #[error(
+        "the volume has format {0}, which this release no longer reads; \
+         copy its files to a new volume, using the release that made it"
+    )]
+    Obsolete(u32),
+    #[error("the volume has incompatible features ({0:#x}) that this program does not know; upgrade it")]
+    Incompatible(u64),
+    #[error("the volume has features ({0:#x}) that this program can read but must not change; upgrade it")]
+    ReadOnly(u64),
     #[error("the superblock is damaged; run `allmend fsck --repair`")]
     Damaged,
 }
 
 impl Superblock {
-    /// Reads a superblock from the start of `bytes`.
+    /// Reads a superblock from the start of `bytes`. Whoever means to change the volume must also ask
+    /// [`Features::check_writable`].
     pub fn decode(bytes: &[u8]) -> Result<Self, SuperblockError> {
         let (raw, _) = Raw::ref_from_prefix(bytes).map_err(|_| SuperblockError::NotAllmend)?;
         if raw.magic != MAGIC {
             return Err(SuperblockError::NotAllmend);
         }
-        if raw.version.get() > VERSION {
-            return Err(SuperblockError::Version(raw.version.get()));
+        if raw.checksum != raw.checksum() {
+            return Err(SuperblockError::Damaged);
+        }
+        match raw.version.get() {
+            VERSION => raw.features.check_readable()?,
+            old @ ..VERSION => return Err(SuperblockError::Obsolete(old)),
+            new => return Err(SuperblockError::Version(new)),
         }
         let superblock = Self {
             volume: raw.volume,
             secret: raw.secret,
             name_key: raw.name_key,
+            seal_key: raw.seal_key,
+            features: raw.features,
+            spare: raw.spare,
             blocks: raw.blocks.get(),
             slots: raw.slots.get(),
             journal_blocks: raw.journal_blocks.get(),
@@ -131,6 +168,11 @@ impl Superblock {
         sound.then_some(superblock).ok_or(SuperblockError::Damaged)
     }
 
+    /// Whether `bytes` begin like a superblock of this volume, even if a few bits have flipped.
+    pub fn resembles(&self, bytes: &[u8]) -> bool {
+        Raw::ref_from_prefix(bytes).is_ok_and(|(raw, _)| raw.magic == MAGIC || raw.volume == self.volume)
+    }
+
     /// The superblock as a whole block.
     pub fn encode(&self) -> Bytes {
         let mut raw = Raw {
@@ -139,6 +181,8 @@ impl Superblock {
             volume: self.volume,
             secret: self.secret,
             name_key: self.name_key,
+            seal_key: self.seal_key,
+            features: self.features,
             blocks: self.blocks.into(),
             slots: self.slots.into(),
             journal_blocks: self.journal_blocks.into(),
@@ -151,14 +195,14 @@ impl Superblock {
             open_slots: self.open_slots.into(),
             open_groups: self.open_groups.into(),
             annexes: Default::default(),
-            reserved: [0; _],
+            spare: self.spare,
             checksum: 0.into(),
         };
         for (raw, annex) in raw.annexes.iter_mut().zip(&self.annexes) {
             *raw =
                 RawAnnex { first_slot: annex.first_slot.into(), groups_before: annex.groups_before.into() };
         }
-        raw.checksum = checksum(raw.as_bytes()).into();
+        raw.checksum = raw.checksum();
         let mut bytes = raw.as_bytes().to_vec();
         bytes.resize(BLOCK_BYTES, 0);
         bytes.into()
@@ -192,10 +236,35 @@ mod tests {
     use super::*;
     use crate::Plan;
 
-    #[test]
-    fn a_newer_format_is_refused_as_such() {
+    fn written_as(change: impl FnOnce(&mut Raw)) -> Vec<u8> {
         let mut bytes = Superblock::plan(1 << 30, Plan::default(), || 1).unwrap().encode().to_vec();
-        bytes[8] += 1;
-        assert_eq!(Superblock::decode(&bytes), Err(SuperblockError::Version(VERSION + 1)));
+        let (raw, _) = Raw::mut_from_prefix(&mut bytes).unwrap();
+        change(raw);
+        raw.checksum = raw.checksum();
+        bytes
+    }
+
+    #[test]
+    fn another_version_of_the_format_is_refused_as_such() {
+        let decode = |version: u32| Superblock::decode(&written_as(|raw| raw.version = version.into()));
+        assert_eq!(decode(VERSION + 1), Err(SuperblockError::Version(VERSION + 1)));
+        assert_eq!(decode(VERSION - 1), Err(SuperblockError::Obsolete(VERSION - 1)));
+    }
+
+    #[test]
+    fn a_flipped_bit_is_damage_and_not_a_feature() {
+        for bit in MAGIC.len() * 8..SECTOR_BYTES * 8 {
+            let mut bytes = written_as(|_| {});
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Superblock::decode(&bytes), Err(SuperblockError::Damaged));
+        }
+    }
+
+    #[test]
+    fn what_an_unknown_compatible_feature_has_stored_survives_a_growth() {
+        let bytes = written_as(|raw| (raw.features.compatible, raw.spare) = (U64::new(1 << 63), [5; _]));
+        let grown = Superblock::decode(&bytes).unwrap().laid_out(2 << 30, None).unwrap().encode();
+        let (raw, _) = Raw::ref_from_prefix(&grown).unwrap();
+        assert_eq!((raw.features.compatible.get(), raw.spare), (1 << 63, [5; _]));
     }
 }

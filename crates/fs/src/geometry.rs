@@ -28,6 +28,7 @@ impl Geometry {
     pub(crate) async fn refresh(&self, disk: &Disk) -> Result<(), VolumeError> {
         let _alone = self.learning.lock().await;
         let superblock = read_durable(disk).await?;
+        superblock.features.check_writable()?;
         if !self.leads_to(&superblock) {
             return Err(allmend_format::SuperblockError::Damaged.into());
         }

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use allmend_env::{Bug, failpoint, planted};
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId, SealKey};
 use allmend_locks::{Holder, Key, Mode};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -114,8 +114,9 @@ impl Fs {
     fn pack(&self, inode: &Inode) -> Bytes {
         let trail = self.trail(inode.block());
         let mut value = [&[trail.len() as u8], trail.as_bytes()].concat();
-        append_without_gap(&inode.block(), &mut value);
-        inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, &mut value));
+        let key = self.superblock.seal_key;
+        append_without_gap(&inode.block(), key, &mut value);
+        inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, key, &mut value));
         value.shrink_to_fit();
         value.into()
     }
@@ -127,7 +128,7 @@ impl Fs {
         let mut image = [0; BLOCK_BYTES];
         let mut blocks = std::iter::from_fn(|| {
             value = read_with_gap(value, &mut image)?;
-            Some(Block::verify_anywhere(&image, self.superblock.volume))
+            Some(Block::verify_anywhere(&image, self.superblock.seal_key))
         });
         let inode = blocks.next()?.ok().filter(|block| block.is(BlockKind::Inode, file))?;
         for node in blocks.flatten().filter(|node| node.is(BlockKind::Node, file) && !node.node().is_empty())
@@ -143,8 +144,8 @@ impl Fs {
 }
 
 /// Appends `block` without the gap in the middle of its node, which is most of most inodes.
-fn append_without_gap(block: &Block, value: &mut Vec<u8>) {
-    let (sealed, gap) = (block.sealed(), block.node_gap());
+fn append_without_gap(block: &Block, key: SealKey, value: &mut Vec<u8>) {
+    let (sealed, gap) = (block.sealed(key), block.node_gap());
     [gap.start, gap.end].into_iter().for_each(|at| value.extend((at as u16).to_le_bytes()));
     value.extend_from_slice(&sealed[..gap.start]);
     value.extend_from_slice(&sealed[gap.end..]);

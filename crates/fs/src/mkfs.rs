@@ -3,7 +3,7 @@
 use allmend_cluster::Exclusive;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, SealKey, Slot, Superblock};
 use allmend_iscsi::Disk;
 
 use crate::inode::now;
@@ -49,7 +49,8 @@ pub async fn mkfs_for(
     allmend_journal::format_disk(disk, &superblock).await?;
 
     format_tables(disk, &superblock, Slot(0), GroupId(0)).await?;
-    disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed()).await?;
+    disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed(superblock.seal_key))
+        .await?;
     write_superblock(disk, &superblock).await?;
     Ok(superblock)
 }
@@ -63,19 +64,31 @@ pub(crate) async fn format_tables(
 ) -> Result<(), VolumeError> {
     let empty = |kind, addr, owner| Block::new(kind, superblock.volume, addr, owner);
     let slots = superblock.all_slots().skip(slot.0.into());
-    write_run(disk, slots.map(|slot| empty(BlockKind::Ledger, superblock.ledger_page(slot, 0), slot.into())))
-        .await?;
+    write_run(
+        disk,
+        superblock.seal_key,
+        slots.map(|slot| empty(BlockKind::Ledger, superblock.ledger_page(slot, 0), slot.into())),
+    )
+    .await?;
     let groups = superblock.all_groups().skip(group.0 as usize);
-    write_run(disk, groups.map(|group| empty(BlockKind::Group, superblock.group_header(group), group.into())))
-        .await
+    write_run(
+        disk,
+        superblock.seal_key,
+        groups.map(|group| empty(BlockKind::Group, superblock.group_header(group), group.into())),
+    )
+    .await
 }
 
 /// Writes blocks that lie one after another, a few at a time, since a mounted node may be the writer.
-async fn write_run(disk: &Disk, mut blocks: impl Iterator<Item = Block>) -> Result<(), VolumeError> {
+async fn write_run(
+    disk: &Disk,
+    key: SealKey,
+    mut blocks: impl Iterator<Item = Block>,
+) -> Result<(), VolumeError> {
     while let Some(first) = blocks.next() {
         let mut bytes = Vec::new();
-        first.seal_into(&mut bytes);
-        blocks.by_ref().take(WRITE_BLOCKS_MAX - 1).for_each(|block| block.seal_into(&mut bytes));
+        first.seal_into(key, &mut bytes);
+        blocks.by_ref().take(WRITE_BLOCKS_MAX - 1).for_each(|block| block.seal_into(key, &mut bytes));
         disk.write(first.addr().offset(), bytes.into()).await?;
     }
     Ok(())

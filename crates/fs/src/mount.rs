@@ -54,6 +54,7 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
+        superblock.features.check_writable()?;
         let mounted = Rc::new(RefCell::new(Weak::new()));
         let replay = replayer(disk.clone(), mounted.clone());
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;

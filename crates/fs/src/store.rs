@@ -39,7 +39,7 @@ impl Fs {
             if bytes == last_read {
                 break;
             }
-            found = Block::verify(&bytes, self.superblock.volume, addr);
+            found = Block::verify(&bytes, self.superblock.seal_key, addr);
             last_read = bytes;
         }
         Ok(found.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced)))

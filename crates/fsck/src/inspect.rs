@@ -11,7 +11,9 @@ use allmend_format::inode::{Flag, Time};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, XATTR_PLACE_KEYS};
 use allmend_format::ledger::Entry;
 use allmend_format::record::Record;
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, FileId, GroupId, Slot, Superblock};
+use allmend_format::{
+    BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
+};
 use allmend_iscsi::Disk;
 
 use crate::contents::Layout;
@@ -71,6 +73,11 @@ fn geometry(superblock: &Superblock, out: &mut dyn Write) -> io::Result<()> {
     )?;
     let Superblock { slots_max, groups_max, open_slots, open_groups, .. } = superblock;
     writeln!(out, "{open_slots} slots and {open_groups} groups open; room for {slots_max} and {groups_max}")?;
+    let Features { compatible, read_only, incompatible } = superblock.features;
+    writeln!(
+        out,
+        "features: compatible {compatible:#x}, read-only {read_only:#x}, incompatible {incompatible:#x}"
+    )?;
     writeln!(out, "ledgers from block {}", superblock.ledger_page(Slot(0), 0))?;
     writeln!(out, "group headers from block {}", superblock.group_header(GroupId(0)))?;
     writeln!(out, "root inode {}", superblock.root())
@@ -209,11 +216,19 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
     if addr == BlockAddr(0) || addr == superblock.copy_addr() {
         return geometry(superblock, out);
     }
-    let block = match Block::verify(bytes, superblock.volume, addr) {
+    if superblock.resembles(bytes) {
+        return writeln!(out, "block {addr} is like a superblock from before a growth, which holds secrets");
+    }
+    let block = match Block::verify(bytes, superblock.seal_key, addr) {
         Ok(block) => block,
         Err(damage) => {
             writeln!(out, "block {addr}: {damage}")?;
-            return hexadecimal(bytes, out);
+            // With its seal, a stale or slightly damaged block could be copied into a file, and be believed.
+            let mut shown = bytes.to_vec();
+            if Block::resembles(bytes, superblock.volume) {
+                shown[..SEAL_BYTES].fill(0);
+            }
+            return hexadecimal(&shown, out);
         }
     };
     let Some(kind) = block.kind() else { return Ok(()) };

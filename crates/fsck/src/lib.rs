@@ -55,6 +55,10 @@ pub enum Error {
     NoSuperblock,
     #[error("the volume has grown since the disk had that size; give a later one with --old-size, or none")]
     OutdatedCopy,
+    #[error(
+        "the superblock found at that size does not fit the volume's first ledger, so it may be a file's data; give another with --old-size, or none"
+    )]
+    UnprovenCopy,
     #[error("the volume has {needed} blocks and the disk only {blocks}; give the disk its size back")]
     Shrunk { needed: u64, blocks: u64 },
     #[error("the volume grew just as the check began; run it again")]
@@ -118,6 +122,8 @@ impl Options {
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let superblock::Found { superblock, spoilt, doubtful } =
         superblock::find(disk, options.old_disk_bytes).await?;
+    // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.
+    superblock.features.check_writable()?;
     let mut report = Report::default();
     if let Some(addr) = spoilt {
         let detail = "it should hold the superblock, as the block at the disk's other end does";

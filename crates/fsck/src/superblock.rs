@@ -28,18 +28,32 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
                 (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
-        Err(error) => match read(disk, BlockAddr(end.saturating_sub(1))).await? {
-            Ok(superblock) if superblock.blocks == end => {
-                if end < blocks && has_grown_past(disk, &superblock).await? {
-                    return Err(Error::OutdatedCopy);
+        Err(error @ (SuperblockError::NotAllmend | SuperblockError::Damaged)) => {
+            match read(disk, BlockAddr(end.saturating_sub(1))).await? {
+                Ok(superblock) if superblock.blocks == end => {
+                    if end < blocks && !is_genuine(disk, &superblock).await? {
+                        return Err(Error::UnprovenCopy);
+                    }
+                    if end < blocks && has_grown_past(disk, &superblock).await? {
+                        return Err(Error::OutdatedCopy);
+                    }
+                    let doubtful = error != SuperblockError::Damaged;
+                    Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
                 }
-                let doubtful = error != SuperblockError::Damaged;
-                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
+                _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
+                _ => Err(error.into()),
             }
-            _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
-            _ => Err(error.into()),
-        },
+        }
+        Err(error) => Err(error.into()),
     }
+}
+
+/// Whether `copy` has the volume's key. Only the disk's last block is sure never to have held a file's
+/// data: where the volume ended before it grew, a user may have written a superblock of their own. The first
+/// ledger page is the witness, since it has the same place whatever `copy` says.
+async fn is_genuine(disk: &Disk, copy: &Superblock) -> Result<bool> {
+    let addr = copy.ledger_page(Slot(0), 0);
+    Ok(Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok())
 }
 
 /// Whether there is a group or a slot that `copy` does not know of. A growth leaves the old copy where it was,
@@ -48,7 +62,7 @@ async fn has_grown_past(disk: &Disk, copy: &Superblock) -> Result<bool> {
     let header = (copy.groups < copy.groups_max).then(|| copy.group_header(GroupId(copy.groups)));
     let ledger = (copy.slots < copy.slots_max).then(|| copy.ledger_page(Slot(copy.slots), 0));
     for addr in header.into_iter().chain(ledger) {
-        if Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.volume, addr).is_ok() {
+        if Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok() {
             return Ok(true);
         }
     }

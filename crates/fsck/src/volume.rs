@@ -112,13 +112,12 @@ impl Volume {
 
     /// Whether `bytes` are so like one of our blocks that a bit may have flipped on the way here.
     fn may_be_misread(&self, bytes: &[u8], fault: Fault) -> bool {
-        let ours = |window: &[u8]| window == self.superblock.volume.0;
-        fault == Damage::Checksum.into()
-            || (fault == Damage::Magic.into() && bytes[..64].chunks(16).any(ours))
+        matches!(fault, Fault::Damaged(Damage::Checksum | Damage::Magic))
+            && Block::resembles(bytes, self.superblock.volume)
     }
 
     fn verify(&self, bytes: &[u8], addr: BlockAddr) -> Fetched {
-        Ok(Block::verify(bytes, self.superblock.volume, addr)?)
+        Ok(Block::verify(bytes, self.superblock.seal_key, addr)?)
     }
 }
 

@@ -134,7 +134,7 @@ impl Shared {
         state.batch.releases.drain(..).for_each(|(owner, before)| commit.release(owner, before));
         state.batch.due = None;
         state.sealed_lsn = state.last_lsn;
-        let bytes = Bytes::from(commit.finish(position, state.durable));
+        let bytes = Bytes::from(commit.finish(self.ring.seal_key, position, state.durable));
         state.open += bytes.len() as u64;
         assert!(state.open - state.tail <= self.ring.capacity_bytes(), "a commit would overwrite the tail");
         if self.needs_checkpoint(state) {

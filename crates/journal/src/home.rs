@@ -7,11 +7,11 @@ use std::rc::Rc;
 
 use allmend_env::failpoint;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr};
-use allmend_iscsi::Disk;
 use futures::future::join_all;
 
 use crate::Result;
 use crate::dirty::Taken;
+use crate::ring::Ring;
 use crate::state::Shared;
 
 /// How many blocks one caller has on their way at once. This bounds how long a checkpoint can make a
@@ -23,10 +23,10 @@ pub(crate) fn runs(blocks: &[Block]) -> impl Iterator<Item = &[Block]> {
     blocks.chunk_by(|left, right| left.addr() + 1 == right.addr()).flat_map(|run| run.chunks(BLOCKS_AT_ONCE))
 }
 
-pub(crate) async fn write_run(disk: &Disk, run: &[Block]) -> Result<()> {
+pub(crate) async fn write_run(ring: &Ring, run: &[Block]) -> Result<()> {
     let mut bytes = Vec::with_capacity(run.len() * BLOCK_BYTES);
-    run.iter().for_each(|block| block.seal_into(&mut bytes));
-    Ok(disk.write(run[0].addr().offset(), bytes.into()).await?)
+    run.iter().for_each(|block| block.seal_into(ring.seal_key, &mut bytes));
+    Ok(ring.disk.write(run[0].addr().offset(), bytes.into()).await?)
 }
 
 impl Shared {
@@ -53,7 +53,7 @@ impl Shared {
         failpoint("journal.home.before_write").await;
         let addrs: Vec<_> = blocks.iter().map(Block::addr).collect();
         blocks.retain(|block| !self.state.borrow().dirty.was_forgotten_since_taken(block.addr()));
-        let writes = join_all(runs(&blocks).map(|run| write_run(&self.ring.disk, run))).await;
+        let writes = join_all(runs(&blocks).map(|run| write_run(&self.ring, run))).await;
         failpoint("journal.home.after_write").await;
 
         let state = &mut *self.state.borrow_mut();

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use allmend_env::{Bug, planted, reached};
 use allmend_format::record::{Record, Records, blank};
-use allmend_format::{Block, BlockAddr, Owner, VolumeId};
+use allmend_format::{Block, BlockAddr, Owner, SealKey, VolumeId};
 use rustc_hash::FxHashMap;
 
 /// The records of one block so far, added up.
@@ -109,7 +109,8 @@ pub fn fuzz_records(bytes: &[u8]) {
     let (volume, slot) = (VolumeId([0; 16]), Slot(0));
     let head = bytes.get(..SECTOR_BYTES).and_then(|sector| Head::decode(sector, volume, slot));
     let stamp = head.unwrap_or(Head::unused(volume, slot)).stamp;
-    let records = CommitHeader::decode(bytes, stamp, 0).and_then(|header| header.records(bytes));
+    let records =
+        CommitHeader::decode(bytes, SealKey([0; 16]), stamp, 0).and_then(|header| header.records(bytes));
     let mut images = Images::new(volume, BlockAddr(0), BLOCKS_MAX);
     for (position, record) in (0..).zip(records.unwrap_or(Records::new(bytes)).flatten()) {
         images.apply(position, record);
@@ -127,6 +128,7 @@ mod tests {
 
     use super::*;
 
+    const KEY: SealKey = SealKey([0; 16]);
     const VOLUME: VolumeId = VolumeId([0; 16]);
 
     /// A commit of steps, each being a kind of record and an address.
@@ -143,11 +145,11 @@ mod tests {
                 _ => commit.image(&new),
             }
         }
-        commit.finish(0, 0)
+        commit.finish(KEY, 0, 0)
     }
 
     fn fold(commit: &[u8], blocks_max: usize) -> Vec<Block> {
-        let header = CommitHeader::decode(commit, Head::unused(VOLUME, Slot(0)).stamp, 0).unwrap();
+        let header = CommitHeader::decode(commit, KEY, Head::unused(VOLUME, Slot(0)).stamp, 0).unwrap();
         let (mut blocks, mut next) = (Vec::new(), Some(BlockAddr(0)));
         while let Some(first) = next {
             let mut images = Images::new(VOLUME, first, blocks_max);

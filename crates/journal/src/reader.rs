@@ -144,7 +144,7 @@ impl<'a> Reader<'a> {
 
     async fn header(&mut self) -> Result<Option<CommitHeader>> {
         self.fill(SECTOR_BYTES).await?;
-        Ok(CommitHeader::decode(&self.buffer, self.stamp, self.position))
+        Ok(CommitHeader::decode(&self.buffer, self.ring.seal_key, self.stamp, self.position))
     }
 
     fn skip(&mut self, bytes: usize) {

@@ -145,7 +145,7 @@ async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
             count_torn_homes(ring, run).await;
         }
         failpoint("journal.replay.before_write").await;
-        match write_run(&ring.disk, run).await {
+        match write_run(ring, run).await {
             Err(Error::Disk(DiskError::Medium(_))) => write_singly(ring, run).await?,
             written => written?,
         }
@@ -159,10 +159,12 @@ async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
 
 /// Writes what the disk will take of a run that it has refused, and names a block that it will not.
 async fn write_singly(ring: &Ring, run: &[Block]) -> Result<()> {
-    let write = async |block: &Block| match ring.disk.write(block.addr().offset(), block.sealed()).await {
-        Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() }),
-        written => Ok(written?),
-    };
+    let write =
+        async |block: &Block| match ring.disk.write(block.addr().offset(), block.sealed(ring.seal_key)).await
+        {
+            Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() }),
+            written => Ok(written?),
+        };
     join_all(run.iter().map(write)).await.into_iter().collect()
 }
 
@@ -170,7 +172,7 @@ async fn write_singly(ring: &Ring, run: &[Block]) -> Result<()> {
 async fn count_torn_homes(ring: &Ring, run: &[Block]) {
     let homes = ring.disk.read(run[0].addr().offset(), run.len() * BLOCK_BYTES).await.unwrap_or_default();
     for home in homes.chunks(BLOCK_BYTES) {
-        if Block::verify_anywhere(home, ring.volume) == Err(Damage::Checksum) {
+        if Block::verify_anywhere(home, ring.seal_key) == Err(Damage::Checksum) {
             reached("a torn home block was rebuilt");
         }
     }

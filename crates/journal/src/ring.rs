@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use allmend_format::record::Head;
-use allmend_format::{SECTOR_BYTES, Slot, Superblock, VolumeId};
+use allmend_format::{SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use allmend_iscsi::{Disk, Error as DiskError};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -28,6 +28,7 @@ pub(crate) struct Stretch {
 pub(crate) struct Ring {
     pub disk: Disk,
     pub volume: VolumeId,
+    pub seal_key: SealKey,
     pub slot: Slot,
     head_offset: u64,
     area: Range<u64>,
@@ -36,7 +37,14 @@ pub(crate) struct Ring {
 impl Ring {
     pub fn new(disk: &Disk, superblock: &Superblock, slot: Slot) -> Self {
         let (head_offset, area) = (superblock.journal_head_offset(slot), superblock.journal_area(slot));
-        Self { disk: disk.clone(), volume: superblock.volume, slot, head_offset, area }
+        Self {
+            disk: disk.clone(),
+            volume: superblock.volume,
+            seal_key: superblock.seal_key,
+            slot,
+            head_offset,
+            area,
+        }
     }
 
     pub fn capacity_bytes(&self) -> u64 {

@@ -26,7 +26,7 @@ pub(crate) async fn without_outdated(ring: &Ring, mut images: Vec<Block>) -> Res
 }
 
 async fn is_outdated(ring: &Ring, image: &Block) -> Result<bool> {
-    let verify = |bytes: &[u8]| Block::verify(bytes, ring.volume, image.addr()).ok();
+    let verify = |bytes: &[u8]| Block::verify(bytes, ring.seal_key, image.addr()).ok();
     let home = ring.read_sound(image.addr().offset(), BLOCK_BYTES, verify).await?;
     // A tombstone has no version, and comes last.
     let rank = |block: &Block| (block.kind() == Some(BlockKind::Tombstone), block.version());

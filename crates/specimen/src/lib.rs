@@ -52,14 +52,14 @@ impl Specimen {
     /// The metadata block at `addr`, which must be sound.
     pub fn block(&self, addr: BlockAddr) -> Block {
         let bytes = self.disk.peek(addr.offset(), BLOCK_BYTES);
-        Block::verify(&bytes, self.superblock().volume, addr).expect("the block is sound")
+        Block::verify(&bytes, self.superblock().seal_key, addr).expect("the block is sound")
     }
 
-    /// Changes the metadata block at `addr`, and gives it the right checksum.
+    /// Changes the metadata block at `addr`, and gives it the right seal.
     pub fn edit<T>(&self, addr: BlockAddr, change: impl FnOnce(&mut Block) -> T) -> T {
         let mut block = self.block(addr);
         let result = change(&mut block);
-        self.disk.poke(addr.offset(), &block.sealed());
+        self.disk.poke(addr.offset(), &block.sealed(self.superblock().seal_key));
         result
     }
 

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
 use super::frame::{Frame, Malformed};
-use super::handshake::{self, Failure};
+use super::handshake::{self, Failure, Hello};
 use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
@@ -47,15 +47,20 @@ impl Peers {
         }
     }
 
+    fn hello(&self) -> Hello {
+        Hello { node: self.id, protocols: self.protocols }
+    }
+
     /// Finds out who has called, and gives the connection to a task of its own or drops it.
     async fn greet(self: &Rc<Self>, mut stream: Stream, from: SocketAddr) {
-        let shake = handshake::answer(&mut stream, &self.me.superblock, self.id);
+        let shake = handshake::answer(&mut stream, &self.me.superblock, self.hello());
         match timeout(HANDSHAKE_TIMEOUT, shake).await {
-            Ok(Ok(VISITOR)) => {
+            Ok(Ok((VISITOR, _))) => {
                 self.me.spawn(self.clone(), async move |peers| drop(peers.receive_visitor(stream).await));
             }
-            Ok(Ok(peer)) => {
+            Ok(Ok((peer, protocol))) => {
                 if let Some(link) = self.link(peer) {
+                    link.borrow_mut().protocol = Some(protocol);
                     self.adopt(peer, link, stream, peer);
                 }
             }
@@ -108,8 +113,9 @@ impl Peers {
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
         let from = Some(self.ip).filter(|ip| ip.is_ipv4() == address.is_ipv4());
         let mut stream = timeout(STALL, net::connect(address, from)).await.map_err(timed_out)??;
-        let shake = handshake::call(&mut stream, &self.me.superblock, self.id, peer);
-        timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
+        let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer);
+        let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
+        link.borrow_mut().protocol = Some(protocol);
         Ok(stream)
     }
 
@@ -121,7 +127,7 @@ impl Peers {
         };
         // Only the first refusal is news: a firewall may refuse for a node that lives.
         if is_refused && !link.is_refused {
-            if let Failure::Version(_) = failure {
+            if let Failure::Version { .. } = failure {
                 tracing::warn!("cannot talk to node {peer}: {failure}");
             }
             self.refusals.borrow_mut().push(peer);

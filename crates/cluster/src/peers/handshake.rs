@@ -1,4 +1,4 @@
-//! How two nodes prove to each other that they can read the volume's secret.
+//! How two nodes prove to each other that they can read the volume's secret, and agree on a version.
 //!
 //! Each sends a greeting with a fresh nonce, and then an HMAC of both greetings, so nothing that
 //! was overheard is of use later or in the other direction. What follows is neither encrypted nor
@@ -8,19 +8,33 @@ use std::io;
 
 use allmend_env::net::Stream;
 use allmend_env::random;
-use allmend_format::{NodeId, Slot, Superblock};
+use allmend_format::{NodeId, Protocols, Slot, Superblock};
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MAGIC: [u8; 8] = *b"AllmendP";
-const VERSION: u16 = 3;
 
-pub(super) const GREETING_BYTES: usize = 32;
+/// The greeting is the same in every version of the protocol.
+pub(super) const GREETING_BYTES: usize = 34;
 const PROOF_BYTES: usize = 32;
 
 type Greeting = [u8; GREETING_BYTES];
+
+/// What a node says of itself in its greeting.
+#[derive(Clone, Copy)]
+pub(super) struct Hello {
+    pub node: NodeId,
+    pub protocols: Protocols,
+}
+
+impl Hello {
+    fn agree(self, other: Self) -> Result<u16, Failure> {
+        let (ours, theirs) = (self.protocols, other.protocols);
+        ours.agree(theirs).ok_or(Failure::Version { ours, theirs })
+    }
+}
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
@@ -29,53 +43,59 @@ pub(super) enum Failure {
     Io(#[from] io::Error),
     #[error("it is not an Allmend node")]
     NotANode,
-    #[error(
-        "it speaks version {0} of the protocol and this node version {VERSION}; unmount everywhere, and install one release on all"
-    )]
-    Version(u16),
+    #[error("it speaks versions {theirs} of the protocol, and this release {ours}")]
+    Version { ours: Protocols, theirs: Protocols },
     #[error("it does not know this volume's secret")]
     WrongSecret,
     #[error("another node listens there now")]
     AnotherNode,
 }
 
-/// Shakes hands as the one who called, expecting to find `peer`.
+/// Shakes hands as the one who called, expecting to find `peer`. Gives the version agreed on.
 pub(super) async fn call(
     stream: &mut Stream,
     volume: &Superblock,
-    me: NodeId,
+    me: Hello,
     peer: NodeId,
-) -> Result<(), Failure> {
+) -> Result<u16, Failure> {
     let ours = greeting(me);
     stream.write_all(&ours).await?;
     let (theirs, found) = read_greeting(stream).await?;
+    let version = me.agree(found)?;
     check_proof(stream, proof(volume, b"answerer", &ours, &theirs)).await?;
-    if found != peer {
+    if found.node != peer {
         return Err(Failure::AnotherNode);
     }
-    Ok(stream.write_all(&proof(volume, b"caller", &ours, &theirs).finalize().into_bytes()).await?)
+    stream.write_all(&proof(volume, b"caller", &ours, &theirs).finalize().into_bytes()).await?;
+    Ok(version)
 }
 
-/// Shakes hands as the one who was called, and gives the caller.
-pub(super) async fn answer(stream: &mut Stream, volume: &Superblock, me: NodeId) -> Result<NodeId, Failure> {
-    let greeted = read_greeting(stream).await;
+/// Shakes hands as the one who was called, and gives the caller and the version agreed on.
+pub(super) async fn answer(
+    stream: &mut Stream,
+    volume: &Superblock,
+    me: Hello,
+) -> Result<(NodeId, u16), Failure> {
+    let (theirs, peer) = read_greeting(stream).await?;
     let ours = greeting(me);
-    if let Err(Failure::Version(_)) = greeted {
+    let version = me.agree(peer);
+    if version.is_err() {
         // So that the caller, too, can say what is wrong.
         let _ = stream.write_all(&ours).await;
     }
-    let (theirs, peer) = greeted?;
+    let version = version?;
     let our_proof = proof(volume, b"answerer", &theirs, &ours).finalize().into_bytes();
     stream.write_all(&[&ours[..], &our_proof].concat()).await?;
     check_proof(stream, proof(volume, b"caller", &theirs, &ours)).await?;
-    Ok(peer)
+    Ok((peer.node, version))
 }
 
-fn greeting(node: NodeId) -> Greeting {
+fn greeting(Hello { node, protocols }: Hello) -> Greeting {
     let mut greeting = [0; GREETING_BYTES];
     let mut out = &mut greeting[..];
     out.put_slice(&MAGIC);
-    out.put_u16_le(VERSION);
+    out.put_u16_le(protocols.oldest);
+    out.put_u16_le(protocols.newest);
     out.put_u16_le(node.slot.0);
     out.put_u32_le(node.generation);
     out.put_u64_le(random());
@@ -83,18 +103,17 @@ fn greeting(node: NodeId) -> Greeting {
     greeting
 }
 
-async fn read_greeting(stream: &mut Stream) -> Result<(Greeting, NodeId), Failure> {
+async fn read_greeting(stream: &mut Stream) -> Result<(Greeting, Hello), Failure> {
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await?;
     Ok((greeting, greeter(&greeting)?))
 }
 
-pub(super) fn greeter(greeting: &Greeting) -> Result<NodeId, Failure> {
+pub(super) fn greeter(greeting: &Greeting) -> Result<Hello, Failure> {
     let mut fields = greeting.strip_prefix(&MAGIC).ok_or(Failure::NotANode)?;
-    match fields.get_u16_le() {
-        VERSION => Ok(NodeId { slot: Slot(fields.get_u16_le()), generation: fields.get_u32_le() }),
-        other => Err(Failure::Version(other)),
-    }
+    let protocols = Protocols { oldest: fields.get_u16_le(), newest: fields.get_u16_le() };
+    let node = NodeId { slot: Slot(fields.get_u16_le()), generation: fields.get_u32_le() };
+    Ok(Hello { node, protocols })
 }
 
 fn proof(volume: &Superblock, role: &[u8], caller: &Greeting, answerer: &Greeting) -> Hmac<Sha256> {

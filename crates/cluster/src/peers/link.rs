@@ -61,6 +61,8 @@ pub(super) struct Link {
     /// The calls that await their replies, by id.
     pub calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, Gone>>>,
     pub address: Option<SocketAddr>,
+    /// The version agreed on in the first handshake. Neither incarnation ever offers another range.
+    pub protocol: Option<u16>,
     pub is_dialling: bool,
     /// The last attempt to connect found that the peer is not there.
     pub is_refused: bool,

@@ -21,7 +21,7 @@ use std::rc::Rc;
 
 use allmend_env::net::Listener;
 use allmend_env::reached;
-use allmend_format::NodeId;
+use allmend_format::{NodeId, Protocols};
 use bytes::Bytes;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -52,6 +52,7 @@ pub struct Channel(pub u8);
 pub(crate) struct Peers {
     me: Rc<Registrant>,
     id: NodeId,
+    protocols: Protocols,
     ip: IpAddr,
     links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
     /// For what this node sends to itself. Only its inbox and its calls are used.
@@ -71,12 +72,19 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn start(me: Rc<Registrant>, id: NodeId, listener: Listener, ip: IpAddr) -> Rc<Self> {
+    pub fn start(
+        me: Rc<Registrant>,
+        id: NodeId,
+        protocols: Protocols,
+        listener: Listener,
+        ip: IpAddr,
+    ) -> Rc<Self> {
         // What was written before joining is old news, and not worth a connection to everyone.
         me.views.audience.take();
         let peers = Rc::new(Self {
             me: me.clone(),
             id,
+            protocols,
             ip,
             links: RefCell::default(),
             loopback: RefCell::default(),
@@ -93,6 +101,13 @@ impl Peers {
         me.spawn(peers.clone(), Self::follow_views);
         me.spawn(HangUp(peers.clone()), async |guard| guard.0.deliver_locally().await);
         peers
+    }
+
+    pub fn protocol_with(&self, peer: NodeId) -> Option<u16> {
+        match peer == self.id {
+            true => Some(self.protocols.newest),
+            false => self.links.borrow().get(&peer)?.borrow().protocol,
+        }
     }
 
     pub fn send(self: &Rc<Self>, to: NodeId, channel: Channel, payload: Bytes) {

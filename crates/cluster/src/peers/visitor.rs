@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use allmend_env::net::{self, Stream};
-use allmend_format::{NodeId, Slot, Superblock};
+use allmend_format::{NodeId, Protocols, Slot, Superblock};
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -26,7 +26,8 @@ impl Visit {
     /// Calls `node` at `address`. A node that is paused never answers, so put a time limit on it.
     pub async fn open(volume: &Superblock, node: NodeId, address: SocketAddr) -> io::Result<Self> {
         let mut stream = net::connect(address, None).await?;
-        handshake::call(&mut stream, volume, VISITOR, node).await.map_err(io::Error::other)?;
+        let hello = handshake::Hello { node: VISITOR, protocols: Protocols::SPOKEN };
+        handshake::call(&mut stream, volume, hello, node).await.map_err(io::Error::other)?;
         Ok(Self(stream))
     }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use allmend_cluster::{Channel, Gone};
 use allmend_env::{net, random, sim, sleep};
+use allmend_format::Protocols;
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -95,9 +96,9 @@ fn a_caller_of_another_version_is_told_ours_and_nothing_more() {
         let farm = Farm::start(4, 1).await;
         let address = farm.control(farm.node(0).me().slot).tenant.unwrap().address;
         let (mut stream, mut answer) = (net::connect(address, None).await.unwrap(), Vec::new());
-        stream.write_all(&[&b"AllmendP\xff\xff"[..], &[0; 22]].concat()).await.unwrap();
+        stream.write_all(&[&b"AllmendP\xff\xff\xff\xff"[..], &[0; 22]].concat()).await.unwrap();
         stream.read_to_end(&mut answer).await.unwrap();
-        assert!(answer.starts_with(b"AllmendP") && answer.len() == 32, "{answer:?}");
+        assert!(answer.starts_with(b"AllmendP") && answer.len() == 34, "{answer:?}");
     });
 }
 
@@ -110,9 +111,9 @@ fn a_stranger_is_dropped_and_changes_nothing() {
         let greeting = |version: u16| {
             let (slot, generation) =
                 (impersonated.slot.0.to_le_bytes(), impersonated.generation.to_le_bytes());
-            [&b"AllmendP"[..], &version.to_le_bytes(), &slot, &generation, &[7; 200]].concat()
+            [&b"AllmendP"[..], &version.to_le_bytes().repeat(2), &slot, &generation, &[7; 200]].concat()
         };
-        for attempt in [b"GET / HTTP/1.1\r\n".repeat(9), greeting(1), greeting(2)] {
+        for attempt in [b"GET / HTTP/1.1\r\n".repeat(9), greeting(1), greeting(Protocols::SPOKEN.newest)] {
             let address = farm.control(node.me().slot).tenant.unwrap().address;
             let mut stream = net::connect(address, None).await.unwrap();
             let _ = stream.write_all(&attempt).await;

@@ -66,7 +66,7 @@ impl Fs {
         let table = Extent { start: superblock.ledger_page(Slot(0), 0), blocks: superblock.slots.into() };
         let bytes = self.read_extent(table).await?;
         let heads = superblock.all_slots().zip(bytes.chunks(BLOCK_BYTES)).map(|(slot, bytes)| {
-            (slot, Block::verify(bytes, superblock.volume, superblock.ledger_page(slot, 0)).ok())
+            (slot, Block::verify(bytes, superblock.seal_key, superblock.ledger_page(slot, 0)).ok())
         });
         Ok(heads.collect())
     }

@@ -172,7 +172,7 @@ impl Fs {
         let start = self.superblock.group_header(GroupId(groups.start));
         let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
         let headers = groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)).map(|(id, bytes)| {
-            let header = Block::verify(bytes, self.superblock.volume, self.superblock.group_header(id));
+            let header = Block::verify(bytes, self.superblock.seal_key, self.superblock.group_header(id));
             (id, header.ok().map(|header| self.free_in(id, &header)))
         });
         Ok(headers.collect())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env as env;
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, VolumeId};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, SealKey};
 use allmend_fs::{Allocate, FileId, Fs};
 use futures::future::join_all;
 use rand::rngs::SmallRng;
@@ -47,12 +47,12 @@ async fn churn(fs: &Fs, janitor: Node, seed: u64, quota_bytes: u64, turns: u64) 
 }
 
 /// Counts the leaves' items in the tree at `addr`, as it is on the disk.
-fn extents(rig: &Rig, volume: VolumeId, addr: BlockAddr) -> usize {
-    let block = Block::verify(&rig.disk.peek(addr.offset(), BLOCK_BYTES), volume, addr).unwrap();
+fn extents(rig: &Rig, key: SealKey, addr: BlockAddr) -> usize {
+    let block = Block::verify(&rig.disk.peek(addr.offset(), BLOCK_BYTES), key, addr).unwrap();
     let node = block.node();
     match node.level() {
         0 => node.len(),
-        _ => (0..node.len()).map(|index| extents(rig, volume, node.child(index).addr())).sum(),
+        _ => (0..node.len()).map(|index| extents(rig, key, node.child(index).addr())).sum(),
     }
 }
 
@@ -71,10 +71,9 @@ fn age(volume_bytes: u64, slots: u16, turns: u64) -> Vec<u64> {
         let files = join_all((0..WRITERS).map(write)).await.concat();
         // By then a checkpoint has sent every tree home.
         env::sleep(Duration::from_secs(2)).await;
-        let volume = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap().volume;
+        let key = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap().seal_key;
         let large = files.into_iter().filter(|(_, bytes)| *bytes >= 32 * MIB);
-        counts
-            .extend(large.map(|(file, bytes)| extents(rig, volume, file.block()) as u64 * 64 * MIB / bytes));
+        counts.extend(large.map(|(file, bytes)| extents(rig, key, file.block()) as u64 * 64 * MIB / bytes));
     });
     counts.sort_unstable();
     let [median, ninth_tenth, most] = [50, 90, 100].map(|percent| counts[(counts.len() - 1) * percent / 100]);

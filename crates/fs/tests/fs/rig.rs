@@ -81,6 +81,11 @@ impl Rig {
         Node { host, fs }
     }
 
+    pub async fn unmount(&self, node: &Node) {
+        self.nodes.borrow_mut().retain(|other| !Rc::ptr_eq(&other.fs, &node.fs));
+        node.run(async |fs| fs.unmount().await.unwrap()).await;
+    }
+
     pub fn kill(&self, node: &Node) {
         self.nodes.borrow_mut().retain(|other| !Rc::ptr_eq(&other.fs, &node.fs));
         node.host.kill();

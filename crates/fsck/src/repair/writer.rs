@@ -37,7 +37,7 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         let mut images = Vec::new();
-        batch.iter().for_each(|block| block.seal_into(&mut images));
+        batch.iter().for_each(|block| block.seal_into(self.volume.superblock.seal_key, &mut images));
         fill_scratch(self.volume, images).await?;
         allmend_env::failpoint("fsck.repair.before_homes").await;
         write_homes(self.volume, &batch).await
@@ -52,8 +52,12 @@ impl<'a> Writer<'a> {
 /// Writes blocks that either nothing refers to yet or the scratch area has.
 pub(super) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
-        try_join_all(batch.iter().map(|block| volume.disk.write(block.addr().offset(), block.sealed())))
-            .await?;
+        try_join_all(
+            batch.iter().map(|block| {
+                volume.disk.write(block.addr().offset(), block.sealed(volume.superblock.seal_key))
+            }),
+        )
+        .await?;
     }
     Ok(())
 }
@@ -66,7 +70,7 @@ pub(crate) async fn restore_torn(volume: &Volume) -> Result<()> {
         images => images?,
     };
     let saved: Vec<_> = (images.chunks(BLOCK_BYTES))
-        .filter_map(|image| Block::verify_anywhere(image, superblock.volume).ok())
+        .filter_map(|image| Block::verify_anywhere(image, superblock.seal_key).ok())
         .filter(|block| block.addr() < superblock.copy_addr())
         .collect();
     if saved.is_empty() {

@@ -287,7 +287,7 @@ fn a_salvage_keeps_what_can_be_read_and_does_not_undo_a_later_owners_work() {
             if is_deleted {
                 given = Block::new(BlockKind::Tombstone, rig.superblock.volume, given.addr(), given.owner());
             }
-            rig.disk.write(given.addr().offset(), given.sealed()).await.unwrap();
+            rig.disk.write(given.addr().offset(), given.sealed(rig.superblock.seal_key)).await.unwrap();
 
             case.lose_sector(release);
             assert!(matches!(case.fence_and_replay().await, Err(Error::UnreadableEnd { .. })));

@@ -106,7 +106,7 @@ impl Rig {
     }
 
     pub async fn read_home(&self, disk: &Disk, addr: BlockAddr) -> Result<Block, Damage> {
-        Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await.unwrap(), self.superblock.volume, addr)
+        Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await.unwrap(), self.superblock.seal_key, addr)
     }
 
     pub async fn check_home(&self, disk: &Disk, expected: &Block) {

@@ -1,0 +1,59 @@
+//! Feature flags, which let the format grow without a new version of it.
+//!
+//! Each addition to the format takes a bit in one of three sets, by what a program that has never heard of
+//! it can still do safely. Such a program also keeps the spare bytes of the superblock and of each inode as
+//! it finds them. A flag is never cleared, and may be set only while no member is ignorant of it.
+
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::SuperblockError;
+
+/// The additions to the format that a volume uses.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+)]
+#[repr(C)]
+pub struct Features {
+    /// A program that does not know one of these may still read and write the volume.
+    pub compatible: U64,
+    /// A program that does not know one of these may read the volume, and must not change its files.
+    pub read_only: U64,
+    /// A program that does not know one of these must leave the volume alone.
+    pub incompatible: U64,
+}
+
+impl Features {
+    /// Those that this program knows.
+    pub const KNOWN: Self = Self { compatible: U64::ZERO, read_only: U64::ZERO, incompatible: U64::ZERO };
+
+    /// Fails unless this program can make sense of a volume that has these features.
+    pub fn check_readable(self) -> Result<(), SuperblockError> {
+        match self.without(Self::KNOWN).incompatible.get() {
+            0 => Ok(()),
+            unknown => Err(SuperblockError::Incompatible(unknown)),
+        }
+    }
+
+    /// Fails unless this program may change a volume that has these features.
+    pub fn check_writable(self) -> Result<(), SuperblockError> {
+        self.check_readable()?;
+        match self.without(Self::KNOWN).read_only.get() {
+            0 => Ok(()),
+            unknown => Err(SuperblockError::ReadOnly(unknown)),
+        }
+    }
+
+    /// Whether all of `other` are among these.
+    pub fn contains(self, other: Self) -> bool {
+        other.without(self) == Self::default()
+    }
+
+    fn without(self, other: Self) -> Self {
+        Self {
+            compatible: self.compatible & !other.compatible,
+            read_only: self.read_only & !other.read_only,
+            incompatible: self.incompatible & !other.incompatible,
+        }
+    }
+}
