@@ -1,0 +1,61 @@
+# Several paths under one fence
+
+**The problem.** An array has two controllers, and one restarts at every firmware update. Against one LIO LUN behind two portal
+groups, both nodes logged in to the second within 24 ms of the first one's death, had no registration there, and exited saying that they had been
+fenced. Reading the code showed a worse fault: a fence whose winner died before recording it was trusted after 5 s, and a failover can hold a write
+for a minute.
+
+## What SCSI gives us
+
+A *path* is one I_T nexus: our name, an ISID of the path's own, and one target portal group. A registration belongs to a path.
+
+- PREEMPT AND ABORT of a key removes every registration under it in one step. Its GOOD status says that the commands of *those* paths have ended.
+- Anybody may register, also a node that was fenced. But REGISTER from one key to another is conditional: it fails if the first was removed.
+- READ KEYS is a snapshot.
+- A login ends the commands of the same path's old session, and of no other path.
+- LOGICAL UNIT RESET ends every command that the unit has accepted, whoever sent it. It does not stop one that is still on the wire.
+
+We assume one thing more: an array that loses a path's registration has lost that path's commands with it.
+
+## The protocol
+
+**Keys.** A mount draws one key, K, and at rest every path is registered under it, so that one command fences them all. Two kinds of variant of K
+appear for a few round trips: the *candidate* key C, and a *draining* key D(p) for each path p. Together they are the mount's *family*.
+
+**Admitting a path** (a new one, one that comes back, or one whose write met a reservation conflict). It happens in a session that has carried no write.
+
+1. Register C.
+2. READ KEYS. If neither K nor a draining key is listed, the node has been fenced: give up C, and never write again. The first path of a mount skips this.
+3. Change C to K. Only now does the path carry writes.
+
+So K and D are only ever reached by a conditional change from a registration that stood beside an older K or D. **Once a snapshot shows no key of
+the family, no path of that mount writes again.** The proof needs no second live path: a dead controller's registration vouches as well as any.
+
+**Sending a command again.** A read, a flush, or a command that was answered NOT READY, BUSY or UNIT ATTENTION goes to another path at once. A WRITE, UNMAP, COMPARE AND WRITE
+or change of reservations that was in flight on a lost connection is *in doubt*. It is sent again, and its caller answered, only after a new login
+on the same path, or after another path p has *drained* it:
+
+1. Change p's key from K to D(p). Hang up on all other paths.
+2. PREEMPT AND ABORT every other key of the family, until a snapshot shows none.
+3. If that is no proof (see below), reset the logical unit. The old path has no registration now, so what is still on the wire will be refused.
+4. Change D(p) to K. The other paths are admitted again when they can be.
+
+Step 2 is a proof if each preemption was answered GOOD at its first attempt, no change of registration was in doubt, and p has had K since before the
+oldest write in doubt was sent. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
+
+**COMPARE AND WRITE** is a write like any other. After a second attempt a miscompare may be its own first one, so it is flushed and read again, as before.
+**Read, flush, act:** a flush goes to every path that carries data, and the session number rises whenever that set changes or one of them reconnects.
+So a controller that served the read and then died unnoticed fails the check.
+
+**Fencing.**
+
+1. Note in the victim's control sector, by compare-and-write, that a fence has begun. Whoever finds that note waits a second for the record before it goes on.
+2. PREEMPT AND ABORT K, then any other key of the family, until a snapshot shows none.
+3. The victim's writes have drained if every preemption was answered GOOD at its first attempt, no draining key was seen, and no other fencer has
+   left a note. In every other case, and for a key without a slot, reset the logical unit. No timeout is part of the proof. Only if the array refuses
+   the reset do we wait instead, for three minutes.
+4. Record the fence.
+
+**Who is fenced in a long failover.** A node that is silent on the network too is fenced after 3 s, as before. One that still answers is given 90 s
+instead of 6, if the disk has several paths or the watcher has itself just been through an outage. So a call waits for the array's own failover,
+plus at most 90 s for a node that never gets its disk back.
