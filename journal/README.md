@@ -7,6 +7,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 - [failure-detection](failure-detection.md): signs of life go over the network, and verdicts come from the disk.
 - [slot-protocol](slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
+- [multipath](multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [view](view.md): 1,024 members behind a compare-and-write of one sector.
 - [peer-connections](peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](redo-journal.md): group commit, release records, and a replay in one pass.

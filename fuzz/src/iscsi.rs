@@ -11,7 +11,7 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::net::{self, Listener, ReadHalf, WriteHalf};
 use allmend_env::sim::{Host, Sim};
 use allmend_env::{spawn, timeout};
-use allmend_iscsi::{Disk, Options, Url};
+use allmend_iscsi::{Options, Url};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 48;
@@ -34,14 +34,15 @@ pub(crate) fn corrupt_a_session(input: &[u8]) {
         // usable.
         let _ = timeout(PATIENCE, use_everything(&url)).await;
         proxy.kill();
-        let disk = Disk::connect(&target.url(), Options::default()).await.expect("the target still serves");
+        let disk =
+            allmend_iscsi::connect(&target.url(), Options::default()).await.expect("the target still serves");
         let read = timeout(PATIENCE, disk.read(0, 512)).await.expect("the target still answers");
         assert!(matches!(read, Ok(_) | Err(allmend_iscsi::Error::Fenced)), "{read:?}");
     });
 }
 
 async fn use_everything(url: &Url) {
-    let Ok(disk) = Disk::connect(url, Options::default()).await else { return };
+    let Ok(disk) = allmend_iscsi::connect(url, Options::default()).await else { return };
     let _ = disk.capabilities().await;
     let _ = disk.register(7).await;
     let _ = disk.reserve().await;
@@ -51,7 +52,7 @@ async fn use_everything(url: &Url) {
     let _ = disk.compare_and_write(0, &[1; 512], &[3; 512]).await;
     let _ = disk.compare_and_write(0, &[1; 512], &[4; 512]).await;
     let _ = disk.unmap(1 << 20, 1 << 20).await;
-    let _ = tokio::join!(biased; disk.read_keys(), disk.read_reservation(), disk.preempt_and_abort(8));
+    let _ = tokio::join!(biased; disk.read_keys(), disk.is_reserved(), disk.preempt_and_abort(8));
     let _ = disk.unregister().await;
 }
 

@@ -36,7 +36,7 @@ impl DiskArgs {
 
     /// Opens a new session.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
-        Ok(Disk::connect(&self.url, self.options()?).await?)
+        Ok(allmend_iscsi::connect(&self.url, self.options()?).await?)
     }
 
     /// Opens a new session, and reads the superblock of the volume on the disk.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use allmend_env::{now, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
-use allmend_iscsi::{Disk, Url};
+use allmend_iscsi::Url;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -134,7 +134,7 @@ impl Farm {
     }
 
     async fn format_if_blank(&self, url: &Url) -> Result<()> {
-        let disk = Disk::connect(url, Default::default()).await?;
+        let disk = allmend_iscsi::connect(url, Default::default()).await?;
         let Args { nodes, slots, journal_size, .. } = self.args;
         let slots = match allmend_fs::read_superblock(&disk).await {
             Err(VolumeError::Superblock(SuperblockError::NotAllmend)) => {

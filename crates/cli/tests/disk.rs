@@ -27,7 +27,7 @@ fn serve(mut command: Command, dir: &TempDir, listen: &str) -> (Serving, Url) {
 }
 
 async fn registered(url: &Url, key: u64) -> Disk {
-    let disk = Disk::connect(url, Options::default()).await.unwrap();
+    let disk = allmend_iscsi::connect(url, Options::default()).await.unwrap();
     disk.register(key).await.and(disk.reserve().await).unwrap();
     disk
 }

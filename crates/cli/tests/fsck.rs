@@ -6,7 +6,6 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use allmend_format::{BLOCK_BYTES, BlockAddr};
-use allmend_iscsi::Disk;
 use common::{Farm, allmend};
 
 fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
@@ -16,7 +15,7 @@ fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
 /// Writes zeros over a block, as a stray program with a key of its own might.
 fn wipe(farm: &Farm, addr: BlockAddr) {
     allmend_env::block_on(async {
-        let disk = Disk::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
         disk.register(7).await.unwrap();
         disk.write(addr.offset(), vec![0; BLOCK_BYTES].into()).await.unwrap();
         disk.unregister().await.unwrap();

@@ -15,7 +15,7 @@ use allmend_cluster::{Channel, Cluster, Config, format_disk};
 use allmend_disk::{Server, Settings};
 use allmend_env::{block_on, random, spawn};
 use allmend_format::{Plan, SECTOR_BYTES, Superblock};
-use allmend_iscsi::{Disk, Options};
+use allmend_iscsi::Options;
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process};
@@ -81,7 +81,7 @@ fn measure(nodes: usize, victims: usize, busy_seconds: u64) {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let server = Server::start(Settings::new(directory.path(), DISK_BYTES)).unwrap();
     block_on(async {
-        let disk = Disk::connect(&server.url(), Options::default()).await.unwrap();
+        let disk = allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap();
         let plan = Plan { slots: Some(nodes.max(256) as u16), journal_bytes: None };
         let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
         format_disk(&disk, &superblock).await.unwrap();
@@ -141,7 +141,7 @@ async fn be_a_member(url: &str) {
         std::process::exit(1); // The parent has died.
     });
     let mut switch = signal(SignalKind::user_defined2()).unwrap();
-    let disk = Disk::connect(&url.parse().unwrap(), Options::default()).await.unwrap();
+    let disk = allmend_iscsi::connect(&url.parse().unwrap(), Options::default()).await.unwrap();
     let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await.unwrap()).unwrap();
     let replay = Rc::new(|_| async { Ok(()) }.boxed_local());
     let cluster = Cluster::join(disk, superblock, Config::default(), replay).await.unwrap();

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
+use allmend_device::Disk;
 use allmend_env::net::Listener;
 use allmend_env::{Instant, failpoint, now};
 use allmend_format::view::State;
 use allmend_format::{NodeId, Superblock};
-use allmend_iscsi::Disk;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::watch;
@@ -206,7 +206,7 @@ impl Cluster {
         };
         match me.unless_stopped(leave).await {
             Ok(Ok(())) => tracing::info!("node {id} has left"),
-            Ok(Err(Error::Disk(allmend_iscsi::Error::Fenced))) => me.stop(Stopped::Fenced),
+            Ok(Err(Error::Disk(allmend_device::Error::Fenced))) => me.stop(Stopped::Fenced),
             Ok(Err(error)) => self.stop(error),
             Err(_) => {}
         }

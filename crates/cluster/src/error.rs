@@ -10,7 +10,7 @@ use allmend_format::{NodeId, Protocols, Slot};
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
     #[error(transparent)]
-    Disk(#[from] allmend_iscsi::Error),
+    Disk(#[from] allmend_device::Error),
     #[error("this disk cannot fence a failed node, because it lacks {0}; use a target that has it")]
     CannotFence(&'static str),
     #[error("other software holds a reservation on this disk; release it there first")]

@@ -4,11 +4,11 @@
 //! each other. The holder has no slot, so it writes its heartbeat in the *lobby*. If it dies, the next
 //! process that wants the volume fences it.
 
+use allmend_device::Disk;
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Writer};
 use allmend_format::view::Roster;
 use allmend_format::{NodeId, Slot, Superblock};
-use allmend_iscsi::Disk;
 use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_key};

@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
+use allmend_device::{Disk, Preempt};
 use allmend_env::{Bug, failpoint, planted, reached, sleep};
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::State;
 use allmend_format::{NodeId, Slot, Superblock};
-use allmend_iscsi::{Disk, Preempt};
 
 use crate::registrant::Registrant;
 use crate::slots::{self, Reading};
@@ -86,7 +86,7 @@ pub(crate) async fn fence_key(
         let keys = me.disk.read_keys().await?;
         if !keys.contains(&me.key.0) {
             reached("a fencer found itself fenced");
-            return Err(allmend_iscsi::Error::Fenced.into());
+            return Err(allmend_device::Error::Fenced.into());
         }
         if !keys.contains(&key.0) {
             break;

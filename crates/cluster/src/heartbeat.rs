@@ -30,8 +30,8 @@ impl Registrant {
             let started = now();
             let (beat, _) = tokio::join!(biased; self.beat(), self.views.poll());
             match beat {
-                Err(Error::Disk(allmend_iscsi::Error::Fenced)) => return self.stop(Stopped::Fenced),
-                Err(error @ Error::Disk(allmend_iscsi::Error::Closed)) => {
+                Err(Error::Disk(allmend_device::Error::Fenced)) => return self.stop(Stopped::Fenced),
+                Err(error @ Error::Disk(allmend_device::Error::Closed)) => {
                     return self.stop(Stopped::Failed(error.to_string()));
                 }
                 Err(error) if complaint.as_ref() == Some(&error) => {}
@@ -87,7 +87,7 @@ impl Registrant {
             let (first, last) = (run[0].slot, run[run.len() - 1].slot);
             let length = usize::from(last.0 - first.0 + 1) * SECTOR_BYTES;
             let bytes = match self.disk.read(self.superblock.heartbeat_offset(first), length).await {
-                Err(allmend_iscsi::Error::Medium(_)) => return self.pulses_one_by_one(run).await,
+                Err(allmend_device::Error::Medium(_)) => return self.pulses_one_by_one(run).await,
                 bytes => bytes?,
             };
             let pulse = |slot: Slot| {
@@ -110,7 +110,7 @@ impl Registrant {
     /// could never be recovered.
     async fn pulse_at(&self, index: u16, offset: u64) -> Result<Pulse> {
         match self.disk.read(offset, SECTOR_BYTES).await {
-            Err(allmend_iscsi::Error::Medium(_)) => Ok(None),
+            Err(allmend_device::Error::Medium(_)) => Ok(None),
             bytes => Ok(self.decode_pulse(&bytes?.as_chunks().0[0], index)),
         }
     }

@@ -229,7 +229,7 @@ impl Claim<'_> {
         me.node.set(Some(control.node_in(slot)));
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
-            Err(error @ Error::Disk(allmend_iscsi::Error::Medium(_))) => {
+            Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
                 tracing::warn!("passing over slot {slot}, whose heartbeat cannot be written: {error}");
                 self.unwritable.borrow_mut().insert(slot, error);
                 give_up_slot(me).await?;

@@ -6,11 +6,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
+use allmend_device::{Disk, Preempt};
 use allmend_env::{sleep, wall_clock};
 use allmend_format::slot::{Control, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
 use allmend_format::{InSector, Protocols, Slot, Superblock};
-use allmend_iscsi::{Disk, Preempt};
 use bytes::Bytes;
 
 use crate::registrant::our_keys;

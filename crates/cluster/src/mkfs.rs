@@ -3,10 +3,10 @@
 //! The reservation lets only registered keys write, and lasts while any key is registered. One
 //! key, the sentinel, is never removed, so a fenced node stays fenced after the last unmount.
 
+use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
-use allmend_iscsi::Disk;
 
 use crate::registrant::{our_keys, register_key, withdraw};
 use crate::{Error, Result, Timing, view_store};
@@ -69,13 +69,13 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
 /// Takes the reservation, which lets only registered keys write.
 pub(crate) async fn reserve(disk: &Disk) -> Result<()> {
     disk.reserve().await.map_err(|error| match error {
-        allmend_iscsi::Error::Fenced => Error::ReservedByOthers,
+        allmend_device::Error::Fenced => Error::ReservedByOthers,
         error => error.into(),
     })
 }
 
 /// Whether the reservation stands, and will outlast the last unmount.
 pub(crate) async fn is_reserved(disk: &Disk, sentinel: ReservationKey) -> Result<bool> {
-    let stands = disk.read_reservation().await?.is_some_and(|reservation| reservation.is_fence());
+    let stands = disk.is_reserved().await?;
     Ok(stands && disk.read_keys().await?.contains(&sentinel.0))
 }

@@ -7,10 +7,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_device::Disk;
 use allmend_env::{Instant, failpoint, now, random, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
 use allmend_format::{NodeId, Superblock};
-use allmend_iscsi::Disk;
 use tokio::sync::{Mutex, watch};
 
 use crate::clock::WatchClock;

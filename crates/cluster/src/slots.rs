@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use allmend_device::{Disk, Swap};
 use allmend_env::{reached, sleep};
 use allmend_format::slot::Control;
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
-use allmend_iscsi::{Disk, Swap};
 use futures::future::try_join_all;
 
 use crate::registrant::Registrant;

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
+use allmend_device::Disk;
+use allmend_device::Error::Medium;
 use allmend_format::slot::{Control, Recovery};
 use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, SECTOR_BYTES, Slot, Superblock};
-use allmend_iscsi::Disk;
-use allmend_iscsi::Error::Medium;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Serialize;

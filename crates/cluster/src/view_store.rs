@@ -7,10 +7,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_device::{Disk, Swap};
 use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::view::{CHANGES_MAX, Entry, Head, Roster, State};
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
-use allmend_iscsi::{Disk, Swap};
 use futures::future::join_all;
 use tokio::sync::{Mutex, Notify, watch};
 

@@ -68,7 +68,7 @@ pub fn run(url: &Url, options: &Options, load: &Load) -> Result<Measurement> {
     let logged_in = Barrier::new(load.initiators);
     let session = || {
         allmend_env::block_on(async {
-            let disk = Disk::connect(url, options.clone()).await;
+            let disk = allmend_iscsi::connect(url, options.clone()).await;
             logged_in.wait();
             drive(&disk?, load).await
         })

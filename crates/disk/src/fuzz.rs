@@ -10,7 +10,7 @@ use allmend_env::net::{self, Listener};
 use allmend_env::sim::{Host, Sim};
 use allmend_iscsi::wire::pdu::{Header, opcode, stage};
 use allmend_iscsi::wire::text::Keys;
-use allmend_iscsi::{Disk, Options, Result};
+use allmend_iscsi::{Options, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::connection::{self, Addresses};
@@ -67,13 +67,13 @@ pub fn initiator(input: &[u8]) -> bool {
         let url = listener.local_addr().into();
         allmend_env::spawn(relay(listener, (disk.host().ip(), disk.url().port).into(), garbles));
         let work = async {
-            let disk = Disk::connect(&url, Options::default()).await?;
+            let disk = allmend_iscsi::connect(&url, Options::default()).await?;
             disk.register(1).await?;
             disk.reserve().await?;
             disk.write(0, vec![1; 1024].into()).await?;
             let _ = disk.compare_and_write(0, &[0; 512], &[2; 512]).await?;
             disk.read_keys().await?;
-            disk.read_reservation().await?;
+            disk.is_reserved().await?;
             disk.capabilities().await?;
             disk.unmap(0, 4096).await?;
             disk.read(0, 512).await?;

@@ -13,7 +13,7 @@ use futures::future::join_all;
 async fn connect() -> Disk {
     let url = std::env::var("ALLMEND_TEST_DISK").expect("set ALLMEND_TEST_DISK").parse().unwrap();
     let chap = std::env::var("ALLMEND_TEST_CHAP").ok().map(|path| Chap::from_file(path.as_ref()).unwrap());
-    Disk::connect(&url, Options { chap, ..Options::default() }).await.unwrap()
+    allmend_iscsi::connect(&url, Options { chap, ..Options::default() }).await.unwrap()
 }
 
 fn noise(bytes: usize) -> Bytes {
@@ -51,7 +51,7 @@ fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
         victim.register(2).await.unwrap();
         victim.reserve().await.unwrap();
         assert!(fencer.capabilities().await.unwrap().aptpl_active);
-        assert!(victim.read_reservation().await.unwrap().unwrap().is_fence());
+        assert!(victim.is_reserved().await.unwrap());
 
         victim.write(0, vec![1; 512].into()).await.unwrap();
         assert_eq!(victim.compare_and_write(0, &[1; 512], &[2; 512]).await, Ok(Swap::Done));

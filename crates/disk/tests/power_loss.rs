@@ -8,7 +8,7 @@ use std::process::Command;
 
 use allmend_disk::{Server, Settings};
 use allmend_env::block_on;
-use allmend_iscsi::{Disk, Options, Preempt, Swap};
+use allmend_iscsi::{Options, Preempt, Swap};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 
@@ -47,7 +47,8 @@ fn acknowledged_writes_and_the_fence_survive_the_hosts_power_loss() {
         .arg(&image)
         .arg("256M"));
     let offsets = || (1..=40).map(|index| index * ((4 << 40) + (1 << 20) - 512));
-    let connect = async |server: &Server| Disk::connect(&server.url(), Options::default()).await.unwrap();
+    let connect =
+        async |server: &Server| allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap();
 
     let host = Mounted::new(&image);
     let server = host.serve();

@@ -52,7 +52,7 @@ async fn write_and_verify_through_torment() {
         });
         futures::future::join_all(writers).await;
         assert_eq!(disk.read_keys().await.unwrap(), [1]);
-        assert!(disk.read_reservation().await.unwrap().unwrap().is_fence());
+        assert!(disk.is_reserved().await.unwrap());
         assert!(disk.stats().reconnects > 0 && disk.session() > 0);
     });
     run.await;
@@ -157,7 +157,7 @@ fn closing_fails_the_commands_that_wait_for_a_dead_disk() {
         assert!(!read.is_finished());
         disk.close();
         assert_eq!(read.await, Err(Error::Closed));
-        let refused = allmend_iscsi::Disk::connect(&server.url(), Default::default()).await;
+        let refused = allmend_iscsi::connect(&server.url(), Default::default()).await;
         assert!(matches!(refused, Err(Error::Connect(_))));
     });
 }

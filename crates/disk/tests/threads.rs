@@ -17,7 +17,7 @@ fn in_memory() -> (Server, TempDir) {
 }
 
 async fn connect(server: &Server) -> Disk {
-    Disk::connect(&server.url(), Options::default()).await.unwrap()
+    allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap()
 }
 
 fn sector_of(count: u64) -> [u8; 512] {
@@ -58,7 +58,7 @@ fn a_writer_stopped_with_writes_in_flight_changes_no_byte_once_fenced_1000_times
     const WRITE_BYTES: usize = 128 << 10;
     let (server, _dir) = in_memory();
     let victim = async |url: Url, round: u64, stopped: mpsc::Sender<()>, resumed: mpsc::Receiver<()>| {
-        let disk = Disk::connect(&url, Options::default()).await.unwrap();
+        let disk = allmend_iscsi::connect(&url, Options::default()).await.unwrap();
         disk.register(round).await.unwrap();
         let write = |index| {
             disk.write(index * WRITE_BYTES as u64, vec![allmend_env::random() as u8; WRITE_BYTES].into())
@@ -139,8 +139,9 @@ fn a_login_needs_the_secret() {
     let chap = |secret: &str| Some(Chap { user: "farm".to_owned(), secret: secret.into() });
     let server =
         Server::start(Settings { chap: chap("open sesame!"), ..Settings::new(dir.path(), 1 << 20) }).unwrap();
-    let log_in =
-        |chap| block_on(Disk::connect(&server.url(), Options { chap, ..Options::default() })).map(drop);
+    let log_in = |chap| {
+        block_on(allmend_iscsi::connect(&server.url(), Options { chap, ..Options::default() })).map(drop)
+    };
     assert_eq!(log_in(chap("open sesame!")), Ok(()));
     for wrong in [None, chap("open barley!")] {
         assert!(log_in(wrong).unwrap_err().to_string().contains("check the CHAP user and secret"));

@@ -46,7 +46,7 @@ pub enum Error {
     #[error("block {block} is corrupt: {damage}")]
     Corrupt { block: BlockAddr, damage: Damage },
     #[error(transparent)]
-    Disk(#[from] allmend_iscsi::Error),
+    Disk(#[from] allmend_device::Error),
     #[error("this node has stopped")]
     Stopped,
 }
@@ -124,7 +124,7 @@ pub enum VolumeError {
     #[error(transparent)]
     Superblock(#[from] SuperblockError),
     #[error(transparent)]
-    Disk(#[from] allmend_iscsi::Error),
+    Disk(#[from] allmend_device::Error),
     #[error(transparent)]
     Cluster(#[from] allmend_cluster::Error),
     #[error(transparent)]

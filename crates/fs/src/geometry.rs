@@ -3,8 +3,8 @@
 use std::cell::OnceCell;
 use std::ops::Deref;
 
+use allmend_device::Disk;
 use allmend_format::Superblock;
-use allmend_iscsi::Disk;
 use tokio::sync::Mutex;
 
 use crate::{VolumeError, read_superblock};

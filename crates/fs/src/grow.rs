@@ -10,9 +10,9 @@
 //! a group that has since come into use.
 
 use allmend_cluster::{SlotState, Visit};
+use allmend_device::Disk;
 use allmend_env::{failpoint, timeout};
 use allmend_format::{GroupId, GrowthError, Slot, Superblock};
-use allmend_iscsi::Disk;
 use allmend_locks::Mode;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -84,7 +84,7 @@ impl Fs {
             failpoint("fs.grow.before_learning").await;
             match fs.superblock.refresh(&fs.disk).await {
                 // The grower will hear that this node has gone.
-                Err(VolumeError::Disk(allmend_iscsi::Error::Fenced)) => std::future::pending().await,
+                Err(VolumeError::Disk(allmend_device::Error::Fenced)) => std::future::pending().await,
                 read => read.map_err(|error| error.to_string()),
             }
         });

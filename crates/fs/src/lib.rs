@@ -36,8 +36,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::Cluster;
+use allmend_device::Disk;
 use allmend_format::{Block, BlockAddr};
-use allmend_iscsi::Disk;
 use allmend_journal::Journal;
 use allmend_locks::Locks;
 use hashlink::LruCache;

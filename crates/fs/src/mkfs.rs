@@ -1,10 +1,10 @@
 //! Making a volume. The superblock is written last, so a disk holds a whole volume or none.
 
 use allmend_cluster::Exclusive;
+use allmend_device::Disk;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, SealKey, Slot, Superblock};
-use allmend_iscsi::Disk;
 
 use crate::inode::now;
 use crate::{VolumeError, occupant};

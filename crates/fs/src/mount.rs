@@ -4,10 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::{Cluster, Replay, Stopped};
+use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
-use allmend_iscsi::Disk;
 use allmend_journal::{Journal, Replayed};
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
@@ -218,7 +218,7 @@ fn replayer(disk: Disk, mounted: Rc<RefCell<Weak<Fs>>>) -> Replay {
 /// disk. A member has heard of everything before it was opened, so it can do without.
 async fn superblock_for_replay(disk: &Disk, mounted: &Weak<Fs>) -> Result<Superblock, VolumeError> {
     match (read_superblock(disk).await, mounted.upgrade()) {
-        (Err(error), Some(fs)) if !matches!(error, VolumeError::Disk(allmend_iscsi::Error::Fenced)) => {
+        (Err(error), Some(fs)) if !matches!(error, VolumeError::Disk(allmend_device::Error::Fenced)) => {
             tracing::error!("replaying by the superblock in memory, since the disk's is of no use: {error}");
             Ok(Superblock::clone(&fs.superblock))
         }

@@ -2,8 +2,8 @@
 //!
 //! Only marks that other software is known to leave count. A new LUN need not read as zeros.
 
+use allmend_device::Disk;
 use allmend_format::{BLOCK_BYTES, Superblock, SuperblockError};
-use allmend_iscsi::Disk;
 
 const KIB: usize = 1024;
 
@@ -28,7 +28,7 @@ const MARKS: [(&str, usize, &[u8]); 13] = [
 const MARKED_BYTES: usize = 1024 * KIB + BLOCK_BYTES;
 
 /// What `disk` holds, in words, if anything.
-pub async fn find(disk: &Disk) -> Result<Option<&'static str>, allmend_iscsi::Error> {
+pub async fn find(disk: &Disk) -> Result<Option<&'static str>, allmend_device::Error> {
     let start = disk.read(0, MARKED_BYTES).await?;
     let is_ours = |block: &[u8]| Superblock::decode(block) != Err(SuperblockError::NotAllmend);
     if is_ours(&start) {

@@ -32,7 +32,7 @@ pub struct Stats {
     /// The membership's and the peer connections'.
     pub cluster: allmend_cluster::Stats,
     /// The disk session's.
-    pub disk: allmend_iscsi::Stats,
+    pub disk: allmend_device::Stats,
 }
 
 /// The file system's counters, and what it holds now.

@@ -16,7 +16,7 @@ fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let (url, rest) = arguments.split_first().ok_or("give the disk's URL")?;
     allmend_env::block_on(async {
-        let disk = Disk::connect(&url.parse()?, Default::default()).await?;
+        let disk = allmend_iscsi::connect(&url.parse()?, Default::default()).await?;
         match rest {
             [word] if word == "mkfs" => {
                 Ok(allmend_fs::mkfs(&disk, Default::default(), false).await.map(drop)?)

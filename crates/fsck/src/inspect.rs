@@ -6,6 +6,7 @@
 use std::fmt;
 use std::io::{self, Write};
 
+use allmend_device::Disk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, XATTR_PLACE_KEYS};
@@ -14,7 +15,6 @@ use allmend_format::record::Record;
 use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
 };
-use allmend_iscsi::Disk;
 
 use crate::contents::Layout;
 use crate::tree::{self, Visitor};

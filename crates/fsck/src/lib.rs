@@ -26,8 +26,8 @@ mod volume;
 
 use std::rc::Rc;
 
+use allmend_device::Disk;
 use allmend_format::{BlockAddr, SuperblockError};
-use allmend_iscsi::Disk;
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
 pub use report::{Report, Usage};
@@ -42,7 +42,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
     #[error(transparent)]
-    Disk(#[from] allmend_iscsi::Error),
+    Disk(#[from] allmend_device::Error),
     #[error(transparent)]
     Cluster(#[from] allmend_cluster::Error),
     #[error(transparent)]

@@ -1,7 +1,7 @@
 //! Finding the superblock, in the disk's first block or else in the volume's last.
 
+use allmend_device::{Disk, Error as DiskError};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, GroupId, Slot, Superblock, SuperblockError};
-use allmend_iscsi::{Disk, Error as DiskError};
 
 use crate::{Error, Result};
 

@@ -3,8 +3,8 @@
 //! A block that the disk cannot read is damage like any other, and does not spoil its neighbours.
 //! Only the loss of the disk itself is an error.
 
+use allmend_device::{Disk, Error as DiskError};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, FileId, Owner, Superblock};
-use allmend_iscsi::{Disk, Error as DiskError};
 use futures::future::try_join_all;
 
 use crate::{Error, Result};

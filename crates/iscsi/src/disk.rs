@@ -8,15 +8,17 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_device::Device;
+use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::login::Portal;
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
-use crate::session::{Session, Stats};
+use crate::session::Session;
 use crate::wire::put_number;
-use crate::wire::scsi::{Cdb, FUA, Sense, op, sense_key};
-use crate::{Chap, Error, Result, SECTOR_BYTES, Url};
+use crate::wire::scsi::{Cdb, FUA, op, sense_key};
+use crate::{Chap, Disk, Error, Result, SECTOR_BYTES, Stats, Swap, Url};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
@@ -44,20 +46,10 @@ impl Default for Options {
     }
 }
 
-/// How a compare-and-write ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use]
-pub enum Swap {
-    /// The sector matched, and its new contents are durable.
-    Done,
-    /// The sector did not match. A reissued command may have met its own first attempt, so read it again.
-    Miscompare,
-}
-
-/// A session with one disk. Clones share it, and the last one closes it.
+/// A handle on a session. Clones share it, and the last one closes it.
 #[derive(Clone)]
-pub struct Disk {
-    pub(crate) shared: Rc<Shared>,
+pub(crate) struct Initiator {
+    pub shared: Rc<Shared>,
     urgent: bool,
 }
 
@@ -65,7 +57,7 @@ pub(crate) struct Shared {
     pub session: Owned,
     pub unit: Unit,
     local_ip: IpAddr,
-    command_timeout: Duration,
+    pub command_timeout: Duration,
     /// Set by the one attempt to register, and never cleared.
     pub key: Cell<Option<u64>>,
 }
@@ -79,81 +71,67 @@ impl Drop for Owned {
     }
 }
 
-impl Disk {
-    /// Logs in under a new random ISID. This first login fails fast; later ones are tried for ever.
-    pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
-        let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
-        let name_is_fresh = options.initiator_name.starts_with(FRESH_NAME_PREFIX);
-        let command_timeout = options.command_timeout;
-        let portal = Portal::find(url, options).await.map_err(failed)?;
-        let link = portal.log_in().await.map_err(failed)?;
-        let local_ip = link.stream.local_addr().ip();
-        let session = Owned(Rc::default());
-        allmend_env::spawn(session.0.clone().run(portal, link));
-        let probe = Unit::probe(&session.0, url.unit.as_ref().map(|&(_, lun)| lun));
-        let unit = allmend_env::timeout(PROBE_TIMEOUT, probe)
-            .await
-            .map_err(|_| Error::Connect(format!("{url}: it accepts a login but answers no command")))?
-            .map_err(|error| Error::Connect(format!("{url}: {error}")))?;
-        if unit.fences_by_name && !name_is_fresh {
-            tracing::warn!(
-                "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
+/// Logs in under a new random ISID. This first login fails fast; later ones are tried for ever.
+pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
+    let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
+    let name_is_fresh = options.initiator_name.starts_with(FRESH_NAME_PREFIX);
+    let command_timeout = options.command_timeout;
+    let portal = Portal::find(url, options).await.map_err(failed)?;
+    let link = portal.log_in().await.map_err(failed)?;
+    let local_ip = link.stream.local_addr().ip();
+    let session = Owned(Rc::default());
+    allmend_env::spawn(session.0.clone().run(portal, link));
+    let probe = Unit::probe(&session.0, url.unit.as_ref().map(|&(_, lun)| lun));
+    let unit = allmend_env::timeout(PROBE_TIMEOUT, probe)
+        .await
+        .map_err(|_| Error::Connect(format!("{url}: it accepts a login but answers no command")))?
+        .map_err(|error| Error::Connect(format!("{url}: {error}")))?;
+    if unit.fences_by_name && !name_is_fresh {
+        tracing::warn!(
+            "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
                  registers; never use a name twice, or leave out --initiator-name"
-            );
-        }
-        Ok(Disk {
-            shared: Rc::new(Shared { session, unit, local_ip, command_timeout, key: Cell::new(None) }),
-            urgent: false,
-        })
+        );
     }
+    Ok(Rc::new(Initiator {
+        shared: Rc::new(Shared { session, unit, local_ip, command_timeout, key: Cell::new(None) }),
+        urgent: false,
+    }))
+}
 
-    /// See [`Options::command_timeout`].
-    pub fn command_timeout(&self) -> Duration {
-        self.shared.command_timeout
-    }
-
-    /// The disk's size.
-    pub fn capacity_bytes(&self) -> u64 {
+#[async_trait(?Send)]
+impl Device for Initiator {
+    fn capacity_bytes(&self) -> u64 {
         self.shared.unit.capacity_bytes.get()
     }
 
-    /// Asks the disk for its size again, in case it has been enlarged.
-    pub async fn refresh_capacity(&self) -> Result<()> {
+    async fn refresh_capacity(&self) -> Result<()> {
         let Shared { session, unit, .. } = &*self.shared;
         let bytes = crate::probe::read_capacity(&session.0, unit.lun).await?;
         unit.capacity_bytes.update(|known| known.max(bytes));
         Ok(())
     }
 
-    /// The address from which this node reaches the disk.
-    pub fn local_ip(&self) -> IpAddr {
+    fn local_ip(&self) -> IpAddr {
         self.shared.local_ip
     }
 
-    /// The same session, for commands that overtake all that wait. Keep them few and small.
-    #[must_use]
-    pub fn urgent(&self) -> Disk {
-        Disk { shared: self.shared.clone(), urgent: true }
+    fn urgent(&self) -> Disk {
+        Rc::new(self.hurried())
     }
 
-    /// A number that rises whenever the disk may have lost its cache. If it is the same before a read and
-    /// after the flush that follows, what was read is durable.
-    pub fn session(&self) -> u64 {
+    fn session(&self) -> u64 {
         self.shared.session.0.epoch.get()
     }
 
-    /// Ends the session for every clone. Unanswered and later commands fail with [`Error::Closed`].
-    pub fn close(&self) {
+    fn close(&self) {
         self.shared.session.0.close();
     }
 
-    /// What the session has done so far.
-    pub fn stats(&self) -> Stats {
+    fn stats(&self) -> Stats {
         self.shared.session.0.stats.borrow().clone()
     }
 
-    /// Reads any number of whole sectors.
-    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+    async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.check_range(offset, len as u64)?;
         let step = self.shared.unit.transfer_bytes_max;
         let part = |start: usize| {
@@ -176,8 +154,7 @@ impl Disk {
         Ok(data)
     }
 
-    /// Writes any number of whole sectors, durably. Until it returns, a crash may keep any subset of them.
-    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         self.check_range(offset, data.len() as u64)?;
         let step = self.shared.unit.transfer_bytes_max;
         let part = |start: usize| {
@@ -203,15 +180,12 @@ impl Disk {
         }
     }
 
-    /// Makes durable all that could be read when it began, whoever wrote it. Under a reservation it counts
-    /// as a write, and so needs a registration.
-    pub async fn flush(&self) -> Result<()> {
+    async fn flush(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
         self.submit(Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0)).await.result.map(drop)
     }
 
-    /// Lets a thin disk take a range back. It is advice: the range may afterwards read as anything.
-    pub async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
+    async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
         self.check_range(offset, len)?;
         let step = self.shared.unit.unmap_bytes_max;
         if step == 0 {
@@ -228,8 +202,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Replaces one sector, atomically and durably, if it holds `expected`.
-    pub async fn compare_and_write(
+    async fn compare_and_write(
         &self,
         offset: u64,
         expected: &[u8; SECTOR_BYTES],
@@ -245,7 +218,7 @@ impl Disk {
             match reply.result {
                 Ok(_) if self.settle(session).await? => return Ok(Swap::Done),
                 Ok(_) => repeated = true,
-                Err(Error::Rejected(Sense { key: sense_key::MISCOMPARE, .. })) => {
+                Err(_) if reply.sense.key == sense_key::MISCOMPARE => {
                     // An earlier attempt may be readable and not durable, and the caller is about to trust it.
                     if reply.reissued || repeated {
                         self.flush().await?;
@@ -255,6 +228,13 @@ impl Disk {
                 Err(error) => return Err(error),
             }
         }
+    }
+}
+
+impl Initiator {
+    /// The same session, for commands that overtake all that wait.
+    pub fn hurried(&self) -> Initiator {
+        Initiator { shared: self.shared.clone(), urgent: true }
     }
 
     /// The bit that makes a write durable, if the disk takes it.

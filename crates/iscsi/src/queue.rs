@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::Result;
-use crate::wire::scsi::Cdb;
+use crate::wire::scsi::{Cdb, Sense};
+use crate::{Error, Result};
 
 /// A lane's window grows while its commands take less than this, and shrinks when they take more.
 const DELAY_TARGET: Duration = Duration::from_millis(15);
@@ -46,6 +46,8 @@ pub(crate) struct Reply {
     pub result: Result<Bytes>,
     /// An earlier attempt may have taken effect.
     pub reissued: bool,
+    /// Why the command was rejected, if it was.
+    pub sense: Sense,
 }
 
 /// A request on its way, and its caller.
@@ -61,7 +63,12 @@ pub(crate) struct Command {
 impl Command {
     pub fn finish(self, result: Result<Bytes>) {
         // The caller may have lost interest.
-        let _ = self.caller.send(Reply { result, reissued: self.reissued });
+        let _ = self.caller.send(Reply { result, reissued: self.reissued, sense: Sense::NONE });
+    }
+
+    pub fn reject(self, sense: Sense) {
+        let result = Err(Error::Rejected(sense.to_string()));
+        let _ = self.caller.send(Reply { result, reissued: self.reissued, sense });
     }
 }
 

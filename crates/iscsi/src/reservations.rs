@@ -1,86 +1,44 @@
 //! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
 //!
-//! SCSI would let a fenced initiator register again. A [`Disk`] never does: it gets one key, once.
+//! SCSI would let a fenced initiator register again. A session never does: it gets one key, once.
 //! These commands are always urgent, since recovery waits on them.
 
+use std::time::Duration;
+
+use allmend_device::{Capabilities, Fencing};
+use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::disk::Initiator;
 use crate::queue::{Reply, Request};
 use crate::session::Fence;
 use crate::wire::scsi::{APTPL, Cdb, ReservationKind, action, op};
 use crate::wire::{number, put_number};
-use crate::{Disk, Error, Result};
+use crate::{Error, Preempt, Result};
 
 const FENCE: ReservationKind = ReservationKind::WriteExclusiveAllRegistrants;
 /// The most whole keys that an allocation length can ask for: 8,190.
 const KEY_LIST_BYTES: usize = 0xfff8;
 
-/// How a preemption ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use]
-pub enum Preempt {
-    /// The key is gone, and none of its writes can still land.
-    Done,
-    /// The victim's key or our own was already gone, perhaps through a reissued command's first attempt.
-    /// This proves nothing about the victim's writes; [`Disk::read_keys`] tells which key it was.
-    Conflict,
+pub(crate) fn reservation_request() -> Request {
+    report_request(action::READ_RESERVATION, 24)
 }
 
-/// The reservation that stands on a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reservation {
-    /// The holder's key; zero when all registrants hold it.
-    pub key: u64,
-    /// Whom it shuts out, and from what.
-    pub kind: ReservationKind,
+/// Whether the answer to [`reservation_request`] shows the reservation that fences.
+pub(crate) fn is_fence(answer: &[u8]) -> bool {
+    number(answer, 4, 4) != 0 && number(answer, 21, 1) & 0x0f == FENCE as u64
 }
 
-impl Reservation {
-    /// Whether it is the one that [`Disk::reserve`] takes.
-    pub fn is_fence(&self) -> bool {
-        self.kind == FENCE
-    }
-
-    pub(crate) fn request() -> Request {
-        report_request(action::READ_RESERVATION, 24)
-    }
-
-    /// Reads the answer to [`Self::request`].
-    pub(crate) fn parse(data: &[u8]) -> Result<Option<Self>> {
-        if number(data, 4, 4) == 0 {
-            return Ok(None);
-        }
-        let kind = ReservationKind::from_code(number(data, 21, 1) as u8 & 0x0f)
-            .ok_or_else(|| Error::Protocol("a reservation of an unknown type".to_owned()))?;
-        Ok(Some(Self { key: number(data, 8, 8), kind }))
-    }
-}
-
-/// What a disk says that it can do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Capabilities {
-    /// It has COMPARE AND WRITE.
-    pub compare_and_write: bool,
-    /// It has UNMAP.
-    pub unmap: bool,
-    /// It has the write-exclusive, all-registrants reservation.
-    pub all_registrants: bool,
-    /// It can keep reservations through a loss of power.
-    pub aptpl: bool,
-    /// It is doing so now.
-    pub aptpl_active: bool,
-}
-
-impl Disk {
-    /// Registers `key`, to last through a loss of power. A second call fails, whatever became of the first.
-    pub async fn register(&self, key: u64) -> Result<()> {
+#[async_trait(?Send)]
+impl Fencing for Initiator {
+    async fn register(&self, key: u64) -> Result<()> {
         if key == 0 || self.shared.key.get().is_some() {
             return Err(Error::Invalid("a session registers once, and not with key 0".to_owned()));
         }
         self.shared.key.set(Some(key));
         match self.reserve_out(action::REGISTER, 0, key).await {
             // The first attempt got through, and only its answer was lost.
-            Reply { result: Err(Error::Fenced), reissued: true }
+            Reply { result: Err(Error::Fenced), reissued: true, .. }
                 if self.read_keys().await?.contains(&key) =>
             {
                 Ok(())
@@ -89,26 +47,22 @@ impl Disk {
         }
     }
 
-    /// The key that this session registered, or tried to, whether or not it still has it.
-    pub fn registered_key(&self) -> Option<u64> {
+    fn registered_key(&self) -> Option<u64> {
         self.shared.key.get()
     }
 
-    /// Gives up our key for good.
-    pub async fn unregister(&self) -> Result<()> {
+    async fn unregister(&self) -> Result<()> {
         match self.reserve_out(action::REGISTER, self.key()?, 0).await {
-            Reply { result: Err(Error::Fenced), reissued: true } => Ok(()),
+            Reply { result: Err(Error::Fenced), reissued: true, .. } => Ok(()),
             reply => reply.result.map(drop),
         }
     }
 
-    /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
-    pub async fn reserve(&self) -> Result<()> {
+    async fn reserve(&self) -> Result<()> {
         self.reserve_out(action::RESERVE, self.key()?, 0).await.result.map(drop)
     }
 
-    /// Fences every initiator that is registered under `victim_key`.
-    pub async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
+    async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
         if victim_key == 0 {
             return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
         }
@@ -119,8 +73,7 @@ impl Disk {
         }
     }
 
-    /// Every registered key.
-    pub async fn read_keys(&self) -> Result<Vec<u64>> {
+    async fn read_keys(&self) -> Result<Vec<u64>> {
         let list = self.reserve_in(action::READ_KEYS, KEY_LIST_BYTES).await?;
         // Part of a list would make a registered node look fenced.
         let keys = list.get(8..8 + number(&list, 4, 4) as usize);
@@ -128,25 +81,21 @@ impl Disk {
         Ok(keys.chunks_exact(8).map(|key| number(key, 0, 8)).collect())
     }
 
-    /// The reservation, if one stands.
-    pub async fn read_reservation(&self) -> Result<Option<Reservation>> {
-        Reservation::parse(&self.urgent().submit(Reservation::request()).await.result?)
+    async fn is_reserved(&self) -> Result<bool> {
+        Ok(is_fence(&self.hurried().submit(reservation_request()).await.result?))
     }
 
-    /// From now on, if the disk loses the reservation, every command fails with [`Error::Fenced`].
-    pub fn rely_on_reservation(&self) {
+    fn rely_on_reservation(&self) {
         if !self.has_lost_reservation() {
             self.shared.session.0.fence.set(Fence::ReliedOn);
         }
     }
 
-    /// Whether that is why commands fail.
-    pub fn has_lost_reservation(&self) -> bool {
+    fn has_lost_reservation(&self) -> bool {
         self.shared.session.0.fence.get() == Fence::Lost
     }
 
-    /// What the disk claims to support.
-    pub async fn capabilities(&self) -> Result<Capabilities> {
+    async fn capabilities(&self) -> Result<Capabilities> {
         let (data, answered) = match self.reserve_in(action::REPORT_CAPABILITIES, 8).await {
             Err(Error::Rejected(_)) => (Bytes::new(), false),
             other => (other?, true),
@@ -162,12 +111,18 @@ impl Disk {
         })
     }
 
+    fn command_timeout(&self) -> Duration {
+        self.shared.command_timeout
+    }
+}
+
+impl Initiator {
     fn key(&self) -> Result<u64> {
         self.shared.key.get().ok_or(Error::Fenced)
     }
 
     async fn reserve_in(&self, action: u8, bytes: usize) -> Result<Bytes> {
-        self.urgent().submit(report_request(action, bytes)).await.result
+        self.hurried().submit(report_request(action, bytes)).await.result
     }
 
     async fn reserve_out(&self, action: u8, own_key: u64, other_key: u64) -> Reply {
@@ -181,7 +136,7 @@ impl Disk {
         } else {
             cdb = cdb.with(2, 1, FENCE as u64);
         }
-        self.urgent().submit(Request::writing(cdb, parameters.into())).await
+        self.hurried().submit(Request::writing(cdb, parameters.into())).await
     }
 }
 

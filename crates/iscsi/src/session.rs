@@ -13,14 +13,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 
 use crate::connection::Connection;
 use crate::login::{Link, Portal};
 use crate::queue::{Command, Lane, Queue, Reply, Request};
 use crate::wire::scsi::{Sense, sense_key, status};
-use crate::{Error, Reservation, probe};
+use crate::{Error, Stats, probe, reservations};
 
 const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
@@ -29,29 +28,6 @@ const BUSY_PAUSE: Duration = Duration::from_millis(5);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
 /// An I/O error is final after this many attempts, which take about an eighth of a second.
 const FAILURES_MAX: u32 = 7;
-
-/// What one session has done.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Stats {
-    /// Commands of every kind, each counted once however often it was sent.
-    pub commands: u64,
-    /// READ commands.
-    pub reads: u64,
-    /// Bytes that they asked for.
-    pub read_bytes: u64,
-    /// WRITE commands.
-    pub writes: u64,
-    /// Bytes that they carried.
-    pub written_bytes: u64,
-    /// SYNCHRONIZE CACHE commands.
-    pub flushes: u64,
-    /// COMPARE AND WRITE commands.
-    pub compare_and_writes: u64,
-    /// Commands sent again, after a lost connection or an answer that was not final.
-    pub retries: u64,
-    /// Logins after the first.
-    pub reconnects: u64,
-}
 
 /// What the reservation is to a session.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -94,7 +70,9 @@ impl Session {
             });
             self.work.notify_one();
         }
-        async { reply.await.unwrap_or(Reply { result: Err(Error::Closed), reissued: false }) }
+        async {
+            reply.await.unwrap_or(Reply { result: Err(Error::Closed), reissued: false, sense: Sense::NONE })
+        }
     }
 
     pub fn close(&self) {
@@ -132,9 +110,11 @@ impl Session {
             (_, sense_key::NOT_READY) => NOT_READY_PAUSE,
             _ if sense == Sense::NO_SPACE => return command.finish(Err(Error::NoSpace)),
             (_, sense_key::ILLEGAL_REQUEST | sense_key::DATA_PROTECT | sense_key::MISCOMPARE) => {
-                return command.finish(Err(Error::Rejected(sense)));
+                return command.reject(sense);
             }
-            _ if command.failures + 1 == FAILURES_MAX => return command.finish(Err(Error::Medium(sense))),
+            _ if command.failures + 1 == FAILURES_MAX => {
+                return command.finish(Err(Error::Medium(sense.to_string())));
+            }
             _ => {
                 command.reissued = true;
                 command.failures += 1;
@@ -179,8 +159,8 @@ impl Session {
         }
         // While the reservation stands, the disk itself knows whether this session may write.
         if self.fence.get() == Fence::ReliedOn {
-            let answer = link.ask(*lun, &Reservation::request()).await?;
-            if !Reservation::parse(&answer).map_err(io::Error::other)?.is_some_and(|it| it.is_fence()) {
+            let answer = link.ask(*lun, &reservations::reservation_request()).await?;
+            if !reservations::is_fence(&answer) {
                 self.fence.set(Fence::Lost);
             }
         }

@@ -86,7 +86,7 @@ fn main() {
         let dir = tempfile::tempdir_in("/dev/shm").unwrap();
         let server = Server::start(Settings::new(dir.path(), DISK_BYTES)).unwrap();
         allmend_env::block_on(async {
-            let disk = Disk::connect(&server.url(), Options::default()).await.unwrap();
+            let disk = allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap();
             let plan = Plan { slots: Some(1), journal_bytes: Some(JOURNAL_BYTES) };
             let superblock = Superblock::plan(DISK_BYTES, plan, allmend_env::random).unwrap();
             fill(&disk, &superblock, shape).await;

@@ -10,7 +10,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// This node is fenced, or the disk cannot be read or written.
     #[error(transparent)]
-    Disk(#[from] allmend_iscsi::Error),
+    Disk(#[from] allmend_device::Error),
     /// The journal takes no more transactions.
     #[error("the journal is closed")]
     Closed,
@@ -57,6 +57,6 @@ pub enum Error {
 impl Error {
     /// Whether the cause is that this node has been fenced.
     pub fn is_fenced(&self) -> bool {
-        *self == Self::Disk(allmend_iscsi::Error::Fenced)
+        *self == Self::Disk(allmend_device::Error::Fenced)
     }
 }

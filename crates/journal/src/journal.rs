@@ -6,10 +6,10 @@
 
 use std::rc::Rc;
 
+use allmend_device::Disk;
 use allmend_env::failpoint;
 use allmend_format::record::{Head, Stamp};
 use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
-use allmend_iscsi::Disk;
 
 use crate::ring::Ring;
 use crate::state::{Phase, Shared, State, Stats};

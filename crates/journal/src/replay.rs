@@ -5,10 +5,10 @@
 //! acted on; and should it see more, those were never acknowledged, so it merely carries on from there.
 
 use allmend_cluster::Fenced;
+use allmend_device::{Disk, Error as DiskError};
 use allmend_env::{failpoint, reached};
 use allmend_format::record::{Head, Record};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, Damage, NodeId, Slot, Superblock};
-use allmend_iscsi::{Disk, Error as DiskError};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use allmend_device::{Disk, Error as DiskError};
 use allmend_format::record::Head;
 use allmend_format::{SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
-use allmend_iscsi::{Disk, Error as DiskError};
 use bytes::Bytes;
 use futures::future::join_all;
 

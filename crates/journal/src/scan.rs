@@ -1,8 +1,8 @@
 //! Looks at a journal without changing anything, for `inspect` and `fsck`.
 
+use allmend_device::Disk;
 use allmend_format::record::Record;
 use allmend_format::{NodeId, Slot, Superblock};
-use allmend_iscsi::Disk;
 use serde::Serialize;
 
 use crate::Result;

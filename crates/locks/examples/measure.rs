@@ -12,7 +12,7 @@ use allmend_cluster::{Cluster, Replay, format_disk};
 use allmend_disk::{Server, Settings};
 use allmend_env::{block_on, random, sleep, spawn};
 use allmend_format::{Plan, Superblock};
-use allmend_iscsi::{Disk, Options, Url};
+use allmend_iscsi::{Options, Url};
 use allmend_locks::{Config, Holder, Key, Locks, Mode};
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, join_all};
@@ -40,7 +40,7 @@ impl Node {
         let (sender, mut errands) = mpsc::unbounded_channel::<Errand>();
         std::thread::spawn(move || {
             block_on(async {
-                let disk = Disk::connect(&url, Options::default()).await.unwrap();
+                let disk = allmend_iscsi::connect(&url, Options::default()).await.unwrap();
                 let replay: Replay = Rc::new(|_| Box::pin(async { Ok(()) }));
                 let cluster = Cluster::join(disk, superblock, Default::default(), replay).await.unwrap();
                 let holder: Rc<dyn Holder> = Rc::new(Nobody);
@@ -128,7 +128,7 @@ fn main() {
     let superblock = Superblock::plan(DISK_BYTES, Plan::default(), random).unwrap();
     let mount = || Node::mount(server.url(), superblock.clone(), locks_each);
     block_on(async {
-        format_disk(&Disk::connect(&server.url(), Options::default()).await.unwrap(), &superblock)
+        format_disk(&allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap(), &superblock)
             .await
             .unwrap();
         let mut nodes: Vec<_> = (0..size).map(|_| mount()).collect();

@@ -10,10 +10,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Standing;
+use allmend_device::Swap;
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::keepers::KeeperRecord;
 use allmend_format::{InSector, SECTOR_BYTES, Sector};
-use allmend_iscsi::Swap;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -36,11 +36,11 @@ enum Failure {
     Overtaken,
     /// A new keeper is gone, or a member's answer made no sense.
     Refused,
-    Disk(allmend_iscsi::Error),
+    Disk(allmend_device::Error),
 }
 
-impl From<allmend_iscsi::Error> for Failure {
-    fn from(error: allmend_iscsi::Error) -> Self {
+impl From<allmend_device::Error> for Failure {
+    fn from(error: allmend_device::Error) -> Self {
         Self::Disk(error)
     }
 }

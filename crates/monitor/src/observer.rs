@@ -8,9 +8,9 @@ use std::io;
 use std::time::Duration;
 
 use allmend_cluster::{SlotState, SlotStatus, Status, Visit};
+use allmend_device::Disk;
 use allmend_env::timeout;
 use allmend_format::{NodeId, Superblock};
-use allmend_iscsi::Disk;
 use futures::future::join_all;
 
 use crate::Picture;

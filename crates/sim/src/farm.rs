@@ -84,7 +84,11 @@ impl Farm {
     }
 
     pub async fn connect(&self, name: &str) -> Result<Disk, allmend_iscsi::Error> {
-        Disk::connect(&self.disk.url(), Options { initiator_name: name.into(), ..Options::default() }).await
+        allmend_iscsi::connect(
+            &self.disk.url(),
+            Options { initiator_name: name.into(), ..Options::default() },
+        )
+        .await
     }
 
     /// The mounts whose processes have mounted and not ended.

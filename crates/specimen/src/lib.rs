@@ -89,7 +89,7 @@ fn blank_disk() -> SimDisk {
 }
 
 async fn connect(disk: &SimDisk) -> Disk {
-    Disk::connect(&disk.url(), Default::default()).await.expect("the disk is up")
+    allmend_iscsi::connect(&disk.url(), Default::default()).await.expect("the disk is up")
 }
 
 async fn mount(disk: &SimDisk) -> Result<Rc<Fs>, VolumeError> {

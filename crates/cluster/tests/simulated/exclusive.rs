@@ -6,7 +6,7 @@ use allmend_cluster::{Error, Exclusive, check_can_fence, format_disk};
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::{Plan, SECTOR_BYTES, Superblock};
-use allmend_iscsi::{Disk, Options};
+use allmend_iscsi::Options;
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 use crate::tenant::replayer;
@@ -63,7 +63,8 @@ fn a_check_with_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_ta
         farm.host(9).spawn(async move { take(&checker).await.map(drop) });
         until("the first fencer is killed", || caught.get().is_some()).await;
         let options = Options { command_timeout: ms(60_000), ..Options::default() };
-        let (disk, began) = (Disk::connect(&farm.disk.url(), options).await.unwrap(), sim::elapsed());
+        let (disk, began) =
+            (allmend_iscsi::connect(&farm.disk.url(), options).await.unwrap(), sim::elapsed());
         Exclusive::take(&disk, &farm.superblock).await.unwrap();
         assert!(sim::elapsed() - began >= ms(60_000));
     });

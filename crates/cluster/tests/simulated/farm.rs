@@ -104,7 +104,7 @@ impl Farm {
 
     pub async fn connect(&self) -> Disk {
         loop {
-            match Disk::connect(&self.disk.url(), Options::default()).await {
+            match allmend_iscsi::connect(&self.disk.url(), Options::default()).await {
                 Ok(disk) => return disk,
                 Err(_) => sleep(ms(100)).await,
             }

@@ -27,7 +27,7 @@ pub fn new_disk(faults: Faults) -> SimDisk {
 }
 
 pub async fn connect(server: &SimDisk) -> Disk {
-    Disk::connect(&server.url(), Options::default()).await.unwrap()
+    allmend_iscsi::connect(&server.url(), Options::default()).await.unwrap()
 }
 
 pub fn filled(byte: u8, bytes: usize) -> Bytes {

@@ -16,7 +16,7 @@ impl Fs {
         if let Some(open) = self.open_file(locked.id) {
             open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
         }
-        if matches!(error, Error::Stopped | Error::Disk(allmend_iscsi::Error::Fenced)) {
+        if matches!(error, Error::Stopped | Error::Disk(allmend_device::Error::Fenced)) {
             return self.buffered.met_fence.set(true);
         }
         let space = Reservation::empty(&self.pool);

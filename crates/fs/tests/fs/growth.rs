@@ -197,7 +197,7 @@ fn nothing_opens_while_a_member_has_yet_to_learn_of_it() {
 }
 
 async fn connect(rig: &Rig) -> Disk {
-    Disk::connect(&rig.disk.url(), Default::default()).await.unwrap()
+    allmend_iscsi::connect(&rig.disk.url(), Default::default()).await.unwrap()
 }
 
 #[test]

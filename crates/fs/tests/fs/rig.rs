@@ -65,7 +65,7 @@ pub fn on_planned_volume(
 }
 
 pub async fn connect(disk: &SimDisk) -> Disk {
-    Disk::connect(&disk.url(), Options::default()).await.unwrap()
+    allmend_iscsi::connect(&disk.url(), Options::default()).await.unwrap()
 }
 
 impl Rig {

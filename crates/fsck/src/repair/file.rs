@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use allmend_device::Error as DiskError;
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
 use allmend_format::node::{Child, item_bytes};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
-use allmend_iscsi::Error as DiskError;
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
 

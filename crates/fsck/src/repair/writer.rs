@@ -4,9 +4,9 @@
 //! any home that was torn. The scratch area is the first slot's journal, which is empty under `fsck`
 //! and whose records no sealed block can pass for.
 
+use allmend_device::Error as DiskError;
 use allmend_format::Slot;
 use allmend_format::{BLOCK_BYTES, Block, Damage};
-use allmend_iscsi::Error as DiskError;
 use futures::future::try_join_all;
 
 use crate::Result;

@@ -9,7 +9,6 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_fs::VolumeError;
 use allmend_fsck::{Error, Options, Target, inspect};
-use allmend_iscsi::Disk;
 
 use crate::*;
 
@@ -105,7 +104,7 @@ fn nobody_mounts_while_it_runs() {
 fn an_empty_petabyte_costs_its_group_headers() {
     Sim::new(0).block_on(async {
         let target = SimDisk::start(Host::new("disk", [10, 9, 0, 1].into()), 1 << 50);
-        let connect = async || Disk::connect(&target.url(), Default::default()).await.unwrap();
+        let connect = async || allmend_iscsi::connect(&target.url(), Default::default()).await.unwrap();
         allmend_fs::mkfs(&connect().await, Default::default(), false).await.unwrap();
         let disk = connect().await;
         assert!(allmend_fsck::check(&disk, Options::default()).await.unwrap().is_clean());

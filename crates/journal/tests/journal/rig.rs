@@ -57,7 +57,7 @@ impl Rig {
         sleep(Duration::from_millis(1)).await;
         let plan = Plan { slots: Some(3), journal_bytes: Some(4 << 20) };
         let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
-        let disk = Disk::connect(&target.url(), Options::default()).await.unwrap();
+        let disk = allmend_iscsi::connect(&target.url(), Options::default()).await.unwrap();
         disk.register(1).await.unwrap();
         disk.reserve().await.unwrap();
         allmend_journal::format_disk(&disk, &superblock).await.unwrap();
@@ -72,7 +72,7 @@ impl Rig {
     /// A new session, registered under `key`. Only a session's first login is not retried for us.
     pub async fn connect(&self, key: u64) -> Disk {
         loop {
-            if let Ok(disk) = Disk::connect(&self.target.url(), Options::default()).await {
+            if let Ok(disk) = allmend_iscsi::connect(&self.target.url(), Options::default()).await {
                 disk.register(key).await.unwrap();
                 return disk;
             }

@@ -9,7 +9,7 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{Task, random, sleep};
 use allmend_format::{NodeId, Plan, Superblock};
-use allmend_iscsi::{Disk, Options};
+use allmend_iscsi::Options;
 use allmend_locks::{Config, Guard, Holder, Key, Locks, Mode};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -63,7 +63,7 @@ impl Farm {
         let disk = SimDisk::start(Host::new("disk", [10, 1, 0, 1].into()), DISK_BYTES);
         let plan = Plan { slots: Some(slots), journal_bytes: Some(4 << 20) };
         let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
-        let session = Disk::connect(&disk.url(), Options::default()).await.unwrap();
+        let session = allmend_iscsi::connect(&disk.url(), Options::default()).await.unwrap();
         format_disk(&session, &superblock).await.unwrap();
         session.close();
         Rc::new(Self {
@@ -87,7 +87,7 @@ impl Farm {
     pub fn mount(self: &Rc<Self>, host: Host) -> Task<Option<Rc<Node>>> {
         let farm = self.clone();
         host.spawn(async move {
-            let disk = Disk::connect(&farm.disk.url(), Options::default()).await.ok()?;
+            let disk = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await.ok()?;
             let config = allmend_cluster::Config { name: host.name(), ..Default::default() };
             let cluster = Cluster::join(disk, farm.superblock.clone(), config, farm.replay()).await.ok()?;
             farm.truth.borrow_mut().joined(host, &cluster);

@@ -1,7 +1,5 @@
 //! What a command can fail with. Anything that waiting may cure is retried and never appears here.
 
-use crate::wire::scsi::Sense;
-
 /// The result of a command.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -14,13 +12,13 @@ pub enum Error {
     Fenced,
     /// The disk failed the command at every attempt. A write may have landed in part.
     #[error("the disk reports an I/O error ({0}); check the array's own log")]
-    Medium(Sense),
+    Medium(String),
     /// A thin disk has no room behind it. A write may have landed in part.
     #[error("the storage behind the thin disk is full; free some space there")]
     NoSpace,
     /// The disk does not know the command, or finds fault with it.
     #[error("the disk rejected a command ({0})")]
-    Rejected(Sense),
+    Rejected(String),
     /// The caller asked for something that cannot be sent.
     #[error("invalid request to the disk: {0}")]
     Invalid(String),

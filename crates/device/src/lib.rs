@@ -1,0 +1,89 @@
+//! The shared disk, and all that the file system may assume of it.
+//!
+//! - A sector is written whole or not at all. Nothing larger is.
+//! - Commands in flight together have no order, and a read that overlaps a write may see any mix.
+//! - Once a command has returned, no copy of it can still land. Dropping its future recalls nothing: then,
+//!   as when its node dies or is paused, it may land until the node has been fenced.
+//! - Readable is not durable. Before acting on what another node wrote, read it, [flush](Device::flush), and
+//!   check that the [session](Device::session) is still the same.
+//! - The disk may stall, restart or fail over. That delays a caller, and never gives it an error.
+//!
+//! [`Device`] moves data and [`Fencing`] decides who may. The `iscsi` crate implements them.
+
+mod error;
+mod fencing;
+mod stats;
+
+use std::net::IpAddr;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use error::{Error, Result};
+pub use fencing::{Capabilities, Fencing, Preempt};
+pub use stats::Stats;
+
+/// The unit of every offset and length, and the most that a disk writes atomically.
+pub const SECTOR_BYTES: usize = 512;
+
+/// A handle on the disk. The last one to be dropped closes it.
+pub type Disk = Rc<dyn Device>;
+
+/// How a compare-and-write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Swap {
+    /// The sector matched, and its new contents are durable.
+    Done,
+    /// The sector did not match. A reissued command may have met its own first attempt, so read it again.
+    Miscompare,
+}
+
+/// One node's access to the shared disk. Offsets and lengths are in bytes, and are whole sectors.
+#[async_trait(?Send)]
+pub trait Device: Fencing {
+    /// Reads any number of sectors.
+    async fn read(&self, offset: u64, len: usize) -> Result<Bytes>;
+
+    /// Writes any number of sectors, durably. Until it returns, a crash may keep any subset of them.
+    async fn write(&self, offset: u64, data: Bytes) -> Result<()>;
+
+    /// Replaces one sector, atomically and durably, if it holds `expected`.
+    async fn compare_and_write(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+    ) -> Result<Swap>;
+
+    /// Lets a thin disk take a range back. It is advice: the range may afterwards read as anything.
+    async fn unmap(&self, offset: u64, len: u64) -> Result<()>;
+
+    /// Makes durable all that could be read when it began, whoever wrote it. Under a reservation it counts
+    /// as a write, and so needs a registration.
+    async fn flush(&self) -> Result<()>;
+
+    /// A number that rises whenever the disk may have lost its cache. If it is the same before a read and
+    /// after the flush that follows, what was read is durable.
+    fn session(&self) -> u64;
+
+    /// The same disk, for commands that overtake all that wait. Keep them few and small.
+    #[must_use]
+    fn urgent(&self) -> Disk;
+
+    /// The disk's size.
+    fn capacity_bytes(&self) -> u64;
+
+    /// Asks the disk for its size again, in case it has been enlarged.
+    async fn refresh_capacity(&self) -> Result<()>;
+
+    /// The address from which this node reaches the disk. Unless told otherwise, it meets its peers there.
+    fn local_ip(&self) -> IpAddr;
+
+    /// What has been done through this handle and its clones.
+    fn stats(&self) -> Stats;
+
+    /// Closes the disk for every clone. Unanswered and later commands fail with [`Error::Closed`].
+    fn close(&self);
+}
