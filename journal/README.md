@@ -19,6 +19,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
+- [directory-owners](directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
 - [permission-checks](permission-checks.md): half of a holder's work was the kernel checking permissions.
 - [trails](trails.md): the locks of a deep path are fetched side by side.

@@ -6,7 +6,7 @@ use allmend_format::inode::{FileKind, Inode, PERMISSION_BITS};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::inode::{Shared, fleeting_attr, now};
+use crate::inode::{Provisional, Shared, fleeting_attr, now};
 use crate::names::{Consulted, Question};
 use crate::txn::Edit;
 use crate::{AllRights, Attr, Error, Fs, Result, Rights, SetAttr, peers};
@@ -33,10 +33,21 @@ impl Fs {
 
     /// The attributes of `file`, and its lock unless they came from a directory's holder.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
+        if let Some(locked) = self.shared_at_once(file) {
+            return Ok((self.attr(&locked), Some(locked)));
+        }
+        Box::pin(self.provisionally(async |provisional| self.stat_slowly(provisional, file).await)).await
+    }
+
+    async fn stat_slowly(
+        &self,
+        provisional: &Provisional<'_>,
+        file: FileId,
+    ) -> Result<(Attr, Option<Shared>)> {
         let mut access_guard = None;
         let locked = loop {
-            let access = self.accesses.get(file);
-            let bytes = match self.consult(file, &Stat).await? {
+            let access = self.directories.accesses.get(file);
+            let bytes = match self.consult(provisional, file, &Stat).await? {
                 Consulted::Here(locked) => break locked,
                 Consulted::There(bytes) => bytes,
             };
@@ -46,19 +57,15 @@ impl Fs {
             };
             // A holder's answer counts only if the access lock has been here since before the question. If
             // it has not, take that lock and ask again.
-            if self.accesses.heard(access, attr) {
+            if self.directories.accesses.heard(access, attr) {
                 return Ok((attr, None));
             }
             drop(access_guard);
             access_guard = Some(Box::pin(self.shared_access(file)).await?);
         };
-        // What another node had changed here must be durable before it is shown.
-        if !self.are_swaps_durable(&locked) {
-            let (attr, inode) = (fleeting_attr(file, &locked.fields()), locked.inode.clone());
-            drop(locked);
-            return self.await_swaps(&inode).await.map(|_| (attr, None));
-        }
-        Ok((self.attr(&locked), Some(locked)))
+        // A directory that is busy with other nodes' changes is not kept locked while they become durable.
+        let is_busy = !self.journal.is_durable(locked.rests_on.get());
+        Ok((self.attr(&locked), (!is_busy).then_some(locked)))
     }
 
     /// Changes the attributes of `file`, and returns them.
@@ -87,7 +94,6 @@ impl Fs {
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
             }
-            self.await_swaps(&locked).await?;
             Ok(self.attr(&locked))
         })
         .await

@@ -29,7 +29,7 @@ impl Holder for Fs {
             let inode = match lock {
                 Lock::File(file) => self.inodes.borrow().get(&file).cloned(),
                 Lock::Access(inode) => {
-                    for dir in self.accesses.forget(inode) {
+                    for dir in self.directories.accesses.forget(inode) {
                         if let Some(kernel) = self.kernel_cache() {
                             kernel.recall(dir).await;
                         }

@@ -75,10 +75,7 @@ pub struct Fs {
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
-    hints: names::Hints,
-    holders: names::Holders,
-    accesses: names::Accesses,
-    walks: names::Walks,
+    directories: names::Directories,
     advisory: advisory::Advisory,
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],

@@ -112,10 +112,7 @@ impl Fs {
 
             open_files: RefCell::default(),
             buffered: Default::default(),
-            hints: Default::default(),
-            accesses: Default::default(),
-            holders: Default::default(),
-            walks: Default::default(),
+            directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),

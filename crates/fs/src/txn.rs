@@ -203,7 +203,12 @@ impl Fs {
         self.ledger.borrow_mut().drain_changes(&mut changes);
         self.counters.transactions.update(|count| count + 1);
         let lsn = self.journal.append(room, changes);
-        inodes.iter().for_each(|inode| inode.last_change.set(lsn));
+        // Any of them may now betray what another rested on: a file's link count, that its new name was vacant.
+        let rests_on = inodes.iter().map(|inode| inode.rests_on.get()).max().unwrap_or_default();
+        for inode in inodes {
+            inode.last_change.set(lsn);
+            inode.rests_on.set(rests_on);
+        }
         Ok(lsn)
     }
 

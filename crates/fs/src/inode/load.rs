@@ -9,7 +9,7 @@ use allmend_env::{self as env, Instant};
 use allmend_format::{Block, BlockKind, Damage, FileId};
 use allmend_locks::{Guard, Mode};
 
-use super::{Exclusive, Inode, Shared, age};
+use super::{Exclusive, Inode, Provisional, Shared, age};
 use crate::{Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
@@ -31,11 +31,8 @@ impl Fs {
 
     /// Loads `file` for a reader that has its lock already. A name of its may be in doubt.
     pub(crate) async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
-        let mut locked = self.load(file, guard).await?;
-        if locked.has_unwritten() {
-            locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
-            self.expect_unfenced()?;
-        }
+        let locked = self.load_at_once(file, guard).await?;
+        self.await_durable(locked.rests_on.get()).await?;
         Ok(locked)
     }
 
@@ -47,19 +44,27 @@ impl Fs {
             .borrow()
             .get(&file)
             .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())
-            .filter(|inode| self.are_swaps_durable(inode))?
+            .filter(|inode| self.journal.is_durable(inode.rests_on.get()))?
             .clone();
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }
 
     /// Locks `file` for changing. If a name of its is in doubt, that is settled first.
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
-        self.load_settled(file, self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?).await
+        let guard = self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?;
+        let locked = self.load_exclusive(file, guard).await?;
+        self.settle_doubt(&locked).await?;
+        Ok(locked)
     }
 
-    /// [`Fs::exclusive`], for a caller that has the lock already.
-    pub(crate) async fn load_settled(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
-        let locked = self.load_exclusive(file, guard).await?;
+    /// [`Fs::exclusive`], for a caller that has the lock already and waits later for what the file rests on.
+    pub(crate) async fn load_settled(
+        &self,
+        provisional: &Provisional<'_>,
+        file: FileId,
+        guard: Guard,
+    ) -> Result<Exclusive> {
+        let locked = provisional.load_exclusive(file, guard).await?;
         self.settle_doubt(&locked).await?;
         Ok(locked)
     }
@@ -68,13 +73,15 @@ impl Fs {
     /// it relies on the file's links.
     pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
-        self.load(file, guard).await.map(Exclusive)
+        self.load_shared(file, guard).await.map(Exclusive)
     }
 
     /// Like [`Fs::load_exclusive`], but also loads a file that is half deleted. Only the sweep may see one.
     pub(crate) async fn load_orphan(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
-        self.find_inode(file, guard).await.map(Exclusive)
+        let locked = self.find_inode(file, guard).await?;
+        self.await_durable(locked.rests_on.get()).await?;
+        Ok(Exclusive(locked))
     }
 
     /// Takes up the lock of a file that this node has just created, which it holds by birth.
@@ -84,9 +91,18 @@ impl Fs {
         Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
     }
 
-    async fn load(&self, file: FileId, guard: Guard) -> Result<Shared> {
-        let locked = self.find_inode(file, guard).await?;
-        if locked.is_half_deleted() { Err(Error::Stale) } else { Ok(locked) }
+    /// Loads `file` without waiting for what it rests on, which the caller must see to.
+    pub(super) async fn load_at_once(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        let is_reader = guard.mode() == Mode::Shared;
+        let mut locked = self.find_inode(file, guard).await?;
+        if locked.is_half_deleted() {
+            return Err(Error::Stale);
+        }
+        if is_reader && locked.has_unwritten() {
+            locked._reading_buffer = Some(locked.buffer_gate().read_owned().await);
+            self.expect_unfenced()?;
+        }
+        Ok(locked)
     }
 
     /// Finds the inode in the table, in what came with the lock, or on the disk.

@@ -5,6 +5,7 @@
 //! it may be changed.
 
 mod load;
+mod provisional;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Deref;
@@ -19,6 +20,7 @@ use allmend_journal::Lsn;
 use allmend_locks::Guard;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
+pub(crate) use self::provisional::Provisional;
 use crate::data::Buffer;
 use crate::names::Tenure;
 use crate::{Attr, Error, Fs, Result};
@@ -38,6 +40,8 @@ pub(crate) struct Inode {
     pub recent_nodes: RefCell<Vec<Block>>,
     /// The last transaction that changed it on this node.
     pub last_change: Cell<Lsn>,
+    /// The last transaction for another node that its state depends on (see `provisional`).
+    pub rests_on: Cell<Lsn>,
 
     /// The last transaction that shortened the file.
     pub shortened: Cell<Option<Lsn>>,
@@ -68,6 +72,7 @@ impl Inode {
             buffer_gate: OnceCell::new(),
             recent_nodes: RefCell::default(),
             last_change: Cell::default(),
+            rests_on: Cell::default(),
 
             shortened: Cell::default(),
             contended_until,
@@ -214,7 +219,8 @@ impl Fs {
 
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
-        if inode.evicted.get() || inode.tenure.expects_swaps() {
+        let is_provisional = !self.journal.is_durable(inode.rests_on.get());
+        if inode.evicted.get() || is_provisional || inode.tenure.expects_swaps() {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);

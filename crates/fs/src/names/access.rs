@@ -63,8 +63,8 @@ impl Fs {
     }
 
     pub(crate) fn current_access(&self, dir: FileId) -> Option<Rc<Access>> {
-        let access = self.accesses.get(dir).filter(|access| access.attr.get().is_some())?;
-        let is_held = self.holders.has(dir) && self.locks.holds(Lock::File(dir).key()).is_none();
+        let access = self.directories.accesses.get(dir).filter(|access| access.attr.get().is_some())?;
+        let is_held = self.directories.holders.has(dir) && self.locks.holds(Lock::File(dir).key()).is_none();
         let _guard = self.locks.lock_cached(Lock::Access(dir.block()).key(), Mode::Shared)?;
         is_held.then_some(access)
     }
@@ -72,7 +72,7 @@ impl Fs {
     /// Keeps the permissions of `dir` from changing, and makes room for what its holder says of them.
     pub(crate) async fn shared_access(&self, dir: FileId) -> Result<Guard> {
         let guard = self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?;
-        self.accesses.make_room(dir);
+        self.directories.accesses.make_room(dir);
         Ok(guard)
     }
 
@@ -91,7 +91,7 @@ impl Fs {
             }
         }
         let access = self.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
-        self.accesses.forget(file.block());
+        self.directories.accesses.forget(file.block());
         Ok((self.exclusive(file).await?, Some(access)))
     }
 }

@@ -43,7 +43,7 @@ impl Fs {
     ) -> Result<Option<T>> {
         names.iter().try_for_each(|name| check_name(name))?;
         for _ in 0..RACES_MAX {
-            let mut guesses = names.iter().filter_map(|name| self.hints.guess(dir, name));
+            let mut guesses = names.iter().filter_map(|name| self.directories.hints.guess(dir, name));
             if guesses.any(|target| target.is_directory() != are_directories)
                 || matches!(self.reach(dir, Mode::Exclusive, 0).await?, Reach::Here(_))
             {
@@ -64,7 +64,7 @@ impl Fs {
         new: NewFile<'_>,
         space: &Reservation,
     ) -> Result<Option<(Entry, Exclusive)>> {
-        let heritage = match self.holders.get(dir).and_then(|holder| holder.heritage) {
+        let heritage = match self.directories.holders.get(dir).and_then(|holder| holder.heritage) {
             Some(heritage) => heritage,
             None => Rc::new(self.answer(dir, &Inherit).await?.0),
         };
@@ -77,7 +77,7 @@ impl Fs {
         let step = Step { name: name.into(), expected: None, new: Some(target) };
         let swap = Swap { steps: vec![step], heritage: Some(Cow::<Heritage>::Borrowed(&heritage)) };
         let made = self.swap_doubted(dir, &swap, Some(&child), space).await?;
-        self.holders.note_heritage(dir, made.then(|| heritage.clone()));
+        self.directories.holders.note_heritage(dir, made.then(|| heritage.clone()));
         if !made {
             return self.resolve(dir, name).await?.0.map_or(Ok(None), |_| Err(Error::Exists));
         }
@@ -100,7 +100,6 @@ impl Fs {
         };
         files[0].expect_rights(rights)?;
         if is_directory {
-            self.await_swaps(&files[0]).await?;
             expect_removable(&files[0], true)?;
             // Nobody may be answered from a directory whose name is in doubt.
             files[0].guard().set_sticky(false);
@@ -113,7 +112,7 @@ impl Fs {
         let removed = self
             .swap_doubted(dir, &Swap { steps: vec![step], heritage: None }, Some(&files[0]), space)
             .await?;
-        self.hints.note(dir, name, None);
+        self.directories.hints.note(dir, name, None);
         Ok(removed.then_some(target.file))
     }
 
@@ -158,14 +157,14 @@ impl Fs {
         let mut edit = Edit::new(self, locked(moved), space);
         edit.fields().changed = now();
         self.commit([edit]).await?;
-        self.hints.note(dir, from, None);
+        self.directories.hints.note(dir, from, None);
         self.gave_name(locked(moved), dir, to);
         Ok(Some(renamed))
     }
 
     /// Remembers that `file` is now `name` in `dir`, so that the next lookup need not ask the holder.
     fn gave_name(&self, file: &Exclusive, dir: FileId, name: &[u8]) {
-        self.hints.note(dir, name, Some(Target { file: file.id, kind: file.kind() }));
+        self.directories.hints.note(dir, name, Some(Target { file: file.id, kind: file.kind() }));
         file.given_name.replace(Some((dir, name.into())));
     }
 
@@ -201,7 +200,7 @@ impl Fs {
         names: [&[u8]; N],
         are_directories: bool,
     ) -> Result<Option<([Option<Target>; N], Vec<Exclusive>)>> {
-        let guesses = names.map(|name| self.hints.guess(dir, name));
+        let guesses = names.map(|name| self.directories.hints.guess(dir, name));
         if guesses
             .iter()
             .flatten()
@@ -222,7 +221,7 @@ impl Fs {
         let check = async |index: usize| match guesses[index] {
             Some(target) if index + 1 < N && is_given(&target, names[index]) => Ok(Some(target)),
             // The swap will check this.
-            None if index > 0 && self.holders.take_absent(dir, names[index]) => Ok(None),
+            None if index > 0 && self.directories.holders.take_absent(dir, names[index]) => Ok(None),
             _ => self.answer(dir, &Find(names[index].into())).await.map(|(found, _)| found),
         };
         let Ok(answers) = timeout(PATIENCE, futures::future::try_join_all((0..N).map(check))).await else {
@@ -232,7 +231,7 @@ impl Fs {
         };
         let answers = answers?;
         let found: [_; N] = std::array::from_fn(|index| answers[index]);
-        names.iter().zip(found).for_each(|(name, target)| self.hints.note(dir, name, target));
+        names.iter().zip(found).for_each(|(name, target)| self.directories.hints.note(dir, name, target));
         if found[0].is_none() {
             return Err(Error::NotFound);
         }

@@ -68,7 +68,7 @@ impl Walks {
 impl Fs {
     /// Notes that `name` was found in `dir`, and fetches what follows if that is a step of a walk.
     pub(super) fn visited(&self, dir: FileId, name: &[u8]) {
-        self.walks.change(dir, |walk| {
+        self.directories.walks.change(dir, |walk| {
             let (before, key) = (*walk, *DirEntry::keys(name, &self.superblock).end());
             if key != before.at {
                 (walk.at, walk.streak) = (key, if key > before.at { before.streak + 1 } else { 0 });
@@ -83,11 +83,13 @@ impl Fs {
     async fn fetch_ahead(self: Rc<Self>, dir: FileId, before: Walk, at: u64) {
         let Some(_turn) = self.background_turn() else { return };
         let Ok(Some(batch)) = self.next_batch(dir, before, at).await else {
-            self.walks.change(dir, |walk| (walk.streak, walk.due_at) = (0, 0));
+            self.directories.walks.change(dir, |walk| (walk.streak, walk.due_at) = (0, 0));
             return;
         };
         let key_of = |index: usize| batch.get(index).map_or(u64::MAX, |(key, _)| *key);
-        self.walks.change(dir, |walk| (walk.due_at, walk.fetched_to) = (key_of(0), key_of(BATCH_FILES - 1)));
+        self.directories
+            .walks
+            .change(dir, |walk| (walk.due_at, walk.fetched_to) = (key_of(0), key_of(BATCH_FILES - 1)));
         for (_, Target { file, .. }) in batch {
             let mode = if before.removes && !file.is_directory() { Mode::Exclusive } else { Mode::Shared };
             let fs = self.clone();

@@ -17,7 +17,6 @@ use std::time::Duration;
 use allmend_cluster::Channel;
 use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
-use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
@@ -25,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::make::Heritage;
-use crate::inode::{Exclusive, Inode, Shared};
+use crate::inode::{Exclusive, Inode, Provisional, Shared};
 use crate::{Fs, Lock, Result};
 
 /// A directory is in demand if a node has to fetch its lock, in order to change it, this soon after the
@@ -53,8 +52,6 @@ pub(super) const REDIRECTS_MAX: u32 = 8;
 /// What a holder keeps with a directory's inode.
 #[derive(Default)]
 pub(crate) struct Tenure {
-    /// The last transaction that changed it for another node.
-    pub last_swap: Cell<Lsn>,
     /// Until when more changes for other nodes are expected. The kernel may cache no answer meanwhile.
     pub swapped_until: Cell<Option<Instant>>,
     /// The latest changes for other nodes, as far back as one node asked for them all.
@@ -165,7 +162,7 @@ pub(crate) enum Consulted<A> {
 impl Fs {
     /// The directories whose holders this node has turned to since the last call, and how often.
     pub fn take_busy_holders(&self) -> Vec<(FileId, u64)> {
-        let mut holders = self.holders.0.borrow_mut();
+        let mut holders = self.directories.holders.0.borrow_mut();
         let used = holders.iter_mut().filter(|(_, holder)| holder.uses > 0);
         used.map(|(dir, holder)| (*dir, std::mem::take(&mut holder.uses))).collect()
     }
@@ -173,6 +170,7 @@ impl Fs {
     /// Locks `file` to read it, unless it is a directory whose holder answers `question` instead.
     pub(crate) async fn consult<Q: Question>(
         &self,
+        provisional: &Provisional<'_>,
         file: FileId,
         question: &Q,
     ) -> Result<Consulted<Q::Answer>> {
@@ -182,14 +180,19 @@ impl Fs {
         if !file.is_directory() {
             return self.shared(file).await.map(Consulted::Here);
         }
-        Box::pin(self.consult_afar(file, question)).await
+        Box::pin(self.consult_afar(provisional, file, question)).await
     }
 
-    async fn consult_afar<Q: Question>(&self, dir: FileId, question: &Q) -> Result<Consulted<Q::Answer>> {
+    async fn consult_afar<Q: Question>(
+        &self,
+        provisional: &Provisional<'_>,
+        dir: FileId,
+        question: &Q,
+    ) -> Result<Consulted<Q::Answer>> {
         for redirects in 0.. {
             match self.reach(dir, Mode::Shared, redirects).await? {
                 Reach::Here(guard) => {
-                    let mut locked = self.load_shared(dir, guard).await?;
+                    let mut locked = provisional.load_shared(dir, guard).await?;
                     if locked.is_in_doubt() {
                         drop(locked);
                         locked = Box::pin(self.shared(dir)).await?;
@@ -198,7 +201,7 @@ impl Fs {
                 }
                 Reach::There(node) => match self.ask(node, Q::CHANNEL, &(dir, question)).await.flatten() {
                     Some(answer) => return Ok(Consulted::There(answer)),
-                    None => self.holders.forget(dir),
+                    None => self.directories.holders.forget(dir),
                 },
             }
         }
@@ -211,44 +214,14 @@ impl Fs {
         file: FileId,
         question: &Q,
     ) -> Result<(Q::Answer, Option<Rc<Inode>>)> {
-        match self.consult(file, question).await? {
+        self.provisionally(async |provisional| match self.consult(provisional, file, question).await? {
             Consulted::Here(locked) => {
-                let (answer, inode) = (question.answer(self, &locked).await?, locked.inode.clone());
-                drop(locked);
-                Ok((answer, (!self.await_swaps(&inode).await?).then_some(inode)))
+                let is_durable = self.journal.is_durable(locked.rests_on.get());
+                Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
             }
             Consulted::There(answer) => Ok((answer, None)),
-        }
-    }
-
-    /// Whether all that other nodes have had changed in `dir` is durable.
-    pub(crate) fn are_swaps_durable(&self, dir: &Inode) -> bool {
-        self.journal.is_durable(dir.tenure.last_swap.get())
-    }
-
-    /// Waits until what other nodes had changed in `dir` is durable, and says whether that took a wait.
-    ///
-    /// A holder's own callers must not see it sooner than anyone else's. The frequent ones wait after they have
-    /// dropped the lock, so that swaps go on. One whose change shows outside `dir` must wait before making it.
-    pub(crate) async fn await_swaps(&self, dir: &Inode) -> Result<bool> {
-        let is_durable = self.are_swaps_durable(dir);
-        if !is_durable {
-            env::reached("a holder's own caller waited for a swap");
-            Box::pin(self.journal.durable(dir.tenure.last_swap.get())).await?;
-        }
-        Ok(!is_durable)
-    }
-
-    /// Returns `outcome` once what other nodes had changed in `dirs` is durable. Even an error tells the
-    /// caller something about their entries.
-    pub(super) async fn after_swaps<T>(&self, dirs: &[FileId], outcome: Result<T>) -> Result<T> {
-        for dir in dirs {
-            let inode = self.inodes.borrow().get(dir).cloned();
-            if let Some(inode) = inode {
-                self.await_swaps(&inode).await?;
-            }
-        }
-        outcome
+        })
+        .await
     }
 
     /// Takes the lock of `dir`, or names the node that is thought to hold it. `redirects` counts the nodes
@@ -259,7 +232,9 @@ impl Fs {
             return Ok(Reach::Here(guard));
         }
         let insists = redirects >= REDIRECTS_MAX;
-        if let Some(holder) = self.holders.get(dir).filter(|_| !insists && self.locks.holds(key).is_none()) {
+        if let Some(holder) =
+            self.directories.holders.get(dir).filter(|_| !insists && self.locks.holds(key).is_none())
+        {
             return Ok(Reach::There(holder.node));
         }
         let was_here = self.is_here(dir);
@@ -275,7 +250,8 @@ impl Fs {
                 Ok(Reach::Here(locked.into_guard()))
             }
             Err(node) => {
-                self.holders
+                self.directories
+                    .holders
                     .0
                     .borrow_mut()
                     .insert(dir, Holder { node, heritage: None, absent: None, uses: 0 });
@@ -314,17 +290,19 @@ impl Fs {
     /// It is `None` after an error too: the asker then takes the lock, and meets the error for itself.
     pub(crate) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
-            let locked = fs.load_shared(dir, fs.as_holder(dir, Mode::Shared).await?).await.ok()?;
-            let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
-            locked.tenure.allowance.update(|allowance| allowance.saturating_sub(1));
-            if answer.is_none() || locked.unchanged_for() > LULL || locked.tenure.allowance.get() == 0 {
-                locked.guard().set_sticky(false);
-            }
-            let lsn = locked.last_change.get();
-            drop(locked);
-            fs.journal.durable(lsn).await.ok()?;
+            let guard = fs.as_holder(dir, Mode::Shared).await?;
+            let answer = fs.provisionally(async |provisional| {
+                let locked = provisional.load_shared(dir, guard).await?;
+                provisional.rest_on(locked.last_change.get());
+                let answer = question.answer(&fs, &locked).await.ok().filter(|_| !locked.is_in_doubt());
+                locked.tenure.allowance.update(|allowance| allowance.saturating_sub(1));
+                if answer.is_none() || locked.unchanged_for() > LULL || locked.tenure.allowance.get() == 0 {
+                    locked.guard().set_sticky(false);
+                }
+                Ok(answer)
+            });
             fs.counters.questions_answered.update(|count| count + 1);
-            answer
+            answer.await.ok()?
         });
     }
 }

@@ -13,7 +13,7 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::holder::{Consulted, Question};
-use crate::inode::Shared;
+use crate::inode::{Provisional, Shared};
 use crate::tree::Tree;
 use crate::{Fs, Listed, Result, peers};
 
@@ -26,22 +26,29 @@ impl Fs {
     pub async fn list(
         &self,
         dir: FileId,
+        from: u64,
+        take: impl FnMut(Listed<'_>) -> bool,
+    ) -> Result<Instant> {
+        self.provisionally(async |provisional| self.list_from(provisional, dir, from, take).await).await
+    }
+
+    async fn list_from(
+        &self,
+        provisional: &Provisional<'_>,
+        dir: FileId,
         mut from: u64,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Instant> {
         let mut is_whole = true;
         loop {
-            let (batch, is_last) = match self.consult(dir, &List { from }).await? {
+            let (batch, is_last) = match self.consult(provisional, dir, &List { from }).await? {
                 Consulted::There(answer) => answer,
                 Consulted::Here(locked) => {
                     if from == 0 {
-                        self.walks.listed(dir);
+                        self.directories.walks.listed(dir);
                     }
                     list_locked(self, &locked, from, take).await?;
-                    let inode = locked.inode.clone();
-                    drop(locked);
-                    is_whole &= !self.await_swaps(&inode).await?;
-                    return Ok(if is_whole { self.valid_until(&inode) } else { Instant::ZERO });
+                    return Ok(if is_whole { self.valid_until(&locked) } else { Instant::ZERO });
                 }
             };
             if !unpack(&batch).inspect(|listed| from = listed.next).all(&mut take) || is_last {

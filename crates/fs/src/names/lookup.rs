@@ -53,10 +53,10 @@ impl Fs {
         let mut vanished = None;
         loop {
             let (found, parent) = self.answer(dir, &Find(name.into())).await?;
-            self.hints.note(dir, name, found);
+            self.directories.hints.note(dir, name, found);
             let Some(target) = found else {
                 if parent.is_none() {
-                    self.holders.note_absent(dir, name);
+                    self.directories.holders.note_absent(dir, name);
                 }
                 return Ok(Lookup::Absent {
                     valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
@@ -93,7 +93,8 @@ impl Fs {
     /// Looks up a name that this node itself gave in a hot directory, without asking the holder. The name
     /// cannot have gone while the file's lock has stayed here.
     fn find_given_name(&self, dir: FileId, name: &[u8]) -> Option<Entry> {
-        let Target { file, kind } = self.holders.has(dir).then(|| self.hints.guess(dir, name))??;
+        let Target { file, kind } =
+            self.directories.holders.has(dir).then(|| self.directories.hints.guess(dir, name))??;
         let locked = self.shared_at_once(file).filter(|locked| locked.is_named(dir, name))?;
         env::reached("a name was answered for by its file's lock");
         Some(Entry { file, kind, attr: Some(self.attr(&locked)), valid_until: Instant::ZERO })

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::afar::RACES_MAX;
 use super::entries::{Target, check_name};
 use super::holder::{Question, REDIRECTS_MAX, Reach};
-use crate::inode::{Exclusive, Shared, now};
+use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
@@ -78,7 +78,6 @@ impl Fs {
         }
         self.with_space(async |space| {
             let (child, parent) = self.lock_pair(file, dir).await?;
-            self.await_swaps(&parent).await?;
             self.expect_vacant(&parent, name).await?;
             match child.kind() {
                 FileKind::Directory => return Err(Error::NotPermitted),
@@ -124,15 +123,15 @@ impl Fs {
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
         }
-        let make = self.with_space(async |space| {
+        let make = async |provisional: &Provisional<'_>, space: &Reservation| {
             let mut races = 0;
             let parent = loop {
                 let redirects = if races == RACES_MAX { REDIRECTS_MAX } else { 0 };
                 if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
-                    break self.load_settled(dir, guard).await?;
+                    break self.load_settled(provisional, dir, guard).await?;
                 }
                 if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {
-                    return Ok(answer(entry, &child));
+                    return Ok((entry, child));
                 }
                 races += 1;
             };
@@ -145,18 +144,12 @@ impl Fs {
             self.commit([child, edit]).await?;
             let child = self.newborn(file);
             failpoint("fs.create.after_commit").await;
-            self.hints.note(dir, name, Some(Target { file, kind: new.kind }));
-            let (mut entry, inode) = (self.entry(&parent, &child), parent.inode.clone());
-            drop(parent);
-            if self.await_swaps(&inode).await? {
-                (entry.attr, entry.valid_until) = (Some(self.attr(&child)), allmend_env::Instant::ZERO);
-            }
-            Ok(answer(entry, &child))
-        });
-        match make.await {
-            refused @ Err(_) => self.after_swaps(&[dir], refused).await,
-            made => made,
-        }
+            self.directories.hints.note(dir, name, Some(Target { file, kind: new.kind }));
+            Ok((self.entry(&parent, &child), child))
+        };
+        let attempt = async |space: &Reservation| self.provisionally(async |it| make(it, space).await).await;
+        let (entry, child) = self.with_space(attempt).await?;
+        Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
     }
 
     async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {

@@ -20,10 +20,16 @@ mod scope;
 mod swap;
 mod trail;
 
-pub(crate) use access::Accesses;
-pub(crate) use ahead::Walks;
-pub(crate) use hints::Hints;
-pub(crate) use holder::{Consulted, Holders, Question, Tenure};
+pub(crate) use holder::{Consulted, Question, Tenure};
+
+/// What a node knows of directories, besides the inodes whose locks it has.
+#[derive(Default)]
+pub(crate) struct Directories {
+    hints: hints::Hints,
+    holders: holder::Holders,
+    pub accesses: access::Accesses,
+    walks: ahead::Walks,
+}
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one holds.

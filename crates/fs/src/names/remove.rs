@@ -4,7 +4,7 @@ use allmend_env::failpoint;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
 
-use crate::inode::{Exclusive, Shared, now};
+use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
 use crate::{AllRights, Error, Fs, Result, Rights};
@@ -28,13 +28,16 @@ impl Fs {
         is_directory: bool,
         rights: &dyn Rights,
     ) -> Result<FileId> {
-        self.walks.removed_from(dir);
-        let remove = self.with_space(async |space| self.remove(dir, name, is_directory, rights, space).await);
-        self.after_swaps(&[dir], remove.await).await
+        self.directories.walks.removed_from(dir);
+        self.with_space(async |space| {
+            self.provisionally(async |it| self.remove(it, dir, name, is_directory, rights, space).await).await
+        })
+        .await
     }
 
     async fn remove(
         &self,
+        provisional: &Provisional<'_>,
         dir: FileId,
         name: &[u8],
         is_directory: bool,
@@ -45,7 +48,7 @@ impl Fs {
         if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
             return Ok(file);
         }
-        let scope = self.lock_names([(dir, name)]).await?;
+        let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         child.expect_rights(rights)?;
         expect_removable(child, is_directory)?;
@@ -56,7 +59,7 @@ impl Fs {
         edits[1].lose_name(time)?;
         failpoint("fs.unlink.before_commit").await;
         self.commit(edits).await?;
-        self.hints.note(dir, name, None);
+        self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)
     }

@@ -37,7 +37,7 @@ impl Fs {
         rights: [&dyn Rights; 2],
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
-        let rename = self.with_space(async |space| {
+        self.with_space(async |space| {
             let afar = async || self.rename_afar(from_dir, [from, to], rule, rights[0], space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
@@ -45,9 +45,13 @@ impl Fs {
             {
                 return Ok(renamed);
             }
-            self.rename_locked(&self.lock_names(names).await?, names, rule, rights, space).await
-        });
-        self.after_swaps(&[from_dir, to_dir], rename.await).await
+            self.provisionally(async |provisional| {
+                self.rename_locked(&self.lock_names(provisional, names).await?, names, rule, rights, space)
+                    .await
+            })
+            .await
+        })
+        .await
     }
 
     async fn rename_locked(
@@ -76,10 +80,6 @@ impl Fs {
         }
         scope.inode(moved.file).expect_rights(rights[0])?;
         other.iter().try_for_each(|other| scope.inode(other.file).expect_rights(rights[1]))?;
-        if to_dir != from_dir {
-            // The name may be vacant by another node's doing, and those who look in `from_dir` do not wait for that.
-            self.await_swaps(scope.inode(to_dir)).await?;
-        }
         let swapped = other.filter(|_| rule == Rename::Exchange);
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
@@ -108,8 +108,8 @@ impl Fs {
         }
         failpoint("fs.rename.before_commit").await;
         self.commit(edits).await?;
-        self.hints.note(from_dir, from, swapped);
-        self.hints.note(to_dir, to, Some(moved));
+        self.directories.hints.note(from_dir, from, swapped);
+        self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;
         Ok(renamed)
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::entries::{Target, check_name};
 use super::lineage::Lineage;
-use crate::inode::{Exclusive, Shared};
+use crate::inode::{Exclusive, Provisional, Shared};
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
 
@@ -50,9 +50,12 @@ impl<const N: usize> Scope<N> {
         self.guards.drain(..).map(|guard| (guard.key(), guard)).collect()
     }
 
-    fn take_guard(&mut self, file: FileId) -> Option<Guard> {
-        let index = self.guards.iter().position(|guard| guard.key() == Lock::File(file).key())?;
-        Some(self.guards.swap_remove(index))
+    /// Loads the inode of `file`, unless that has been done.
+    async fn load(&mut self, provisional: &Provisional<'_>, file: FileId) -> Result<()> {
+        if let Some(index) = self.guards.iter().position(|guard| guard.key() == Lock::File(file).key()) {
+            self.inodes.push(provisional.load_exclusive(file, self.guards.swap_remove(index)).await?);
+        }
+        Ok(())
     }
 
     fn has(&self, lock: Lock) -> bool {
@@ -66,9 +69,13 @@ impl<const N: usize> Scope<N> {
 
 impl Fs {
     /// Locks each of `names`, given as directory and name.
-    pub(super) async fn lock_names<const N: usize>(&self, names: [(FileId, &[u8]); N]) -> Result<Scope<N>> {
+    pub(super) async fn lock_names<const N: usize>(
+        &self,
+        provisional: &Provisional<'_>,
+        names: [(FileId, &[u8]); N],
+    ) -> Result<Scope<N>> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
-        let mut guesses = names.map(|(dir, name)| self.hints.guess(dir, name));
+        let mut guesses = names.map(|(dir, name)| self.directories.hints.guess(dir, name));
         let mut above = Vec::new();
         loop {
             let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
@@ -87,20 +94,16 @@ impl Fs {
                 guards,
             };
             for (index, (dir, name)) in names.into_iter().enumerate() {
-                self.load_into(&mut scope, dir).await?;
+                scope.load(provisional, dir).await?;
                 scope.inode(dir).expect_directory()?;
                 if !were_here[index] {
                     self.hold_if_in_demand(scope.inode(dir));
                 }
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
-            let is_complete = self.complete(&mut scope).await?;
+            let is_complete = self.complete(provisional, &mut scope).await?;
             let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
             if is_complete && doubted.is_none() && self.place_in_tree(&mut scope, names, &mut above).await? {
-                // Whether a directory is empty may decide the call.
-                for target in scope.targets.into_iter().flatten().filter(|target| target.is_directory()) {
-                    self.await_swaps(scope.inode(target.file)).await?;
-                }
                 for target in scope.targets.into_iter().flatten() {
                     scope.inode(target.file).given_name.take();
                 }
@@ -168,7 +171,11 @@ impl Fs {
 
     /// Adds the targets' inodes to `scope`. To wait now for a lock that was not guessed would break the
     /// order, so such a lock is only tried. False if it was not to be had.
-    async fn complete<const N: usize>(&self, scope: &mut Scope<N>) -> Result<bool> {
+    async fn complete<const N: usize>(
+        &self,
+        provisional: &Provisional<'_>,
+        scope: &mut Scope<N>,
+    ) -> Result<bool> {
         for lock in locks_of(scope.targets) {
             // It may have been taken only to be read, as a directory that lay above.
             scope.guards.retain(|guard| guard.key() != lock.key() || guard.mode() == Mode::Exclusive);
@@ -180,20 +187,13 @@ impl Fs {
             }
         }
         for target in scope.targets.into_iter().flatten() {
-            match self.load_into(scope, target.file).await {
+            match scope.load(provisional, target.file).await {
                 Ok(()) if scope.inode(target.file).kind() == target.kind => {}
                 Ok(()) | Err(Error::Stale) => return Err(self.diagnose(target.file).await),
                 Err(error) => return Err(error),
             }
         }
         Ok(true)
-    }
-
-    async fn load_into<const N: usize>(&self, scope: &mut Scope<N>, file: FileId) -> Result<()> {
-        if let Some(guard) = scope.take_guard(file) {
-            scope.inodes.push(self.load_exclusive(file, guard).await?);
-        }
-        Ok(())
     }
 }
 

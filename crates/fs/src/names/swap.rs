@@ -101,11 +101,12 @@ impl Fs {
             let node = match self.reach(dir, Mode::Exclusive, redirects).await? {
                 Reach::There(node) => node,
                 Reach::Here(guard) => {
-                    let locked = self.load_settled(dir, guard).await?;
-                    let swapped = self.swap_here(&locked, swap, space).await.map(|lsn| lsn.is_some());
-                    drop(locked);
-                    // This node may have become the holder meanwhile, and this may rest on another's change.
-                    return self.after_swaps(&[dir], swapped).await;
+                    // This node may have become the holder meanwhile.
+                    let here = self.provisionally(async |provisional| {
+                        let locked = self.load_settled(provisional, dir, guard).await?;
+                        self.swap_here(&locked, swap, space).await.map(|lsn| lsn.is_some())
+                    });
+                    return here.await;
                 }
             };
             let answer = self.ask::<Option<bool>>(node, peers::SWAP, &(dir, swap)).await;
@@ -113,7 +114,7 @@ impl Fs {
             if let Some(Some(swapped)) = answer {
                 return Ok(swapped);
             }
-            self.holders.forget(dir);
+            self.directories.holders.forget(dir);
             if answer.is_none() && self.has_happened(dir, &swap.steps[0]).await? {
                 env::reached("a holder died between its commit and its answer");
                 return Ok(true);
@@ -158,39 +159,48 @@ impl Fs {
             return None;
         }
         self.room_to_free().await.ok()?;
-        let locked = self.load_exclusive(dir, self.as_holder(dir, Mode::Exclusive).await?).await.ok()?;
+        let guard = self.as_holder(dir, Mode::Exclusive).await?;
+        let swapped = self.provisionally(async |provisional| {
+            let locked = provisional.load_exclusive(dir, guard).await?;
+            let swapped = self.swap_as_holder(asker, &locked, swap).await;
+            provisional.rest_on(locked.last_change.get());
+            drop(locked);
+            failpoint("fs.swap.holder_before_durable").await;
+            Ok(swapped)
+        });
+        let swapped = match swapped.await {
+            // The change may yet be replayed, so this node, which is stopping, must not deny it.
+            Err(Error::Stopped) => std::future::pending().await,
+            swapped => swapped.ok()?,
+        };
+        failpoint("fs.swap.holder_before_answer").await;
+        self.counters.swaps_served.update(|count| count + 1);
+        swapped
+    }
+
+    async fn swap_as_holder(&self, asker: NodeId, locked: &Exclusive, swap: &Swap<'_>) -> Option<bool> {
         if locked.is_in_doubt() {
             return None;
         }
         // From here on nobody is shown the old entries, so the change takes effect before the asker
         // is recovered, however long it takes. Whoever ends a dead asker's doubt therefore finds it.
-        self.stop_caching(&locked).await;
+        self.stop_caching(locked).await;
         if !self.cluster.may_serve(asker).await.ok()? {
             return None;
         }
-        let swapped = self.swap_here(&locked, swap, &Reservation::empty(&self.pool)).await;
+        let swapped = self.swap_here(locked, swap, &Reservation::empty(&self.pool)).await;
         match swapped {
             // This node's own kernel must forget the old entries before anyone can see the new.
             Ok(Some(lsn)) => {
-                locked.tenure.last_swap.set(lsn);
-                self.stop_caching(&locked).await;
-                if is_monopoly(&locked, asker) {
+                locked.rests_on.set(lsn);
+                self.stop_caching(locked).await;
+                if is_monopoly(locked, asker) {
                     locked.guard().set_sticky(false);
                 }
             }
             Ok(None) => {}
             Err(_) => locked.guard().set_sticky(false),
         }
-
-        let lsn = locked.last_change.get();
-        drop(locked);
-        failpoint("fs.swap.holder_before_durable").await;
-        if self.journal.durable(lsn).await.is_err() {
-            // The change may yet be replayed, so this node, which is stopping, must not deny it.
-            std::future::pending::<()>().await;
-        }
-        failpoint("fs.swap.holder_before_answer").await;
-        self.counters.swaps_served.update(|count| count + 1);
         swapped.ok().map(|lsn| lsn.is_some())
     }
 

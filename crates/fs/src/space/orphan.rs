@@ -172,7 +172,7 @@ impl Fs {
             }
         }
         let Some(access) = self.lock_unless(busy, Lock::Access(file.block())).await? else { return Ok(None) };
-        self.accesses.forget(file.block());
+        self.directories.accesses.forget(file.block());
         Ok(self.lock_unless(busy, Lock::File(file)).await?.map(|guard| (guard, Some(access))))
     }
 
