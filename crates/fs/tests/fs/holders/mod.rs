@@ -4,6 +4,7 @@ mod deaths;
 mod durability;
 mod permissions;
 mod races;
+mod steps;
 mod tenure;
 
 use allmend_fs::{FileId, Fs, Rename};
