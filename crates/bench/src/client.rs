@@ -3,14 +3,15 @@
 //! A call that fails ends its step. It is counted as an error unless its mount turns out to be dead.
 
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir};
+use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use crate::call::Call;
+use crate::call::{Call, Effect};
+use crate::handover::Parcel;
 use crate::node::{DirId, Incarnation, Mount};
 use crate::random::Dice;
 use crate::recorder::Observation;
@@ -74,17 +75,60 @@ impl<'a> Client<'a> {
         self.mount.incarnation
     }
 
-    /// Goes on with the step on the next healthy node after `node`.
-    pub fn move_past(&mut self, node: usize) -> Outcome {
+    /// Goes on with a setup or an audit on the first of this driver's nodes, from `node` on, that is healthy.
+    pub fn move_to(&mut self, node: usize) -> Outcome {
         let nodes = &self.site.nodes;
-        let next = (1..=nodes.len()).find_map(|hop| nodes[(node + hop) % nodes.len()].mount());
-        self.mount = next.ok_or(Abandoned)?;
+        self.mount =
+            (0..nodes.len()).find_map(|hop| nodes[(node + hop) % nodes.len()].mount()).ok_or(Abandoned)?;
         Ok(())
     }
 
-    /// Whether `writer` has crashed, and so may have lost what nobody had confirmed.
-    pub fn may_have_lost(&self, writer: Incarnation) -> bool {
-        self.site.nodes.get(usize::from(writer.node)).is_some_and(|node| node.crashed(writer.mount))
+    /// Goes on with an audit on another node than `writer`'s, if this driver has one.
+    pub fn move_past(&mut self, writer: Incarnation) -> Outcome {
+        self.move_to(usize::from(writer.node) + 1)
+    }
+
+    /// Makes some calls in another directory.
+    pub fn within<T>(&mut self, directory: DirId, calls: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.directory, directory);
+        let result = calls(self);
+        self.directory = before;
+        result
+    }
+
+    /// Times some calls together, as one of the workload's tasks.
+    pub fn task(&mut self, name: &str, calls: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+        let began = Instant::now();
+        calls(self)?;
+        if self.mount.healthy() {
+            self.site.recorder.task_done(name, began);
+        }
+        Ok(())
+    }
+
+    /// Leaves what this step has made, in its directory, to a healthy node drawn from the others.
+    pub fn hand_over(&mut self, id: u64) {
+        let (nodes, parcel) = (&self.site.nodes, Parcel { maker: self.me(), directory: self.directory, id });
+        let first = usize::from(self.me().node) + 1 + self.dice.below((nodes.len() - 1).max(1));
+        let mut takers = (first..first + nodes.len()).map(|node| &nodes[node % nodes.len()]);
+        takers.find(|node| node.mount().is_some()).inspect(|node| node.inbox.put(parcel));
+    }
+
+    /// The oldest of what has been left to this node.
+    pub fn receive(&self) -> Option<Parcel> {
+        self.site.node_of(self.me())?.inbox.take()
+    }
+
+    /// Whether an answer may lack an unconfirmed change by `writer`, which is so if it has crashed. Counts it.
+    pub fn excuse(&self, writer: Incarnation) -> bool {
+        let crashed = self.site.node_of(writer).is_some_and(|node| node.crashed(writer.mount));
+        self.site.recorder.count(|counts| counts.excused_answers += u64::from(crashed));
+        crashed
+    }
+
+    /// Notes that this node has been at work in `directory`.
+    pub fn touch(&self, directory: DirId, changes: bool) {
+        self.mount.footprint.touch(directory, changes);
     }
 
     /// Counts a wrong answer about `path`, which ends the step.
@@ -106,7 +150,7 @@ impl<'a> Client<'a> {
         path: &str,
         make: impl FnOnce(BorrowedFd, &mut Vec<u8>) -> Result<T, Errno>,
     ) -> Outcome<Option<T>> {
-        self.mount.touch(self.directory);
+        self.touch(self.directory, call.effect() != Effect::Read);
         let began = Instant::now();
         let result = make(self.mount.root.as_fd(), &mut self.worker.buffer);
         let ended = Instant::now();
@@ -137,7 +181,7 @@ impl<'a> Client<'a> {
 
     fn failed(&self, call: Call, path: &str, errno: Errno) -> Abandoned {
         let node = self.me().node;
-        if !self.site.nodes[usize::from(node)].is_dead(&self.mount) {
+        if !self.site.node_of(self.me()).is_some_and(|node| node.is_dead(&self.mount)) {
             self.site.recorder.count(|counts| counts.errors += 1);
             self.site.recorder.example(format!("node {node}: {} {path}: {errno}", call.name()));
         }
@@ -200,7 +244,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// `call` is [`Call::CloseWritten`] or [`Call::CloseRead`].
+    /// `call` says which kind of close this is.
     pub fn close(&mut self, call: Call, path: &str, file: OwnedFd) -> Outcome {
         self.call(call, path, |_, _| close(file))
     }
@@ -238,6 +282,10 @@ impl<'a> Client<'a> {
         self.call(Call::Create, path, |root, _| fs::symlinkat(target, root, path))
     }
 
+    pub fn link(&mut self, from: &str, to: &str) -> Outcome {
+        self.call(Call::Link, to, |root, _| fs::linkat(root, from, root, to, AtFlags::empty()))
+    }
+
     pub fn rename(&mut self, from: &str, to: &str) -> Outcome {
         self.call(Call::Rename, from, |root, _| fs::renameat(root, from, root, to))
     }
@@ -253,6 +301,31 @@ impl<'a> Client<'a> {
 
     pub fn chmod(&mut self, path: &str, mode: u32) -> Outcome {
         self.call(Call::Setattr, path, |root, _| fs::chmodat(root, path, Mode::from(mode), AtFlags::empty()))
+    }
+
+    /// Gives the file an old time, as programs that copy do.
+    pub fn set_times(&mut self, path: &str) -> Outcome {
+        let time = Timespec { tv_sec: 1_000_000_000, tv_nsec: 0 };
+        let times = Timestamps { last_access: time, last_modification: time };
+        self.call(Call::Setattr, path, |root, _| fs::utimensat(root, path, &times, AtFlags::empty()))
+    }
+
+    /// Asks for an extended attribute, which the file may well lack.
+    pub fn look_for_attribute(&mut self, path: &str, name: &str) -> Outcome {
+        self.call(Call::Getxattr, path, |root, _| {
+            match fs::lgetxattr(format!("/proc/self/fd/{}/{path}", root.as_raw_fd()), name, &mut [0u8; 256]) {
+                Ok(_) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+                Err(errno) => Err(errno),
+            }
+        })
+    }
+
+    /// Has the kernel forget the file's pages.
+    pub fn drop_pages(&mut self, path: &str) -> Outcome {
+        self.call(Call::Open, path, |root, _| {
+            let file = fs::openat(root, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+            fs::fadvise(file, 0, None, fs::Advice::DontNeed)
+        })
     }
 
     pub fn mkdir(&mut self, path: &str) -> Outcome {

@@ -25,8 +25,14 @@ pub struct Config {
     pub workload: Kind,
     /// Metadata operations a second over all drivers; `None` for flat out.
     pub rate: Option<f64>,
-    /// Threads for each node when flat out; `None` for the workload's default.
+    /// Whether, at a rate, each job waits for its last step before it starts the next. Flat out it always does.
+    pub sequential: bool,
+    /// How many jobs run at once on each node, if they run in sequence; `None` for the workload's default.
     pub threads_per_node: Option<usize>,
+    /// Whether each node first reads what ten minutes of work would have left in its caches.
+    pub warm: bool,
+    /// Whether to keep every core busy meanwhile.
+    pub busy: bool,
     /// Load that is checked but not timed.
     pub warm_up: Duration,
     /// How long to measure.

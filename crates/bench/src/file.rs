@@ -19,6 +19,32 @@ pub enum Sizes {
     Placeholders(u64),
     /// 1 to 256 KiB, even on a log scale, and a little different at each version so that stat shows it.
     Assets,
+    /// 5 to 100 MB times the scale, even on a log scale.
+    Frames {
+        scale: f64,
+    },
+}
+
+/// A file that is written once, and so needs no ledger.
+pub struct Plain {
+    pub path: String,
+    pub key: u64,
+    pub size: u64,
+}
+
+impl Plain {
+    pub fn write(&self, client: &mut Client) -> Outcome {
+        write_file(client, &self.path, self.key, FIRST_VERSION, self.size)
+    }
+
+    pub fn stat(&self, client: &mut Client) -> Outcome {
+        client.expect_size(&self.path, Some(self.size))
+    }
+
+    pub fn read(&self, client: &mut Client) -> Outcome {
+        let version = read_file(client, &self.path, self.key, Sizes::Fixed(self.size))?;
+        version.map(drop).ok_or_else(|| client.missing(&self.path))
+    }
 }
 
 /// Writes a new file and closes it.
@@ -33,7 +59,7 @@ pub fn write_file(client: &mut Client, path: &str, key: u64, version: Version, s
         }
         client.write(path, &file, length)?;
     }
-    client.close(Call::CloseWritten, path, file)
+    client.close(if size > CHUNK_BYTES { Call::CloseLarge } else { Call::CloseWritten }, path, file)
 }
 
 /// Reads a whole file and checks that it is some one version of `key`. `None` if it is missing.
@@ -72,6 +98,8 @@ impl Sizes {
     fn largest(self, key: u64) -> u64 {
         match self {
             Sizes::Fixed(size) | Sizes::Placeholders(size) => size,
+            Sizes::Frames { scale } => ((scale * 5e6 * 20f64.powf(Dice(key).fraction())) as u64 + 1)
+                .next_multiple_of(WORD_BYTES as u64),
             Sizes::Assets => {
                 let size = (1024.0 * 256f64.powf(Dice(key).fraction())) as u64;
                 size.next_multiple_of(WORD_BYTES as u64).max(1024 + u64::from(SIZE_CYCLE) * WORD_BYTES as u64)

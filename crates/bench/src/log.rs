@@ -37,9 +37,10 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(directory: DirId, path: String, key: u64) -> Log {
-        let writer = Incarnation::NONE;
-        let lengths = Lengths { started: 0, completed: 0, safe: 0, followed: 0, writer, appending: false };
+    /// A `foreign` log is written by another machine's driver, so it may have grown to any length.
+    pub fn new(directory: DirId, path: String, key: u64, foreign: bool) -> Log {
+        let (writer, started) = (Incarnation::NONE, if foreign { u64::MAX } else { 0 });
+        let lengths = Lengths { started, completed: 0, safe: 0, followed: 0, writer, appending: false };
         Log { directory, path, key, lengths: Mutex::new(lengths) }
     }
 
@@ -86,14 +87,11 @@ impl Log {
         let before = *self.lengths.lock();
         let size = client.stat(&self.path)?.ok_or_else(|| client.missing(&self.path))?;
         let possible = (before.safe..=self.lengths.lock().started).contains(&size);
-        if !possible || (size < before.completed && !client.may_have_lost(before.writer)) {
+        if !possible || (size < before.completed && !client.excuse(before.writer)) {
             let expected = before.completed.max(before.safe);
             return Err(
                 client.wrong(&self.path, format_args!("has {size} bytes after {expected} were written"))
             );
-        }
-        if size < before.completed {
-            client.site.recorder.count(|counts| counts.excused_answers += 1);
         }
         let mut lengths = self.lengths.lock();
         if client.me() != lengths.writer {
@@ -124,10 +122,10 @@ impl Log {
     /// Reads the log again from its start, on another node than the writer's.
     pub fn audit(&self, client: &mut Client) {
         client.directory = self.directory;
-        let Lengths { writer, started, .. } = *self.lengths.lock();
+        let Lengths { writer, completed, .. } = *self.lengths.lock();
         self.lengths.lock().followed = 0;
         let _counted = client
-            .move_past(writer.node.into())
-            .and_then(|()| (0..started.div_ceil(FOLLOW_BYTES_MAX)).try_for_each(|_| self.follow(client)));
+            .move_past(writer)
+            .and_then(|()| (0..completed.div_ceil(FOLLOW_BYTES_MAX)).try_for_each(|_| self.follow(client)));
     }
 }

@@ -7,14 +7,17 @@
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
 
+use crate::footprint::Footprint;
+use crate::handover::Inbox;
 use crate::record::Outage;
 use crate::user::User;
 
@@ -31,8 +34,9 @@ pub fn unix_seconds() -> f64 {
 pub type DirId = usize;
 
 /// One mount of one node.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Incarnation {
+    /// Numbered over all drivers.
     pub node: u16,
     pub mount: u16,
 }
@@ -46,20 +50,11 @@ pub struct Mount {
     pub root: OwnedFd,
     /// Files that jobs keep open, by key. They close with the mount.
     pub held: Mutex<FxHashMap<u64, OwnedFd>>,
-    /// A bit for each directory.
-    touched: Arc<[AtomicU64]>,
+    pub footprint: Arc<Footprint>,
     healthy: AtomicBool,
 }
 
 impl Mount {
-    /// Notes that this mount has made a call in `directory`.
-    pub fn touch(&self, directory: DirId) {
-        let (word, bit) = (&self.touched[directory / 64], 1 << (directory % 64));
-        if word.load(Relaxed) & bit == 0 {
-            word.fetch_or(bit, Relaxed);
-        }
-    }
-
     pub fn healthy(&self) -> bool {
         self.healthy.load(Relaxed)
     }
@@ -70,7 +65,7 @@ struct Ending {
     cause: String,
     at: f64,
     back_at: Option<f64>,
-    touched: Arc<[AtomicU64]>,
+    footprint: Arc<Footprint>,
 }
 
 #[derive(Default)]
@@ -85,11 +80,18 @@ pub struct Node {
     root: PathBuf,
     directories: usize,
     state: Mutex<State>,
+    pub inbox: Inbox,
 }
 
 impl Node {
     pub fn new(index: usize, root: PathBuf, directories: usize) -> Arc<Node> {
-        Arc::new(Node { index: index as u16, root, directories, state: Mutex::default() })
+        Arc::new(Node {
+            index: index as u16,
+            root,
+            directories,
+            state: Mutex::default(),
+            inbox: Inbox::default(),
+        })
     }
 
     pub fn mount(&self) -> Option<Arc<Mount>> {
@@ -106,18 +108,16 @@ impl Node {
             return Ok(());
         }
         let incarnation = Incarnation { node: self.index, mount: state.endings.len() as u16 };
-        let touched: Arc<[_]> = (0..self.directories.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
+        let mut footprint = Footprint::new(self.directories);
         if let Some(last) = state.endings.last_mut() {
             last.back_at = Some(unix_seconds());
             if same_mount {
-                touched
-                    .iter()
-                    .zip(&*last.touched)
-                    .for_each(|(new, old)| new.store(old.load(Relaxed), Relaxed));
+                footprint = last.footprint.copy();
             }
         }
+        let footprint = Arc::new(footprint);
         let held = Mutex::default();
-        state.current = Some(Arc::new(Mount { incarnation, root, held, touched, healthy: true.into() }));
+        state.current = Some(Arc::new(Mount { incarnation, root, held, footprint, healthy: true.into() }));
         Ok(())
     }
 
@@ -177,14 +177,14 @@ impl Node {
         self.state.lock().current.as_ref().map_or(0, |mount| Arc::strong_count(mount) - 1)
     }
 
-    /// This node's outages, with times in seconds after `start` and nodes numbered from `first_node`.
-    pub fn outages(&self, start: f64, first_node: usize) -> Vec<Outage> {
+    /// This node's outages, with times in seconds after `start`.
+    pub fn outages(&self, start: f64) -> Vec<Outage> {
         let outage = |ending: &Ending| Outage {
-            node: first_node + usize::from(self.index),
+            node: self.index.into(),
             cause: ending.cause.clone(),
             at_s: ending.at - start,
             back_at_s: ending.back_at.map(|at| at - start),
-            touched: ending.touched.iter().map(|word| word.load(Relaxed)).collect(),
+            contacts: ending.footprint.contacts(ending.at),
         };
         self.state.lock().endings.iter().map(outage).collect()
     }
@@ -195,7 +195,12 @@ impl State {
     fn end(&mut self, cause: &str, at: f64) -> bool {
         let Some(mount) = self.current.take() else { return false };
         mount.healthy.store(false, Relaxed);
-        self.endings.push(Ending { cause: cause.into(), at, back_at: None, touched: mount.touched.clone() });
+        self.endings.push(Ending {
+            cause: cause.into(),
+            at,
+            back_at: None,
+            footprint: mount.footprint.clone(),
+        });
         // Closing files on a stopped mount hangs.
         thread::spawn(move || drop(mount));
         true

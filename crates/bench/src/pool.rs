@@ -1,12 +1,10 @@
-//! The threads that run steps, so that a step that waits delays no other.
+//! The threads that run steps on a schedule that never slips, so that a step that waits delays no other.
 //!
 //! Steps are numbered tickets, each due at a fixed time. A worker takes the next ticket, sleeps
 //! until it is due and runs it: one wake-up a step, and no dispatcher. Before it starts, it calls
 //! up another worker if few are left asleep with tickets, so there are as many threads as there
 //! are stalled steps. Only when a great many are stalled do further steps for an already stalled
 //! directory queue without a thread. They stay due, and steps for other directories pass them.
-//!
-//! Flat out there is no schedule, and a fixed number of workers take tickets as fast as they can.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,10 +14,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::client::{Client, Worker};
-use crate::site::Site;
-use crate::user::User;
-use crate::workload::{Layout, Step, Workload};
+use crate::client::Worker;
+use crate::load::{Crew, Load, STACK_BYTES};
+use crate::workload::Workload;
 
 /// How many workers should be asleep with a ticket: more are called up below, and retire above.
 const READY_MIN: usize = 16;
@@ -30,7 +27,6 @@ const CROWDED_STEPS: usize = 1024;
 const CROWDED_STEPS_PER_DIRECTORY: usize = 4;
 
 pub const THREADS_MAX: usize = 6000;
-const STACK_BYTES: usize = 256 << 10;
 
 /// One directory's steps.
 #[derive(Default)]
@@ -39,18 +35,9 @@ struct Lane {
     queued: VecDeque<u64>,
 }
 
-pub struct Schedule {
-    pub start: Instant,
-    pub end: Instant,
-    /// `None` for flat out.
-    pub steps_per_second: Option<f64>,
-}
-
 pub struct Pool<W> {
-    site: Arc<Site>,
-    workload: Arc<W>,
-    layout: Layout,
-    schedule: Schedule,
+    load: Load<W>,
+    steps_per_second: f64,
     next_ticket: AtomicU64,
     lanes: Vec<Mutex<Lane>>,
     spares: Mutex<Vec<Thread>>,
@@ -61,50 +48,23 @@ pub struct Pool<W> {
 }
 
 impl<W: Workload> Pool<W> {
-    /// `threads` is how many run flat out; on a schedule the pool finds its own size.
-    pub fn start(
-        site: Arc<Site>,
-        workload: Arc<W>,
-        layout: Layout,
-        schedule: Schedule,
-        threads: usize,
-    ) -> Arc<Self> {
-        let threads = if schedule.steps_per_second.is_some() { READY_MAX } else { threads };
+    pub fn start(load: Load<W>, steps_per_second: f64) -> Arc<Self> {
         let pool = Arc::new(Pool {
-            lanes: (0..workload.directories()).map(|_| Mutex::default()).collect(),
-            site,
-            workload,
-            layout,
-            schedule,
+            lanes: (0..load.workload.directories()).map(|_| Mutex::default()).collect(),
+            load,
+            steps_per_second,
             next_ticket: 0.into(),
             spares: Mutex::default(),
             ready: 0.into(),
             running: 0.into(),
             threads: 0.into(),
         });
-        (0..threads).for_each(|_| pool.call_up());
+        (0..READY_MAX).for_each(|_| pool.call_up());
         pool
     }
 
-    /// Whether, once the schedule has ended, every worker has finished its step.
-    pub fn is_drained(&self) -> bool {
-        self.ready.load(Relaxed) == 0 && self.running.load(Relaxed) == 0
-    }
-
-    pub fn threads(&self) -> usize {
-        self.threads.load(Relaxed)
-    }
-
-    /// Steps that were due before the end, and that no worker took.
-    pub fn steps_behind(&self) -> u64 {
-        let seconds = (self.schedule.end - self.schedule.start).as_secs_f64();
-        let due = self.schedule.steps_per_second.map_or(0, |rate| (rate * seconds) as u64);
-        due.saturating_sub(self.next_ticket.load(Relaxed))
-    }
-
-    fn due(&self, ticket: u64) -> Option<Instant> {
-        let rate = self.schedule.steps_per_second?;
-        Some(self.schedule.start + Duration::from_secs_f64(ticket as f64 / rate))
+    fn due(&self, ticket: u64) -> Instant {
+        self.load.start + Duration::from_secs_f64(ticket as f64 / self.steps_per_second)
     }
 
     /// Adds a ready worker: the spare that ran last, whose memory is warmest, or a new thread.
@@ -124,17 +84,13 @@ impl<W: Workload> Pool<W> {
     }
 
     fn work(self: Arc<Self>, mut worker: Worker) {
-        let end = self.schedule.end;
+        let end = self.load.end;
         while Instant::now() < end {
             let ticket = self.next_ticket.fetch_add(1, Relaxed);
-            match self.due(ticket) {
-                Some(due) if due >= end => break,
-                Some(due) => thread::sleep(due.saturating_duration_since(Instant::now())),
-                None => {
-                    self.run(&mut worker, ticket, self.plan(ticket));
-                    continue;
-                }
+            if self.due(ticket) >= end {
+                break;
             }
+            thread::sleep(self.due(ticket).saturating_duration_since(Instant::now()));
             self.running.fetch_add(1, Relaxed);
             if self.ready.fetch_sub(1, Relaxed) <= READY_MIN {
                 self.call_up();
@@ -157,7 +113,7 @@ impl<W: Workload> Pool<W> {
         let me = thread::current();
         self.spares.lock().push(me.clone());
         loop {
-            let left = self.schedule.end.saturating_duration_since(Instant::now());
+            let left = self.load.end.saturating_duration_since(Instant::now());
             thread::park_timeout(left);
             let mut spares = self.spares.lock();
             match spares.iter().rposition(|spare| spare.id() == me.id()) {
@@ -171,12 +127,8 @@ impl<W: Workload> Pool<W> {
         }
     }
 
-    fn plan(&self, ticket: u64) -> Step<W::Action> {
-        self.workload.plan(self.layout.turn(ticket, self.workload.jobs()))
-    }
-
     fn run_in_lane(&self, worker: &mut Worker, ticket: u64) {
-        let step = self.plan(ticket);
+        let step = self.load.plan(ticket);
         let lane = &self.lanes[step.directory];
         {
             let mut lane = lane.lock();
@@ -185,25 +137,31 @@ impl<W: Workload> Pool<W> {
             }
             lane.running += 1;
         }
-        self.run(worker, ticket, step);
+        self.load.run(worker, ticket, step, Some(self.due(ticket)));
         loop {
             let mut lane = lane.lock();
             let Some(ticket) = lane.queued.pop_front() else { return lane.running -= 1 };
             drop(lane);
-            if Instant::now() < self.schedule.end {
-                self.run(worker, ticket, self.plan(ticket));
+            if Instant::now() < self.load.end {
+                self.load.run(worker, ticket, self.load.plan(ticket), Some(self.due(ticket)));
             } else {
-                self.site.recorder.count(|counts| counts.steps_behind += 1);
+                self.load.site.recorder.count(|counts| counts.steps_behind += 1);
             }
         }
     }
+}
 
-    fn run(&self, worker: &mut Worker, ticket: u64, step: Step<W::Action>) {
-        let Some(mut client) = Client::new(&self.site, worker, step.turn.node, self.due(ticket)) else {
-            return self.site.recorder.count(|counts| counts.steps_skipped += 1);
-        };
-        (client.directory, client.dice) = (step.directory, self.layout.dice(ticket));
-        client.act_as(User::of_job(step.turn.job));
-        let _counted = self.workload.run(&mut client, step.turn, step.action);
+impl<W: Workload> Crew for Pool<W> {
+    fn is_done(&self) -> bool {
+        self.ready.load(Relaxed) == 0 && self.running.load(Relaxed) == 0
+    }
+
+    fn threads(&self) -> usize {
+        self.threads.load(Relaxed)
+    }
+
+    fn steps_behind(&self) -> u64 {
+        let due = self.steps_per_second * (self.load.end - self.load.start).as_secs_f64();
+        (due as u64).saturating_sub(self.next_ticket.load(Relaxed))
     }
 }

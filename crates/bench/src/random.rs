@@ -46,6 +46,11 @@ impl Zipf {
         Zipf { cumulative: sums.collect() }
     }
 
+    /// The chance that `rank` is among so many draws.
+    pub fn chance_among(&self, draws: f64, rank: usize) -> f64 {
+        1.0 - (-draws / (rank + 1) as f64 / self.cumulative[self.cumulative.len() - 1]).exp()
+    }
+
     pub fn draw(&self, dice: &mut Dice) -> usize {
         let last = self.cumulative.len() - 1;
         let point = dice.fraction() * self.cumulative[last];

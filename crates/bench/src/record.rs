@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::call::Call;
+use crate::call::{Call, Effect};
+use crate::footprint::Contact;
 use crate::histogram::Histogram;
-use crate::node::DirId;
 
 pub const TICKS_PER_SECOND: u64 = 10;
 
@@ -15,17 +15,31 @@ pub const SLOW_US: u32 = 10_000;
 /// Of the shorter waits, one in this many is kept.
 pub const SAMPLE_EVERY: u64 = 64;
 
+/// Drivers that start further apart than this did not run together.
+const START_SPREAD_S: f64 = 10.0;
+
+/// What a run's figures depend on, besides its workload and rate.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub ordinary_users: bool,
+    pub sequential: bool,
+    pub warm: bool,
+    pub busy: bool,
+}
+
 /// The raw result of a run. Times count from the end of the warm-up.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     pub(crate) workload: String,
     pub(crate) nodes: usize,
-    pub(crate) ordinary_users: bool,
+    pub(crate) conditions: Conditions,
     pub(crate) target_rate: Option<f64>,
     pub(crate) start_unix_s: f64,
     pub(crate) seconds: f64,
     /// Waits on healthy nodes, in the order of [`Call::ALL`].
     pub(crate) calls: Vec<Histogram>,
+    /// How long each of the workload's tasks took.
+    pub(crate) tasks: Vec<(String, Histogram)>,
     /// Waits of all calls that ended on a node marked as down.
     pub(crate) unhealthy: Histogram,
     pub(crate) ticks: Vec<Tick>,
@@ -42,11 +56,28 @@ pub struct Record {
 pub struct Tick {
     pub operations: u64,
     pub longest_us: u32,
+    /// How much later than planned jobs that run in sequence could start their next steps.
+    pub lost_us: u64,
 }
 
-/// One call on a healthy node: when it ended in milliseconds, its wait in microseconds, and its directory.
+impl Tick {
+    pub fn plus(self, other: Tick) -> Tick {
+        Tick {
+            operations: self.operations + other.operations,
+            longest_us: self.longest_us.max(other.longest_us),
+            lost_us: self.lost_us + other.lost_us,
+        }
+    }
+}
+
+/// One call on a healthy node.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Sample(pub u32, pub u32, pub u32);
+pub struct Sample {
+    pub end_ms: u32,
+    pub wait_us: u32,
+    pub directory: u32,
+    pub effect: Effect,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Outage {
@@ -54,14 +85,8 @@ pub struct Outage {
     pub cause: String,
     pub at_s: f64,
     pub back_at_s: Option<f64>,
-    /// A bit for each directory.
-    pub touched: Vec<u64>,
-}
-
-impl Outage {
-    pub fn touched(&self, directory: DirId) -> bool {
-        self.touched.get(directory / 64).is_some_and(|word| word >> (directory % 64) & 1 == 1)
-    }
+    /// What the node had done in each directory.
+    pub contacts: Vec<Contact>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -115,8 +140,10 @@ impl Record {
         for part in parts {
             let late_s = part.start_unix_s - whole.start_unix_s;
             ensure!(
-                part.workload == whole.workload && part.seconds == whole.seconds && late_s < whole.seconds,
-                "these records are not of one run: their workloads, lengths or start times differ"
+                part.workload == whole.workload
+                    && part.conditions == whole.conditions
+                    && late_s < START_SPREAD_S,
+                "these records are not of one run: their workloads, options or start times differ"
             );
             whole.absorb(part, late_s);
         }
@@ -128,14 +155,13 @@ impl Record {
         self.nodes += part.nodes;
         self.calls.iter_mut().zip(&part.calls).for_each(|(whole, part)| whole.merge(part));
         self.unhealthy.merge(&part.unhealthy);
-        // Every part ran for the same time, so adding tick to tick keeps the total rate exact.
-        for (whole, part) in self.ticks.iter_mut().zip(part.ticks) {
-            whole.operations += part.operations;
-            whole.longest_us = whole.longest_us.max(part.longest_us);
-        }
+        self.tasks.iter_mut().zip(&part.tasks).for_each(|(whole, part)| whole.1.merge(&part.1));
+        // The parts started together, and adding tick to tick keeps the total rate exact.
+        self.seconds = self.seconds.max(part.seconds);
+        self.ticks.resize(self.ticks.len().max(part.ticks.len()), Tick::default());
+        self.ticks.iter_mut().zip(part.ticks).for_each(|(whole, part)| *whole = whole.plus(part));
         let late_ms = (late_s * 1e3) as u32;
-        let delay =
-            |Sample(end_ms, wait_us, directory)| Sample(end_ms.saturating_add(late_ms), wait_us, directory);
+        let delay = |sample: Sample| Sample { end_ms: sample.end_ms.saturating_add(late_ms), ..sample };
         self.samples.extend(part.samples.into_iter().map(delay));
         self.outages.extend(part.outages.into_iter().map(|outage| Outage {
             at_s: outage.at_s + late_s,

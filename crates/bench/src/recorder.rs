@@ -27,11 +27,27 @@ pub struct Observation {
     pub wait: Duration,
 }
 
+#[derive(Default)]
+struct LiveTick {
+    operations: AtomicU64,
+    longest_us: AtomicU32,
+    lost_us: AtomicU64,
+}
+
+impl LiveTick {
+    fn load(&self) -> Tick {
+        Tick {
+            operations: self.operations.load(Relaxed),
+            longest_us: self.longest_us.load(Relaxed),
+            lost_us: self.lost_us.load(Relaxed),
+        }
+    }
+}
+
 #[repr(align(128))]
 struct Shard {
     calls: [LiveHistogram; Call::ALL.len()],
-    /// Operations, and the longest wait in microseconds.
-    ticks: Box<[(AtomicU64, AtomicU32)]>,
+    ticks: Box<[LiveTick]>,
     samples: Mutex<Vec<Sample>>,
     bytes_read: AtomicU64,
     bytes_written: AtomicU64,
@@ -42,17 +58,25 @@ pub struct Recorder {
     start: OnceLock<Instant>,
     length: Duration,
     shards: Vec<Shard>,
+    tasks: Vec<(&'static str, LiveHistogram)>,
     unhealthy: LiveHistogram,
     counts: Mutex<Counts>,
     examples: Mutex<Vec<String>>,
 }
 
+fn tick_at(elapsed: Duration) -> usize {
+    (elapsed.as_millis() as u64 * TICKS_PER_SECOND / 1000) as usize
+}
+
+fn ticks_in(length: Duration) -> usize {
+    (length.as_secs_f64() * TICKS_PER_SECOND as f64).ceil() as usize
+}
+
 impl Recorder {
-    pub fn new(length: Duration) -> Recorder {
-        let ticks = (length.as_secs_f64() * TICKS_PER_SECOND as f64).ceil() as usize;
+    pub fn new(length: Duration, tasks: &[&'static str]) -> Recorder {
         let shard = |_| Shard {
             calls: std::array::from_fn(|_| LiveHistogram::new()),
-            ticks: (0..ticks).map(|_| Default::default()).collect(),
+            ticks: (0..ticks_in(length)).map(|_| Default::default()).collect(),
             samples: Mutex::default(),
             bytes_read: 0.into(),
             bytes_written: 0.into(),
@@ -61,6 +85,7 @@ impl Recorder {
             start: OnceLock::new(),
             length,
             shards: (0..SHARDS).map(shard).collect(),
+            tasks: tasks.iter().map(|&name| (name, LiveHistogram::new())).collect(),
             unhealthy: LiveHistogram::new(),
             counts: Mutex::default(),
             examples: Mutex::default(),
@@ -88,13 +113,29 @@ impl Recorder {
         }
         let shard = &self.shards[worker % SHARDS];
         shard.calls[call as usize].add(wait_us);
-        let end_ms = elapsed.as_millis() as u64;
-        if let Some((operations, longest_us)) = shard.ticks.get((end_ms * TICKS_PER_SECOND / 1000) as usize) {
-            operations.fetch_add(call.is_operation().into(), Relaxed);
-            raise(longest_us, wait_us);
+        if let Some(tick) = shard.ticks.get(tick_at(elapsed)) {
+            tick.operations.fetch_add(call.is_operation().into(), Relaxed);
+            raise(&tick.longest_us, wait_us);
         }
         if wait_us >= SLOW_US || draw.is_multiple_of(SAMPLE_EVERY) {
-            shard.samples.lock().push(Sample(end_ms as u32, wait_us, directory as u32));
+            let (end_ms, directory) = (elapsed.as_millis() as u32, directory as u32);
+            shard.samples.lock().push(Sample { end_ms, wait_us, directory, effect: call.effect() });
+        }
+    }
+
+    /// Records a task that ends now.
+    pub fn task_done(&self, name: &str, began: Instant) {
+        let (_, times) = self.tasks.iter().find(|task| task.0 == name).expect("a workload lists its tasks");
+        if self.elapsed(Instant::now()).is_some_and(|elapsed| elapsed < self.length) {
+            times.add(began.elapsed().as_micros().try_into().unwrap_or(u32::MAX));
+        }
+    }
+
+    /// Records that a job's step, which ends now, has put the job so much further behind.
+    pub fn job_time_lost(&self, worker: usize, lost: Duration) {
+        let ticks = &self.shards[worker % SHARDS].ticks;
+        if let Some(elapsed) = self.elapsed(Instant::now()) {
+            ticks[tick_at(elapsed).min(ticks.len() - 1)].lost_us.fetch_add(lost.as_micros() as u64, Relaxed);
         }
     }
 
@@ -129,19 +170,17 @@ impl Recorder {
 
     pub fn tick(&self, index: usize) -> Tick {
         let cells = self.shards.iter().filter_map(|shard| shard.ticks.get(index));
-        cells.fold(Tick::default(), |sum, (operations, longest_us)| Tick {
-            operations: sum.operations + operations.load(Relaxed),
-            longest_us: sum.longest_us.max(longest_us.load(Relaxed)),
-        })
+        cells.map(LiveTick::load).fold(Tick::default(), Tick::plus)
     }
 
-    /// The timings so far. The caller fills in the rest of the record.
-    pub fn timings(&self) -> Record {
+    /// The timings of a run that lasted `length`. The caller fills in the rest of the record.
+    pub fn timings(&self, length: Duration) -> Record {
         let mut record = Record {
-            seconds: self.length.as_secs_f64(),
+            tasks: self.tasks.iter().map(|(name, times)| (name.to_string(), times.snapshot())).collect(),
+            seconds: length.as_secs_f64(),
             calls: vec![Histogram::default(); Call::ALL.len()],
             unhealthy: self.unhealthy.snapshot(),
-            ticks: (0..self.shards[0].ticks.len()).map(|index| self.tick(index)).collect(),
+            ticks: (0..ticks_in(length)).map(|index| self.tick(index)).collect(),
             ..Record::default()
         };
         for shard in &self.shards {

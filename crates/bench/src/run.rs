@@ -10,30 +10,38 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::time::{ClockId, clock_gettime};
 
+use crate::busy::BusyCores;
 use crate::client::{Client, Worker};
 use crate::config::Config;
+use crate::load::{Crew, Load};
 use crate::marks::{Event, Marks};
 use crate::node::{Node, unix_seconds};
-use crate::pool::{Pool, Schedule};
-use crate::record::{Record, TICKS_PER_SECOND};
+use crate::pool::Pool;
+use crate::random::Dice;
+use crate::record::{Conditions, Record, TICKS_PER_SECOND};
 use crate::recorder::HUNG;
+use crate::sequence::Sequences;
 use crate::site::{Site, make_room_for_files, meet, open_site};
 use crate::user::User;
+use crate::workload::cold::Cold;
 use crate::workload::farm::Farm;
 use crate::workload::hotdir::Hotdir;
-use crate::workload::logs::Logs;
+use crate::workload::mdtest::Mdtest;
+use crate::workload::mixed::Mixed;
+use crate::workload::node::OneNode;
+use crate::workload::parents::Parents;
 use crate::workload::population::{Population, Shape};
 use crate::workload::private::Private;
-use crate::workload::search::Search;
+use crate::workload::relay::Relay;
+use crate::workload::renames::Renames;
 use crate::workload::stream::Stream;
-use crate::workload::trees::Trees;
 use crate::workload::{Kind, Layout, Workload};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const CHORE_THREADS_PER_NODE: usize = 4;
+const WARM_SHARES: usize = CHORE_THREADS_PER_NODE;
 
 /// How long a setup or audit may go without finishing a unit, and how long other drivers may take.
 pub const CHORE_PATIENCE: Duration = Duration::from_secs(600);
@@ -43,6 +51,10 @@ pub const CHORE_PATIENCE: Duration = Duration::from_secs(600);
 #[allow(missing_docs)]
 pub enum Progress {
     SettingUp {
+        done: usize,
+        units: usize,
+    },
+    FillingCaches {
         done: usize,
         units: usize,
     },
@@ -75,13 +87,15 @@ pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record
         Kind::Farm => drive(config, layout, Farm::new(layout), progress),
         Kind::Hotdir => drive(config, layout, Hotdir::new(layout), progress),
         Kind::Private => drive(config, layout, Private::new(layout), progress),
-        Kind::Stream => drive(config, layout, Stream::new(layout), progress),
-        Kind::Search => drive(config, layout, Search::new(layout), progress),
-        Kind::Logs => drive(config, layout, Logs::new(layout), progress),
-        Kind::Trees => drive(config, layout, Trees::new(layout), progress),
+        Kind::Stream => drive(config, layout, Relay::new(layout, Stream(layout)), progress),
+        Kind::Mixed => drive(config, layout, Mixed::new(layout), progress),
+        Kind::Parents => drive(config, layout, Relay::new(layout, Parents), progress),
+        Kind::Mdtest => drive(config, layout, Relay::new(layout, Mdtest), progress),
+        Kind::Renames => drive(config, layout, Renames::new(layout), progress),
+        Kind::Cold => drive(config, layout, Cold::new(layout), progress),
+        Kind::Node => drive(config, layout, OneNode::new(layout), progress),
         Kind::Many => drive(config, layout, Population::new(layout, Shape::Many), progress),
         Kind::Wide => drive(config, layout, Population::new(layout, Shape::Wide), progress),
-        Kind::Walk => drive(config, layout, Population::new(layout, Shape::Walk), progress),
     }
 }
 
@@ -91,20 +105,35 @@ fn drive<W: Workload>(
     workload: W,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Record> {
+    let limited = (0..layout.all_nodes()).any(|node| workload.steps_on(node).is_some());
+    ensure!(!limited || config.rate.is_none(), "{} runs only flat out: leave the rate out", config.workload);
+    let until_done = Config {
+        warm_up: Duration::ZERO,
+        duration: CHORE_PATIENCE,
+        threads_per_node: None,
+        ..config.clone()
+    };
+    let config = if is_finite(&workload, layout) { &until_done } else { config };
     make_room_for_files().context("cannot raise the limit on open files")?;
     let marks = config.marks.as_deref().map(|path| Marks::follow(path, layout.nodes)).transpose()?;
     let site = Arc::new(open_site(config, &workload)?);
     let mut run =
         Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
     run.set_up()?;
+    if config.warm {
+        run.fill_caches()?;
+    }
     let mut record = run.measure()?;
     // A mount that has hung would hang the audit too.
     if run.site.recorder.counts().hung_calls == 0 {
+        if is_finite(&*run.workload, layout) {
+            meet(config, "done")?;
+        }
         run.audit()?;
     }
     record.counts = run.site.recorder.counts();
     record.examples = run.site.recorder.examples();
-    let outages = |node: &Arc<Node>| node.outages(record.start_unix_s, config.part.index * layout.nodes);
+    let outages = |node: &Arc<Node>| node.outages(record.start_unix_s);
     record.outages = run.site.nodes.iter().flat_map(outages).collect();
     record.outages.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     record.notes = run.notes.drain(..).map(|(at, text)| (at - record.start_unix_s, text)).collect();
@@ -114,6 +143,11 @@ fn drive<W: Workload>(
         run.clean_up()?;
     }
     Ok(record)
+}
+
+/// Whether the workload lasts until its steps are done, whatever the duration asked for.
+fn is_finite(workload: &impl Workload, layout: Layout) -> bool {
+    (0..layout.all_nodes()).all(|node| workload.steps_on(node).is_some())
 }
 
 /// A run in progress.
@@ -145,6 +179,22 @@ impl<W: Workload> Run<'_, W> {
         meet(self.config, "ready")
     }
 
+    fn fill_caches(&mut self) -> Result<()> {
+        let (workload, layout) = (self.workload.clone(), self.layout);
+        let units = WARM_SHARES * layout.nodes;
+        let warm = move |client: &mut Client, unit: usize| {
+            client.act_as(User::of_job(unit));
+            client.dice = Dice(!layout.dice(unit as u64).roll());
+            let _counted = workload.warm(client, unit / layout.nodes, WARM_SHARES);
+        };
+        let finished = self.share_out(units, warm, |done| Progress::FillingCaches { done, units })?;
+        ensure!(
+            finished,
+            "filling the caches made no progress for {CHORE_PATIENCE:?}: look for a hung mount"
+        );
+        meet(self.config, "warm")
+    }
+
     /// Runs the load through the warm-up and the measured time, and waits for its last steps.
     fn measure(&mut self) -> Result<Record> {
         let (config, site) = (self.config, self.site.clone());
@@ -152,41 +202,57 @@ impl<W: Workload> Run<'_, W> {
         let (start_unix_s, end) = (unix_seconds() + config.warm_up.as_secs_f64(), start + config.duration);
         site.recorder.start_at(start);
         let per_step = self.workload.operations_per_step() * config.part.count as f64;
-        let schedule = Schedule {
-            start: start - config.warm_up,
-            end,
-            steps_per_second: config.rate.map(|rate| rate / per_step),
-        };
-        let threads = config.threads_per_node.unwrap_or(W::THREADS_PER_NODE) * self.layout.nodes;
+        let steps_per_second = config.rate.map(|rate| rate / per_step);
+        let (workload, layout) = (self.workload.clone(), self.layout);
+        let load = Load { site: site.clone(), workload, layout, start: start - config.warm_up, end };
         (self.progress)(Progress::WarmingUp);
-        let pool = Pool::start(site.clone(), self.workload.clone(), self.layout, schedule, threads);
+        let cores = BusyCores::default();
+        if config.busy {
+            cores.start();
+        }
+        let threads = config.threads_per_node.unwrap_or(W::THREADS_PER_NODE);
+        let crew: Arc<dyn Crew> = match steps_per_second {
+            Some(rate) if !config.sequential => Pool::start(load, rate),
+            rate => Sequences::start(load, threads, rate)?,
+        };
 
         self.watch(start, || false)?;
-        let cpu_before = cpu_time();
+        let (cpu_before, finite) = (cores.others_cpu_time(), is_finite(&*self.workload, layout));
+        let over = || finite && crew.is_done();
         for second in 0..=config.duration.as_secs() {
-            self.watch(start + Duration::from_secs(second), || false)?;
+            self.watch(start + Duration::from_secs(second), over)?;
+            if second > 0 && over() {
+                break;
+            }
             self.report_second(second);
         }
-        self.watch(end, || false)?;
-        let cpu = cpu_time() - cpu_before;
+        self.watch(end, over)?;
+        let (cpu, length) =
+            (cores.others_cpu_time().saturating_sub(cpu_before), start.elapsed().min(config.duration));
+        drop(cores);
 
         // Steps on a node that is down may hang for ever, so only healthy nodes are waited for.
         let stuck = || site.nodes.iter().map(|node| node.steps_running() as u64).sum::<u64>();
-        let settled = || pool.is_drained() || (end.elapsed() > PROGRESS_INTERVAL && stuck() == 0);
+        let settled = || crew.is_done() || (end.elapsed() > PROGRESS_INTERVAL && stuck() == 0);
         self.watch(end + HUNG, settled)?;
         site.recorder.count(|counts| {
             counts.hung_calls += stuck();
-            counts.steps_behind += pool.steps_behind();
-            counts.peak_threads = pool.threads() as u64;
+            counts.steps_behind += crew.steps_behind();
+            counts.peak_threads = crew.threads() as u64;
             counts.driver_cpu_ms = cpu.as_millis() as u64;
         });
         Ok(Record {
             workload: config.workload.to_string(),
             nodes: self.layout.nodes,
-            ordinary_users: site.ordinary_users,
+            conditions: Conditions {
+                ordinary_users: site.ordinary_users,
+                sequential: config.sequential && config.rate.is_some(),
+                warm: config.warm,
+                busy: config.busy,
+            },
             target_rate: config.rate,
             start_unix_s,
-            ..site.recorder.timings()
+            ..site.recorder.timings(length)
         })
     }
 
@@ -223,7 +289,8 @@ impl<W: Workload> Run<'_, W> {
         let mounts: Vec<_> = self.site.nodes.iter().filter_map(|node| node.mount()).collect();
         mounts.iter().for_each(|mount| mount.held.lock().clear());
         let Some(mount) = mounts.first() else { return Ok(()) };
-        let root = self.config.mounts[usize::from(mount.incarnation.node)].join(&self.config.name);
+        let root = self.config.mounts[usize::from(mount.incarnation.node) - self.site.first_node]
+            .join(&self.config.name);
         if let Err(error) = fs::remove_dir_all(&root) {
             eprintln!("cannot remove {} ({error}): remove it by hand", root.display());
         }
@@ -289,8 +356,4 @@ impl<W: Workload> Run<'_, W> {
             thread::sleep(left.min(POLL_INTERVAL));
         }
     }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

@@ -7,28 +7,61 @@ use parking_lot::Mutex;
 use crate::client::{Client, Outcome};
 use crate::file::{Sizes, read_file, write_file};
 use crate::ledger::{Entry, FIRST_VERSION, Ledger, Seen, Version};
-use crate::node::DirId;
+use crate::node::{DirId, Incarnation};
 use crate::random::mix;
+
+/// A directory of its own for each node, from which files are renamed to a shelf.
+#[derive(Clone, Copy)]
+pub struct Staging {
+    /// The number of node 0's.
+    pub first: DirId,
+}
+
+impl Staging {
+    pub fn path(node: usize) -> String {
+        format!("node{node:03}")
+    }
+
+    pub fn directory_of(self, mount: Incarnation) -> (DirId, String) {
+        (self.first + usize::from(mount.node), Staging::path(mount.node.into()))
+    }
+}
 
 pub struct Shelf {
     pub id: DirId,
     pub path: String,
     key: u64,
     sizes: Sizes,
+    staging: Option<Staging>,
     ledger: Mutex<Ledger>,
 }
 
 impl Shelf {
     pub fn new(id: DirId, path: String, seed: u64, sizes: Sizes, entries: Vec<Entry>) -> Shelf {
-        Shelf { id, path, key: mix(seed, id as u64), sizes, ledger: Mutex::new(Ledger::new(entries)) }
+        Shelf {
+            id,
+            path,
+            key: mix(seed, id as u64),
+            sizes,
+            staging: None,
+            ledger: Mutex::new(Ledger::new(entries)),
+        }
     }
 
-    fn name(&self, index: usize) -> String {
+    /// Has half of all versions written in their node's own directory.
+    pub fn staged(self, staging: Staging) -> Shelf {
+        Shelf { staging: Some(staging), ..self }
+    }
+
+    pub fn name(&self, index: usize) -> String {
         format!("{}/f{index:04}.exr", self.path)
     }
 
-    fn part_name(&self, index: usize, version: Version) -> String {
-        format!("{}/f{index:04}.{version}.part", self.path)
+    /// The directory and the path of a version before its rename.
+    fn part(&self, index: usize, version: Version, writer: Incarnation) -> (DirId, String) {
+        let staging = self.staging.filter(|_| mix(self.key(index), version.into()).is_multiple_of(2));
+        let (directory, path) = staging.map_or((self.id, self.path.clone()), |s| s.directory_of(writer));
+        (directory, format!("{path}/f{index:04}.{}.{version}.part", self.id))
     }
 
     fn key(&self, index: usize) -> u64 {
@@ -42,7 +75,7 @@ impl Shelf {
     /// Writes the first version of these names, into a directory that exists.
     pub fn stock(&self, client: &mut Client, mut indexes: impl Iterator<Item = usize>) -> Outcome {
         client.directory = self.id;
-        client.mount.touch(self.id);
+        client.touch(self.id, true);
         indexes.try_for_each(|index| self.write(client, &self.name(index), index, FIRST_VERSION))
     }
 
@@ -72,9 +105,8 @@ impl Shelf {
     fn finish(&self, client: &Client, index: usize, before: &Entry, outcome: Outcome) -> Outcome {
         // Replacing another node's version counts as seeing it, which makes it safe, unless that node died first.
         let writer = before.completed_by;
-        let nodes = &client.site.nodes;
         let shown = writer != client.me()
-            && nodes.get(usize::from(writer.node)).is_some_and(|node| !node.known_crashed(writer.mount));
+            && client.site.node_of(writer).is_some_and(|node| !node.known_crashed(writer.mount));
         match outcome {
             Ok(()) => self.ledger.lock().complete(index, shown.then_some(before.completed)),
             Err(_) => self.ledger.lock().abandon(index),
@@ -91,13 +123,14 @@ impl Shelf {
         chmod: bool,
     ) -> Outcome<Option<usize>> {
         let Some((index, before, version)) = self.claim(client, start, wanted, true) else { return Ok(None) };
-        let part = self.part_name(index, version);
-        let outcome = self.write(client, &part, index, version).and_then(|()| {
-            if chmod {
-                client.chmod(&part, 0o644)?;
-            }
-            client.rename(&part, &self.name(index))
-        });
+        let (directory, part) = self.part(index, version, client.me());
+        let outcome =
+            client.within(directory, |client| self.write(client, &part, index, version)).and_then(|()| {
+                if chmod {
+                    client.chmod(&part, 0o644)?;
+                }
+                client.rename(&part, &self.name(index))
+            });
         self.finish(client, index, &before, outcome).map(|()| Some(index))
     }
 
@@ -168,12 +201,14 @@ impl Shelf {
         let at_least = explain(before.safe);
         match (explain(before.floor()), at_least) {
             (Some(_), Some(version)) => Ok(version),
-            (None, Some(version)) if client.may_have_lost(before.completed_by) => {
-                client.site.recorder.count(|counts| counts.excused_answers += 1);
+            (None, Some(version)) if client.excuse(before.completed_by) => {
                 if before.present() {
                     // The rename may be lost, but the file was closed before it.
                     let size = self.sizes.of(self.key(index), before.completed);
-                    client.expect_size(&self.part_name(index, before.completed), Some(size))?;
+                    client.expect_size(
+                        &self.part(index, before.completed, before.completed_by).1,
+                        Some(size),
+                    )?;
                 }
                 Ok(version)
             }
@@ -219,10 +254,7 @@ impl Shelf {
         client.directory = self.id;
         let entries = self.ledger.lock().entries.clone();
         for (index, entry) in entries.iter().enumerate() {
-            if entry.idle()
-                && entry.started > FIRST_VERSION
-                && client.move_past(entry.completed_by.node.into()).is_ok()
-            {
+            if entry.idle() && entry.started > FIRST_VERSION && client.move_past(entry.completed_by).is_ok() {
                 let _counted = self.read(client, index);
             }
         }

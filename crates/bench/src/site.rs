@@ -15,7 +15,7 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 
 use crate::config::Config;
-use crate::node::Node;
+use crate::node::{Incarnation, Node};
 use crate::recorder::Recorder;
 use crate::run::{CHORE_PATIENCE, POLL_INTERVAL};
 use crate::user::{GROUP, User};
@@ -25,10 +25,19 @@ const OPEN_FILES_MAX: u64 = 1 << 15;
 
 /// What all the threads of a run share.
 pub struct Site {
+    /// This driver's nodes, which are numbered from `first_node` on.
     pub nodes: Vec<Arc<Node>>,
+    pub first_node: usize,
     pub recorder: Recorder,
     /// Whether calls are made as the farm's users, which takes root.
     pub ordinary_users: bool,
+}
+
+impl Site {
+    /// The node of this mount, if it is one of this driver's.
+    pub fn node_of(&self, mount: Incarnation) -> Option<&Arc<Node>> {
+        self.nodes.get(usize::from(mount.node).checked_sub(self.first_node)?)
+    }
 }
 
 /// Each time the kernel grows a process's descriptor table, every open in every thread waits about
@@ -42,7 +51,7 @@ pub fn make_room_for_files() -> rustix::io::Result<()> {
 }
 
 /// Makes the run's directory and its upper levels, and opens it on every node.
-pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
+pub fn open_site<W: Workload>(config: &Config, workload: &W) -> Result<Site> {
     let root = config.mounts[0].join(&config.name);
     let ordinary_users = !config.one_user && User::can_be_chosen();
     // The users work in each other's directories.
@@ -64,15 +73,15 @@ pub fn open_site(config: &Config, workload: &impl Workload) -> Result<Site> {
     }
     meet(config, "opened")?;
 
-    let mut nodes = Vec::new();
+    let (mut nodes, first_node) = (Vec::new(), config.part.index * config.mounts.len());
     for (index, mount) in config.mounts.iter().enumerate() {
-        let node = Node::new(index, mount.join(&config.name), workload.directories());
+        let node = Node::new(first_node + index, mount.join(&config.name), workload.directories());
         node.attach(false).with_context(|| {
             format!("{} does not show {}: name mounts of one file system", mount.display(), root.display())
         })?;
         nodes.push(node);
     }
-    Ok(Site { nodes, recorder: Recorder::new(config.duration), ordinary_users })
+    Ok(Site { nodes, first_node, recorder: Recorder::new(config.duration, W::TASKS), ordinary_users })
 }
 
 /// Waits for all the drivers to get this far. They meet in the file system under test.

@@ -2,7 +2,11 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use crate::aftermath::Class;
+use crate::call::Effect;
+use crate::footprint::{Contact, LATELY_S};
 use crate::pool::THREADS_MAX;
+use crate::record::Conditions;
 use crate::report::{Report, Waits};
 
 /// A wait in milliseconds, to about three figures.
@@ -26,7 +30,15 @@ fn row(f: &mut Formatter, name: &str, percent: Option<f64>, waits: &Waits) -> fm
     let share = percent.map_or(String::new(), |percent| format!("{percent:.1}%"));
     let [p50, p99, p999, longest] = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.longest_ms].map(wait);
     let count = thousands(waits.count as f64);
-    writeln!(f, "{name:<16}{count:>12}{share:>8}{p50:>10}{p99:>10}{p999:>10}{longest:>10}")
+    writeln!(f, "{name:<20}{count:>12}{share:>8}{p50:>10}{p99:>10}{p999:>10}{longest:>10}")
+}
+
+fn describe(contact: Contact) -> String {
+    match contact {
+        Contact::Untouched => "never been".into(),
+        Contact::Cached => format!("changed nothing for {LATELY_S} s"),
+        Contact::Changed => "just made changes".into(),
+    }
 }
 
 impl Display for Report {
@@ -43,12 +55,19 @@ impl Report {
     pub(crate) fn title(&self) -> String {
         let pace =
             self.target_rate.map_or("flat out".into(), |rate| format!("at {} a second", thousands(rate)));
-        let who = if self.ordinary_users { "" } else { ", as one user who owns everything" };
-        format!("{} on {} nodes, {pace}, for {} s{who}", self.workload, self.nodes, self.seconds)
+        let Conditions { ordinary_users, sequential, warm, busy } = self.conditions;
+        let remarks = [
+            (sequential, ", jobs in sequence"),
+            (warm, ", warm"),
+            (busy, ", every core busy"),
+            (!ordinary_users, ", as one user who owns everything"),
+        ];
+        let remarks: String = remarks.into_iter().filter_map(|(holds, text)| holds.then_some(text)).collect();
+        format!("{} on {} nodes, {pace}, for {:.0} s{remarks}", self.workload, self.nodes, self.seconds)
     }
 
     fn write_calls(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "healthy nodes          calls     mix       p50       p99     p99.9   longest")?;
+        writeln!(f, "healthy nodes              calls     mix       p50       p99     p99.9   longest")?;
         self.calls.iter().try_for_each(|call| row(f, call.call, call.percent, &call.waits))?;
         let share = 100.0 * self.mutations.count as f64 / self.operations.count.max(1) as f64;
         row(f, "mutations", Some(share), &self.mutations)?;
@@ -56,24 +75,39 @@ impl Report {
         if self.calls_on_down_nodes.count > 0 {
             row(f, "on down nodes", None, &self.calls_on_down_nodes)?;
         }
-        Ok(())
+        if !self.tasks.is_empty() {
+            writeln!(f, "\ntasks")?;
+        }
+        self.tasks.iter().try_for_each(|(name, times)| row(f, name, None, times))
     }
 
     fn write_faults(&self, f: &mut Formatter) -> fmt::Result {
-        if !self.faults.is_empty() {
+        for fault in &self.faults {
+            let back = fault.back_at_s.map_or("never".into(), |at| format!("after {:.1} s", at - fault.at_s));
+            write!(f, "\n{} {:?} at {:.1} s, back {back}", fault.cause, fault.nodes, fault.at_s)?;
+            write!(f, "; worst second {} operations", thousands(fault.lowest_rate as f64))?;
+            if self.conditions.sequential {
+                write!(f, "; {:.1} s of job time lost", fault.job_time_lost_s)?;
+            }
             writeln!(
                 f,
-                "\n      at  fault  back after   touched: calls   longest   untouched: calls   longest  nodes"
+                "\nlongest where the dead had     calls      read    create     write    rename    remove"
             )?;
-        }
-        self.faults.iter().try_for_each(|fault| {
-            let back = fault.back_at_s.map_or("never".into(), |at| format!("{:.1} s", at - fault.at_s));
-            write!(f, "{:>6.1} s  {:<6}{back:>11}", fault.at_s, fault.cause)?;
-            for (aftermath, width) in [(&fault.touched, 17), (&fault.untouched, 19)] {
-                write!(f, "{:>width$}{:>10}", thousands(aftermath.calls as f64), wait(aftermath.longest_ms))?;
+            for (contact, class) in &fault.waits {
+                write!(f, "  {:<24}{:>10}", describe(*contact), thousands(class.calls as f64))?;
+                for effect in Effect::ALL {
+                    write!(f, "{:>10}", class.longest_ms.get(&effect).map_or("-".into(), |&ms| wait(ms)))?;
+                }
+                writeln!(f)?;
             }
-            writeln!(f, "  {:?}", fault.nodes)
-        })
+        }
+        Ok(())
+    }
+
+    /// The longest wait after any fault, among the calls of one contact.
+    pub(crate) fn longest_after_faults_ms(&self, contact: Contact) -> f64 {
+        let classes = self.faults.iter().filter_map(|fault| fault.waits.get(&contact));
+        classes.map(Class::longest_of_all_ms).fold(0.0, f64::max)
     }
 
     fn write_summary(&self, f: &mut Formatter) -> fmt::Result {
@@ -89,7 +123,16 @@ impl Report {
         write!(f, "longest wait  {} on a healthy node", wait(self.longest_ms))?;
         if !self.faults.is_empty() {
             let untouched = wait(self.longest_untouched_ms);
-            write!(f, ", {untouched} for untouched files, over {} faults", self.faults.len())?;
+            let cached = wait(self.longest_after_faults_ms(Contact::Cached));
+            write!(f, ", {cached} for what the dead had only cached, {untouched} for untouched files")?;
+        }
+        if self.conditions.sequential {
+            let (lost_s, jobs) = (self.job_time_lost_s, counts.peak_threads);
+            write!(
+                f,
+                "\njob time lost {lost_s:.1} s in all, by {jobs} jobs, over {} faults",
+                self.faults.len()
+            )?;
         }
         write!(
             f,

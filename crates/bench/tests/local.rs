@@ -28,6 +28,9 @@ fn config(dir: &TempDir, workload: Kind) -> Config {
         warm_up: Duration::ZERO,
         duration: Duration::from_secs(1),
         one_user: false,
+        sequential: false,
+        warm: false,
+        busy: false,
         scale: 0.02,
         seed: 1,
         part: Part { index: 0, count: 1 },
@@ -82,7 +85,8 @@ fn replace(path: &Path, bytes: &[u8]) {
 fn every_workload_is_clean_on_a_coherent_file_system_and_leaves_nothing() {
     for &workload in Kind::ALL {
         let dir = scratch();
-        assert_clean(&run_and(&config(&dir, workload), |_| {}));
+        let duration = Duration::from_millis(500);
+        assert_clean(&run_and(&Config { warm: true, duration, ..config(&dir, workload) }, |_| {}));
         assert!(!dir.path().join("run").exists());
     }
 }
@@ -204,7 +208,7 @@ fn nodes_go_down_and_come_back_as_marked() {
     assert_clean(&report);
     let fault = &report["faults"][0];
     assert_eq!(fault["nodes"], serde_json::json!([1, 2]));
-    assert!(fault["back_at_s"].is_f64() && fault["touched"]["calls"].as_u64() > Some(0));
+    assert!(fault["back_at_s"].is_f64() && fault["waits"]["Changed"]["calls"].as_u64() > Some(0));
     assert!(report["steps_skipped"].as_u64() > Some(0));
 }
 
@@ -225,6 +229,37 @@ fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
     assert_clean(&report);
     assert!(report["peak_threads"].as_u64() > Some(100), "more steps were stuck than the pool began with");
     assert!(operations_while_stuck > 0);
+}
+
+#[test]
+fn jobs_that_run_in_sequence_are_all_captured_by_one_stuck_file_and_lose_that_time() {
+    let dir = scratch();
+    let (rate, duration) = (Some(3000.0), Duration::from_secs(3));
+    let config = Config { rate, duration, sequential: true, ..config(&dir, Kind::Farm) };
+    let (mut leased, mut operations_while_stuck) = (None, u64::MAX);
+    let mut meddle = |progress| match progress {
+        Progress::WarmingUp => leased = Some(lease(&top_asset(&dir))),
+        Progress::Measuring { second: 3, operations, .. } => {
+            (operations_while_stuck, leased) = (operations, None)
+        }
+        _ => {}
+    };
+    let report = summary(&run(&config, &mut meddle).unwrap());
+    assert_clean(&report);
+    assert_eq!((operations_while_stuck, &report["peak_threads"]), (0, &Value::from(NODES)));
+    assert!(report["job_time_lost_s"].as_f64() > Some(NODES as f64));
+}
+
+#[test]
+fn a_name_that_all_nodes_rename_onto_is_caught_going_back() {
+    let dir = scratch();
+    let (name, mut first) = (dir.path().join("run/shared/latest0"), Vec::new());
+    let mut meddle = |progress| match progress {
+        Progress::WarmingUp => first = fs::read(&name).unwrap(),
+        Progress::Auditing { done: 0, .. } => replace(&name, &first),
+        _ => {}
+    };
+    assert_caught(&summary(&run(&config(&dir, Kind::Renames), &mut meddle).unwrap()), "had replaced");
 }
 
 #[allow(unsafe_code)]

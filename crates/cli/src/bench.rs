@@ -28,7 +28,7 @@ pub struct Args {
     /// One directory for each node, all showing the same files. With --merge, record files.
     #[arg(value_name = "DIR", required = true)]
     paths: Vec<PathBuf>,
-    /// farm, hotdir, private or stream; also search, logs, trees, many, wide or walk (see docs/bench.md).
+    /// farm, hotdir, private, stream, mixed, parents, mdtest, renames, cold, node, many or wide (see docs/bench.md).
     #[arg(long, short, default_value = "farm")]
     workload: Kind,
     /// Metadata operations a second, over all parts. Waits count from when work is due. [default: flat out]
@@ -40,8 +40,17 @@ pub struct Args {
     /// How long to run, checked but not timed, before that.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
-    /// Threads for each node when flat out. [default: 1 to 4, by workload]
-    #[arg(long, conflicts_with = "rate", value_parser = clap::value_parser!(u16).range(1..))]
+    /// First read, on every node, what ten minutes of work would have left in its caches.
+    #[arg(long)]
+    warm: bool,
+    /// Keep every core busy, as renderers do.
+    #[arg(long)]
+    busy: bool,
+    /// With --rate, run a fixed number of jobs that each wait for their calls, and report the job time lost.
+    #[arg(long, requires = "rate")]
+    sequential: bool,
+    /// Jobs at once on each node, flat out or with --sequential. [default: by workload, mostly 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Make every call as the caller. Otherwise root runs jobs as ordinary users, who do not own the assets.
     #[arg(long)]
@@ -116,6 +125,9 @@ impl Args {
             workload: self.workload,
             rate: self.rate,
             threads_per_node: self.threads.map(usize::from),
+            sequential: self.sequential,
+            warm: self.warm,
+            busy: self.busy,
             warm_up: self.warm_up,
             duration: self.duration,
             one_user: self.one_user,
@@ -133,6 +145,7 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 fn show(progress: Progress) {
     let line = match progress {
         Progress::SettingUp { done, units } => format!("setting up: {done} of {units}"),
+        Progress::FillingCaches { done, units } => format!("filling the caches: {done} of {units}"),
         Progress::WarmingUp => "warming up".into(),
         Progress::Measuring { second: 0, .. } => "measuring".into(),
         Progress::Measuring { second, operations, longest, problems } => {

@@ -4,8 +4,7 @@
 
 use super::{Layout, Step, Turn, Workload};
 use crate::client::{Client, Outcome};
-use crate::file::{Sizes, read_file, write_file};
-use crate::ledger::FIRST_VERSION;
+use crate::file::{Plain, Sizes};
 use crate::log::Log;
 use crate::node::DirId;
 use crate::random::{Dice, Zipf, mix};
@@ -35,6 +34,9 @@ const REMOVE_FRAME: f64 = 1.0 / 3.0;
 const READ_SCRATCH: f64 = 2.0 / 3.0;
 const SCRATCH_DIRECTORY: f64 = 1.0 / 6.0;
 const REPLACE_ASSET: f64 = 0.01;
+
+/// Ten minutes of one node's share, among 64, of 40,000 operations a second.
+const WARM_OPERATIONS_PER_NODE: f64 = 600.0 * 40_000.0 / 64.0;
 
 /// Names that are looked for, and not found, in each visit to a directory on the search path.
 const MISSES: usize = 2;
@@ -119,7 +121,8 @@ impl Farm {
             let key = mix(!layout.seed, job as u64);
             let shot = &mut shots[shot_ranks.draw(&mut Dice(key))];
             shot.jobs.push(job);
-            Log::new(shot.top + 3, format!("{}/logs/job{job:04}.log", shot.path), key)
+            let foreign = job % layout.part.count != layout.part.index;
+            Log::new(shot.top + 3, format!("{}/logs/job{job:04}.log", shot.path), key, foreign)
         };
         let jobs = layout.scaled(JOBS).div_ceil(layout.part.count).max(layout.nodes) * layout.part.count;
         let logs = (0..jobs).map(log).collect();
@@ -180,6 +183,13 @@ impl Farm {
         Ok(())
     }
 
+    /// The log of a job on another node. Each run of jobs that has one on every node is turned by its own amount.
+    fn log_followed_by(&self, job: usize) -> &Log {
+        let nodes = self.layout.all_nodes();
+        let hop = 1 + job / nodes % (nodes - 1).max(1);
+        &self.logs[(job / nodes * nodes + (job + hop) % nodes) % self.logs.len()]
+    }
+
     fn search(&self, client: &mut Client, directory: &str) -> Outcome {
         (0..MISSES).try_for_each(|_| {
             let asset = self.asset_ranks.draw(&mut client.dice);
@@ -227,13 +237,12 @@ impl Shot {
         if nested {
             client.mkdir(&stem)?;
         }
-        write_file(client, &path, key, FIRST_VERSION, SCRATCH_BYTES)?;
-        if client.dice.chance(READ_SCRATCH)
-            && read_file(client, &path, key, Sizes::Fixed(SCRATCH_BYTES))?.is_none()
-        {
-            return Err(client.missing(&path));
+        let file = Plain { path, key, size: SCRATCH_BYTES };
+        file.write(client)?;
+        if client.dice.chance(READ_SCRATCH) {
+            file.read(client)?;
         }
-        client.unlink(&path)?;
+        client.unlink(&file.path)?;
         if nested { client.rmdir(&stem) } else { Ok(()) }
     }
 
@@ -276,7 +285,28 @@ impl Workload for Farm {
         }
     }
 
-    fn plan(&self, mut turn: Turn) -> Step<Action> {
+    /// Frames are left out: in the steady state, one that is polled has nearly always changed since the
+    /// node last looked. The least wanted come first, so that a cache that is too small keeps the others.
+    fn warm(&self, client: &mut Client, share: usize, shares: usize) -> Outcome {
+        let tasks = WARM_OPERATIONS_PER_NODE / self.operations_per_step() / TASK.len() as f64;
+        let reads = tasks * TASK.iter().filter(|chore| matches!(chore, ReadAsset)).count() as f64;
+        for rank in (share..self.assets.len() * ASSETS_PER_DIRECTORY).step_by(shares).rev() {
+            let (shelf, asset) = (&self.assets[rank / ASSETS_PER_DIRECTORY], rank % ASSETS_PER_DIRECTORY);
+            client.directory = shelf.id;
+            if client.dice.chance(self.asset_ranks.chance_among(reads, rank)) {
+                shelf.read(client, asset)?;
+            }
+            if client.dice.chance(self.asset_ranks.chance_among(tasks, rank)) {
+                shelf.list(client)?;
+            }
+        }
+        self.shots.iter().skip(share).step_by(shares).rev().try_for_each(|shot| {
+            client.within(shot.top, |client| shot.read_link(client))?;
+            client.within(shot.frames.id, |client| shot.frames.list(client))
+        })
+    }
+
+    fn plan(&self, turn: Turn) -> Step<Action> {
         // Jobs start at different points of their tasks, so the mix is even from moment to moment.
         let job_key = mix(self.layout.seed, turn.job as u64);
         let (steps, position) = (TASK.len() as u64, turn.round + job_key % TASK.len() as u64);
@@ -289,12 +319,9 @@ impl Workload for Farm {
             ReadAsset | ListAssets | ReplaceAsset => self.assets[asset / ASSETS_PER_DIRECTORY].id,
             PollFrames | PublishFrame => self.shots[shot].frames.id,
             UseScratch => self.shots[shot].scratch,
-            AppendToLog | FollowLog => self.logs[turn.job].directory,
+            AppendToLog => self.logs[turn.job].directory,
+            FollowLog => self.log_followed_by(turn.job).directory,
         };
-        if let FollowLog = chore {
-            let hop = 1 + (job_key >> 32) as usize % (self.layout.nodes - 1).max(1);
-            turn.node = (turn.node + hop) % self.layout.nodes;
-        }
         Step { turn, directory, action: Action { chore, shot, asset } }
     }
 
@@ -318,7 +345,7 @@ impl Workload for Farm {
             ReadShotLink => shot.read_link(client),
             PollFrames => shot.poll(client),
             AppendToLog => self.logs[turn.job].append(client),
-            FollowLog => self.logs[turn.job].follow(client),
+            FollowLog => self.log_followed_by(turn.job).follow(client),
             UseScratch => shot.use_scratch(client, turn),
             PublishFrame => shot.publish(client),
         }

@@ -1,17 +1,20 @@
 //! The shapes of load.
 //!
 //! A workload is a set of jobs, each on one node, that take turns. A job's turn is a *step*: a few
-//! calls in one directory. No step waits for another, even of the same job, so a stall in one
-//! directory is never charged to calls in a different one.
+//! calls on that node, mostly in one directory. Steps may overlap, even those of one job.
 
+pub(crate) mod cold;
 pub(crate) mod farm;
 pub(crate) mod hotdir;
-pub(crate) mod logs;
+pub(crate) mod mdtest;
+pub(crate) mod mixed;
+pub(crate) mod node;
+pub(crate) mod parents;
 pub(crate) mod population;
 pub(crate) mod private;
-pub(crate) mod search;
+pub(crate) mod relay;
+pub(crate) mod renames;
 pub(crate) mod stream;
-pub(crate) mod trees;
 
 use std::fmt;
 use std::str::FromStr;
@@ -33,18 +36,22 @@ pub enum Kind {
     Private,
     /// Each node writes 64 MiB frames, and another reads them.
     Stream,
-    /// A storm of failed lookups along a search path.
-    Search,
-    /// Logs that are appended to on one node and followed on another.
-    Logs,
-    /// Trees that are built on one node and deleted on another.
-    Trees,
+    /// A few hot directories get every kind of change, while all nodes read what has just changed.
+    Mixed,
+    /// Small trees are built under shared parents, and other nodes walk, read and remove them.
+    Parents,
+    /// Empty files are made in one directory, and other nodes stat and remove them.
+    Mdtest,
+    /// All nodes rename files onto the same two names.
+    Renames,
+    /// One user's tasks on files that other nodes made.
+    Cold,
+    /// Many threads on one mount look up, publish and stream.
+    Node,
     /// Lookups and creates among many files, a thousand to a directory.
     Many,
     /// The same, all in one directory.
     Wide,
-    /// A walk over many files.
-    Walk,
 }
 
 impl Kind {
@@ -54,12 +61,14 @@ impl Kind {
         Kind::Hotdir,
         Kind::Private,
         Kind::Stream,
-        Kind::Search,
-        Kind::Logs,
-        Kind::Trees,
+        Kind::Mixed,
+        Kind::Parents,
+        Kind::Mdtest,
+        Kind::Renames,
+        Kind::Cold,
+        Kind::Node,
         Kind::Many,
         Kind::Wide,
-        Kind::Walk,
     ];
 }
 
@@ -83,18 +92,29 @@ impl FromStr for Kind {
 pub(crate) trait Workload: Send + Sync + 'static {
     type Action;
 
-    /// How many threads each node gets in a run without a rate.
+    /// How many jobs run at once on each node, when they run in sequence.
     const THREADS_PER_NODE: usize = 4;
+
+    /// The names of the groups of calls that are timed as a whole.
+    const TASKS: &[&str] = &[];
 
     /// How many jobs this driver runs.
     fn jobs(&self) -> usize;
+
+    /// How many steps each thread of a node makes, if there is a limit. Nodes are numbered over all drivers.
+    /// A workload with any limit runs only flat out, and one that limits every node lasts until they are done.
+    fn steps_on(&self, _node: usize) -> Option<u64> {
+        None
+    }
 
     /// How many directories there are. They are numbered from zero.
     fn directories(&self) -> usize;
 
     /// How many operations a step makes on average. This turns a rate of operations into a schedule of
     /// steps.
-    fn operations_per_step(&self) -> f64;
+    fn operations_per_step(&self) -> f64 {
+        1.0
+    }
 
     /// Directories to make before the setup, parents first.
     fn skeleton(&self) -> Vec<String> {
@@ -104,7 +124,15 @@ pub(crate) trait Workload: Send + Sync + 'static {
     /// The setup and the audit are split into this many independent units, over all drivers.
     fn units(&self) -> usize;
 
-    fn set_up(&self, client: &mut Client, unit: usize) -> Outcome;
+    fn set_up(&self, _client: &mut Client, _unit: usize) -> Outcome {
+        Ok(())
+    }
+
+    /// Reads one of `shares` shares of what ten minutes of work would have left in a node's caches.
+    /// A workload that a few seconds of warming up bring to its steady state has nothing to do.
+    fn warm(&self, _client: &mut Client, _share: usize, _shares: usize) -> Outcome {
+        Ok(())
+    }
 
     /// Says what a turn will do. It makes no call, and always gives the same answer.
     fn plan(&self, turn: Turn) -> Step<Self::Action>;

@@ -1,7 +1,7 @@
 //! Loads on a large population of small files: 100,000 times the scale.
 //!
 //! `many` keeps them 1,000 to a directory and `wide` all in one; both look up, miss, create and
-//! delete names at random among them. `walk` lists each directory and stats its files, as `du` does.
+//! delete names at random among them.
 //! Sizes follow from names, so the driver's memory does not grow with the population.
 
 use super::{Layout, Step, Turn, Workload};
@@ -21,7 +21,6 @@ const STATS_PER_STEP: usize = 4;
 pub enum Shape {
     Many,
     Wide,
-    Walk,
 }
 
 pub struct Population {
@@ -73,7 +72,7 @@ impl Workload for Population {
     }
 
     fn operations_per_step(&self) -> f64 {
-        (if self.shape == Shape::Walk { 1 + FILES_PER_BATCH } else { STATS_PER_STEP + 4 }) as f64
+        (STATS_PER_STEP + 4) as f64
     }
 
     fn skeleton(&self) -> Vec<String> {
@@ -96,20 +95,11 @@ impl Workload for Population {
     }
 
     fn plan(&self, turn: Turn) -> Step<usize> {
-        let place = match self.shape {
-            // Every node walks everything, each from a start of its own.
-            Shape::Walk => (turn.job * self.batches / self.layout.all_nodes()) as u64 + turn.round,
-            _ => mix(turn.job as u64, turn.round),
-        };
-        let batch = (place % self.batches as u64) as usize;
+        let batch = mix(turn.job as u64, turn.round) as usize % self.batches;
         Step { turn, directory: self.directory(batch), action: batch }
     }
 
     fn run(&self, client: &mut Client, turn: Turn, batch: usize) -> Outcome {
-        if self.shape == Shape::Walk {
-            client.expect_names(&self.path(batch), FILES_PER_BATCH)?;
-            return (0..FILES_PER_BATCH).try_for_each(|index| self.stat(client, batch, index));
-        }
         for _ in 0..STATS_PER_STEP {
             let index = client.dice.below(FILES_PER_BATCH);
             self.stat(client, batch, index)?;

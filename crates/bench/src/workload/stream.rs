@@ -1,72 +1,46 @@
-//! `stream`: each node writes 64 MiB frames, a MiB at a time, and the next node reads each one.
+//! `stream`: each node writes 64 MiB frames, a MiB at a time, and another node reads and removes each one.
 
-use super::{Layout, Step, Turn, Workload};
+use super::relay::Goods;
+use super::{Layout, Turn};
 use crate::client::{Client, Outcome};
 use crate::content::WORD_BYTES;
-use crate::file::Sizes;
-use crate::ledger::Entry;
-use crate::shelf::Shelf;
+use crate::file::Plain;
+use crate::node::DirId;
 
 const FRAME_BYTES: usize = 64 << 20;
 
-/// Several of a node's steps may overlap, and each needs a name.
-const NAMES: usize = 16;
-
-pub struct Stream {
-    layout: Layout,
-    /// One for each node.
-    shelves: Vec<Shelf>,
-}
+pub struct Stream(pub Layout);
 
 impl Stream {
-    pub fn new(layout: Layout) -> Stream {
-        let sizes = Sizes::Fixed(layout.scaled(FRAME_BYTES).next_multiple_of(WORD_BYTES) as u64);
-        let shelf = |job| {
-            Shelf::new(job, format!("node{job:03}"), layout.seed, sizes, vec![Entry::new(false); NAMES])
-        };
-        Stream { layout, shelves: (0..layout.all_nodes()).map(shelf).collect() }
+    fn frame(&self, directory: &str, id: u64) -> Plain {
+        let size = self.0.scaled(FRAME_BYTES).next_multiple_of(WORD_BYTES) as u64;
+        Plain { path: format!("{directory}/{id:016x}.exr"), key: id, size }
     }
 }
 
-impl Workload for Stream {
-    type Action = ();
-
+impl Goods for Stream {
     const THREADS_PER_NODE: usize = 1;
+    const TASKS: &[&str] = &["write a frame", "read a frame"];
 
-    fn jobs(&self) -> usize {
-        self.layout.nodes
+    fn directories(&self) -> Vec<String> {
+        (0..self.0.all_nodes()).map(|node| format!("node{node:03}")).collect()
     }
 
-    fn directories(&self) -> usize {
-        self.shelves.len()
+    fn directory_for(&self, turn: Turn) -> DirId {
+        turn.job
     }
 
-    fn operations_per_step(&self) -> f64 {
-        5.0
+    fn operations(&self) -> usize {
+        4
     }
 
-    fn units(&self) -> usize {
-        self.shelves.len()
+    fn make(&self, client: &mut Client, directory: &str, id: u64) -> Outcome {
+        client.task("write a frame", |client| self.frame(directory, id).write(client))
     }
 
-    fn set_up(&self, client: &mut Client, job: usize) -> Outcome {
-        client.directory = job;
-        client.mkdir(&self.shelves[job].path)
-    }
-
-    fn plan(&self, turn: Turn) -> Step<()> {
-        Step { turn, directory: turn.job, action: () }
-    }
-
-    fn run(&self, client: &mut Client, turn: Turn, (): ()) -> Outcome {
-        let shelf = &self.shelves[turn.job];
-        let Some(frame) = shelf.publish(client, 0, |entry| !entry.present(), false)? else { return Ok(()) };
-        client.move_past(turn.node)?;
-        let read = shelf.read(client, frame);
-        shelf.remove(client, frame).and(read)
-    }
-
-    fn audit(&self, client: &mut Client, job: usize) {
-        self.shelves[job].audit(client);
+    fn take(&self, client: &mut Client, directory: &str, id: u64) -> Outcome {
+        let frame = self.frame(directory, id);
+        client.task("read a frame", |client| frame.read(client))?;
+        client.unlink(&frame.path)
     }
 }
