@@ -24,3 +24,19 @@ stopped ones took 1.0 s to be suspected by all. At 512, killing 32 brought the m
 cost 511 connections, the load caused more suspicions, and the machine ran out of ports (see `bugs.md`). Now a cluster of
 more than 128 tells only those already connected, and the rest see it at their next heartbeat. With both fixed, the same
 runs took 0.45 s and 0.12 s. The two fixes were not measured apart.
+
+## One node writes for a crowd
+
+After a total crash each node changed the view three times: it marked its old incarnation as expired, removed it, and entered. With 512 nodes nine in ten of
+those compare-and-writes lost, and the farm took 30 to 40 s to serve. [Longer pauses between the tries](scale.md) had made it worse.
+
+- *Send the change to one member, which writes for all.* After a total crash nobody knows which members live, and a node that is recovering its own slot is no member yet. Rejected on paper.
+- **Let whoever keeps losing write everybody's change.** The view only follows the control sectors, so those already say what everybody wants to write. Chosen.
+
+A node tries three times by itself, so a lone death costs nothing more. Then it waits a random time, and if nobody has made its change by then, it reads the control sectors and makes
+them all. Suspicions and their clearing are not on the disk anywhere else, and are still written one by one. A node whose replay ends before its lease is no longer marked as expired first.
+
+| 256 simulated nodes, 1 to 3 ms from the disk | views | compare-and-writes that lost | all mounted after |
+|---|--:|--:|--:|
+| each for itself | 723 | 26,575 | 6.8 s |
+| one for all | 69 | 10,021 | 1.3 s |

@@ -62,6 +62,7 @@ impl Cluster {
             // The others may see it in the view long before it hears so from the disk. It must answer them
             // meanwhile, or it would be given no more time than a node that is paused.
             let peers = Peers::start(me.clone(), id, config.protocols, listener, address.ip());
+            join::check_protocols(&me, config.protocols).await?;
             join::enter_view(&me, id).await?;
             Ok((id, peers))
         };

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Tenant, Writer};
-use allmend_format::view::{Entry, State};
+use allmend_format::view::State;
 use allmend_format::{NodeId, Protocols, Slot};
 
 use crate::recovery::{Recovered, recover};
@@ -30,16 +30,14 @@ pub(crate) async fn take_slot(
     if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
         return Err(Error::NoReservation);
     }
-    let node = Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await?;
-    check_protocols(me, protocols).await?;
-    Ok(node)
+    Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await
 }
 
 /// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
 /// would take each other for cut off, and the older might be the one to be fenced.
 ///
 /// This node's own claim is written by now. So of two that join at once, at least one sees the other.
-async fn check_protocols(me: &Registrant, ours: Protocols) -> Result<()> {
+pub(crate) async fn check_protocols(me: &Registrant, ours: Protocols) -> Result<()> {
     for (slot, control) in me.controls().await? {
         let node = control.node_in(slot);
         let Some(tenant) = control.tenant.filter(|tenant| !tenant.fenced) else { continue };
@@ -57,15 +55,7 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
         exclusive::clear_if_abandoned(me).await?;
-        let entry = Entry { generation: node.generation, state: State::Active };
-        me.views
-            .edit(|roster| {
-                // This also drops an earlier incarnation, which is over since the slot was free.
-                if roster.head.exclusive.is_none() && roster.state(node) == Some(State::Absent) {
-                    roster.entries[usize::from(node.slot.0)] = entry;
-                }
-            })
-            .await?;
+        me.record_in_view(|roster| roster.admit(node)).await?;
     }
     failpoint("cluster.join.after_view").await;
     Ok(())
@@ -92,7 +82,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
         };
         me.edit_control(node.slot, free).await?;
         failpoint("cluster.leave.before_view").await;
-        me.views.edit(|roster| roster.remove(node)).await?;
+        me.record_in_view(|roster| roster.remove(node)).await?;
     }
     Ok(())
 }

@@ -31,6 +31,7 @@ mod stats;
 mod status;
 mod strays;
 mod view;
+mod view_batch;
 mod view_store;
 mod watch;
 

@@ -4,13 +4,14 @@
 //! line. The journal is replayed by one at a time, the generation rises exactly once, and the dead
 //! node leaves the view only after that, which is when its locks go to others.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use allmend_env::{Instant, failpoint, now, sleep_until, wall_clock};
 use allmend_format::NodeId;
 use allmend_format::slot::Recovery;
-use allmend_format::view::State;
+use allmend_format::view::{Roster, State};
 use futures::future::LocalBoxFuture;
 
 use crate::fence::fence;
@@ -55,14 +56,15 @@ pub(crate) async fn recover(
     stopwatch.locked(&lock.name);
 
     // 3. Replay. Meanwhile its lease runs out, and with it its shared locks.
+    let is_replayed = Cell::new(false);
     let replaying = async {
         failpoint("cluster.recover.before_replay").await;
         let replayed = replay(fenced.clone()).await.map_err(|cause| Error::Replay { node: dead, cause });
         failpoint("cluster.recover.after_replay").await;
         stopwatch.record.replay_ms = stopwatch.lap();
-        replayed
+        replayed.map(|()| is_replayed.set(true))
     };
-    let (replayed, expired) = tokio::join!(biased; replaying, expire(me, &fenced, silence));
+    let (replayed, expired) = tokio::join!(biased; replaying, expire(me, &fenced, silence, &is_replayed));
     replayed.and(expired)?;
 
     // 4. Raise the generation and free the slot, in one write. Then its locks go to others.
@@ -76,27 +78,34 @@ pub(crate) async fn recover(
     //    works them off in ordinary transactions.
 }
 
-/// Waits out the fenced node's lease, and marks the node as expired in the view. Returns once the view has
-/// distrusted it for [`Timing::NOTICE`].
-async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence) -> Result<()> {
+/// Returns once the fenced node's lease is out, and the view has distrusted it for [`Timing::NOTICE`]. If
+/// its replay outlasts its lease, the view says meanwhile that it has expired.
+async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed: &Cell<bool>) -> Result<()> {
     let node = fenced.node();
     // Only the node itself could clear a suspicion, so one that stands after the fence stands for good.
-    if !me.views.roster().trusts(node) {
-        me.views.refresh().await?;
-    }
-    let suspected = (!me.views.roster().trusts(node)).then(|| me.views.installed_at());
+    me.views.refresh().await?;
+    me.record_in_view(|roster| roster.distrust(node)).await?;
+    let distrusted = me.views.installed_at();
 
     lease::wait_out(me, fenced, silence).await?;
     failpoint("cluster.recover.before_expire").await;
-    let unexpired = [State::Active, State::Leaving, State::Suspect, State::Evicted];
-    me.views.edit(|roster| roster.shift(node, &unexpired, State::Expired)).await?;
-    sleep_until(suspected.unwrap_or(me.views.installed_at()) + Timing::NOTICE).await;
+    let expire = |roster: &mut Roster| {
+        if !is_replayed.get() {
+            roster.shift(
+                node,
+                &[State::Active, State::Leaving, State::Suspect, State::Evicted],
+                State::Expired,
+            );
+        }
+    };
+    me.views.edit(expire).await?;
+    sleep_until(distrusted + Timing::NOTICE).await;
     Ok(())
 }
 
 /// Takes out of the view an incarnation whose generation has risen.
 async fn dismiss(me: &Registrant, dead: NodeId, outcome: Recovered) -> Result<Recovered> {
-    me.views.edit(|roster| roster.remove(dead)).await?;
+    me.record_in_view(|roster| roster.remove(dead)).await?;
     Ok(outcome)
 }
 

@@ -69,6 +69,20 @@ pub(crate) async fn read_all(disk: &Disk, superblock: &Superblock) -> Result<Vec
     try_join_all(superblock.possible_slots().zip(table.as_chunks().0).map(decode)).await
 }
 
+/// The control sectors that one read shows whole, once they are durable.
+pub(crate) async fn read_durably(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Control)>> {
+    let decode = |sectors: &[Sector]| {
+        let one =
+            |(slot, sector): (Slot, _)| Some((slot, Control::decode(sector, superblock.volume, slot.0)?));
+        Some(superblock.possible_slots().zip(sectors).filter_map(one).collect())
+    };
+    let (offset, sectors) = (superblock.control_offset(Slot(0)), superblock.open_slots.into());
+    match read_decoded(disk, offset, sectors, Reading::Durable, decode).await {
+        Err(Error::Disk(allmend_device::Error::Medium(_))) => Ok(Vec::new()),
+        controls => Ok(controls?.unwrap_or_default()),
+    }
+}
+
 /// The slots whose control sectors are damaged. It only reads, and the volume may be mounted.
 pub async fn damaged_slots(disk: &Disk, superblock: &Superblock) -> Result<Vec<Slot>> {
     let controls = read_all(disk, superblock).await?;

@@ -159,6 +159,15 @@ impl ViewStore {
     /// the disk is not asked. A change to very many entries takes several views, and its change
     /// to the head comes with the last.
     pub async fn edit(&self, change: impl Fn(&mut Roster)) -> Result<bool> {
+        loop {
+            if let Some(changed) = self.try_edit(u32::MAX, &change).await? {
+                return Ok(changed);
+            }
+        }
+    }
+
+    /// Like [`Self::edit`], but gives `None` after losing the race `attempts` times.
+    pub async fn try_edit(&self, mut attempts: u32, change: impl Fn(&mut Roster)) -> Result<Option<bool>> {
         let _editing = self.editing.lock().await;
         let (mut changed, mut backoff) = (false, Duration::ZERO);
         loop {
@@ -166,13 +175,17 @@ impl ViewStore {
             let mut wanted = Roster::clone(&base);
             change(&mut wanted);
             if wanted == *base {
-                return Ok(changed);
+                return Ok(Some(changed));
             }
             if self.step(&base, wanted).await? {
                 changed = true;
                 continue;
             }
             reached("a change of view lost a race");
+            attempts -= 1;
+            if attempts == 0 {
+                return Ok(None);
+            }
             if !backoff.is_zero() {
                 sleep(backoff.mul_f64((random() % 1024) as f64 / 1024.0)).await;
             }

@@ -191,9 +191,7 @@ impl Watch {
         let accuse = |roster: &mut Roster| {
             // A suspect's word counts for nothing, so someone is always left who is trusted.
             if roster.trusts(*id) {
-                for node in &accused {
-                    roster.shift(**node, &[State::Active, State::Leaving], State::Suspect);
-                }
+                accused.iter().for_each(|node| roster.distrust(**node));
             }
         };
         if me.views.edit(accuse).await? {

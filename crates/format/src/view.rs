@@ -189,6 +189,20 @@ impl Roster {
         }
     }
 
+    /// Makes `node` a member, unless it has been one or somebody has the volume to itself. This also drops an
+    /// earlier incarnation, which is over since `node` found the slot free.
+    pub fn admit(&mut self, node: NodeId) {
+        if self.head.exclusive.is_none() && self.state(node) == Some(State::Absent) {
+            self.entries[usize::from(node.slot.0)] =
+                Entry { generation: node.generation, state: State::Active };
+        }
+    }
+
+    /// Makes `node` a suspect, if it is trusted.
+    pub fn distrust(&mut self, node: NodeId) {
+        self.shift(node, &[State::Active, State::Leaving], State::Suspect);
+    }
+
     /// Marks `node` as gone, whether or not it ever joined.
     pub fn remove(&mut self, node: NodeId) {
         if self.state(node).is_some() {

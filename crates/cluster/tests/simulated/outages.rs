@@ -199,6 +199,23 @@ fn after_a_total_crash_all_may_mount_at_once() {
 }
 
 #[test]
+fn a_crowd_that_comes_back_from_a_total_crash_shares_its_changes_of_view() {
+    const NODES: usize = 256;
+    simulate(1, async || {
+        let farm = Farm::format(NODES as u16).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..NODES).await;
+        let view_before = farm.node(0).view().number;
+        (0..NODES).for_each(|index| farm.host(index).kill());
+        farm.disk.restart();
+        sim::set_network(sim::Network { latency_min: ms(1), latency_max: ms(3), ..Default::default() });
+        farm.mount_all(0..NODES).await;
+        let views = farm.node(0).view().number - view_before;
+        assert!(views < NODES as u64, "{views} views were written");
+    });
+}
+
+#[test]
 fn a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one() {
     simulate(1, async || {
         let farm = Farm::format(256).await;
