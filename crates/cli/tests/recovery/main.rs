@@ -20,3 +20,4 @@ mod recoverer;
 mod remount;
 mod rolling;
 mod steps;
+mod void_leases;
