@@ -35,6 +35,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
+- [bad-sectors](bad-sectors.md): spares below the file system, and a table that travels with the view.
 - [ledger-room](ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
 - [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
 - [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
@@ -43,6 +44,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [growing](growing.md): room is kept for the tables, and the rest is appended.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
+- [salvage](salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
 ## The kernel and the disk
 

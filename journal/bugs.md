@@ -142,3 +142,5 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: a heartbeat sector that could not be written kept one name from ever mounting,** because each attempt went back to the slot with that name. The first heartbeat is now part of the claim, and a slot that fails it is given back. The test also showed that `status` failed if one such sector could not be read. Found by reading; the earlier test had a sector that was only unreadable. Test: `a_slot_whose_heartbeat_cannot_be_written_is_passed_over`.
 - **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of the mend that added the salvage, the same hour. It has no test of its own.
 - **FUSE: a `stat` showed a time of 0.** A lookup that cannot get a file's attributes soon leaves a guess in the kernel, with no validity, and the guess had no times. We believe that the `stat` read it while another thread was storing the truth, whose validity the kernel stores first; that race has not been reproduced. A guess now repeats the last times told, and what replaces it has no validity for 0.2 s. Found by the hour of faults, once in 154 million calls, during a partition. Test, of the times only: `a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel`.
+- **fsck: a repair threw away a journal for one bad bit, and a salvage could write over a reused block** ([salvage](salvage.md)). Known from a review. Tests: `fsck/tests/damage/salvage.rs`.
+- **A sector that could not be written failed files and stopped nodes again and again** ([bad-sectors](bad-sectors.md)). Known from a review; the campaigns' disk errors all pass. Tests: `fs/tests/fs/bad_sectors.rs`.

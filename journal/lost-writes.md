@@ -16,4 +16,4 @@ A second number says how much of the count has been reported. A handle starts fr
 loss still hears of it unless an `fsync` already has. Then a file that has been written afresh can be synced again. Linux treats
 local files much the same way. A successful `fsync` pays one comparison, on an inode that it had in hand.
 
-**Left as it is.** A new block that failed goes back to the pool, and may fail another file.
+**Since then** bad sectors are [replaced by spares](bad-sectors.md), and this is what happens when none is left.

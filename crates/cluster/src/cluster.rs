@@ -171,6 +171,22 @@ impl Cluster {
         Ok(self.0.me.views.number())
     }
 
+    /// Waits for a view that was written after this call began, and writes one if nobody else does.
+    /// It fails only if the node stops.
+    pub(crate) async fn advance_view(&self) -> Result<(), Stopped> {
+        let me = &self.0.me;
+        let advance = async || {
+            let old = self.read_view_number().await?;
+            me.views.edit(|roster| roster.head.number = roster.head.number.max(old + 1)).await
+        };
+        let persist = async {
+            while advance().await.is_err() {
+                me.next_tick().await;
+            }
+        };
+        me.unless_stopped(persist).await
+    }
+
     /// Whether this node may act on a request from `node`.
     ///
     /// If it may, `node` has not expired as far as this node has heard, and its recovery had certainly not

@@ -1,7 +1,8 @@
 //! Where everything lies on a volume. It all follows from the superblock.
 //!
 //! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
-//! sectors of all slots; the keepers of each lock partition; the first page of each ledger; the group
+//! sectors of all slots; the keepers of each lock partition; the table of bad sectors, and their spares;
+//! the first page of each ledger; the group
 //! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
 //! of the superblock. What is scanned together lies together, so that one read covers it. The tables of
 //! ledger pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
@@ -10,6 +11,7 @@ use std::ops::Range;
 
 use crate::group::BITMAP_BLOCKS;
 use crate::growth::Annex;
+use crate::remap::SPARE_SECTORS;
 use crate::{BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 
 const VIEW: Extent = Extent { start: BlockAddr(1), blocks: 32 };
@@ -18,7 +20,9 @@ const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
 const HEARTBEATS: u64 = CONTROLS + SECTOR_TABLE_BLOCKS;
 const JOURNAL_HEADS: u64 = HEARTBEATS + SECTOR_TABLE_BLOCKS;
 const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
-const LEDGER_HEADS: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
+const REMAP_TABLE: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
+const SPARES: u64 = REMAP_TABLE + 1;
+const LEDGER_HEADS: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
 
 impl Superblock {
     /// Where the copy of the superblock is.
@@ -71,7 +75,17 @@ impl Superblock {
         BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64
     }
 
-    /// The bytes that hold the journal of `slot`.
+    /// Where the table of bad sectors is.
+    pub fn remap_table_offset(&self) -> u64 {
+        BlockAddr(REMAP_TABLE).offset()
+    }
+
+    /// The bytes that take the place of bad sectors.
+    pub fn spare_area(&self) -> Range<u64> {
+        BlockAddr(SPARES).offset()..BlockAddr(LEDGER_HEADS).offset()
+    }
+
+    /// The bytes that hold the journal of `slot`: its ring, and in the last sector a copy of its head.
     pub fn journal_area(&self, slot: Slot) -> Range<u64> {
         let start = self.slot_start(slot);
         start.offset()..(start + self.journal_blocks.into()).offset()

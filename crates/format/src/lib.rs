@@ -19,6 +19,7 @@ pub mod node;
 mod plan;
 mod protocol;
 pub mod record;
+pub mod remap;
 mod seal;
 mod sector;
 pub mod slot;

@@ -172,13 +172,24 @@ impl CommitHeader {
 pub enum Record<'a> {
     /// The whole of a block, whatever its home holds: `delta` applied to [`blank`].
     Image { addr: BlockAddr, owner: Owner, delta: Delta<'a> },
-    /// A change to a block since its last record.
-    Delta { addr: BlockAddr, delta: Delta<'a> },
+    /// A change to a block since its last record, which is in the commit that `previous` names.
+    Delta { addr: BlockAddr, previous: Link, delta: Delta<'a> },
     /// The block was freed. Its earlier records are void.
     Forget { addr: BlockAddr },
     /// The blocks of `owner` are home and given away. Its images at positions below `before` are void,
     /// with their deltas.
     Release { owner: Owner, before: u64 },
+}
+
+/// Tells a commit from all others in the ring. With it a salvage knows whether a chain has lost a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link(u32);
+
+impl Link {
+    /// Names the commit at `position`.
+    pub fn to(position: u64) -> Self {
+        Self((position / SECTOR_BYTES as u64) as u32)
+    }
 }
 
 /// What a [`Record::Image`] starts from: zeros under a header, which need then not be logged.
@@ -220,7 +231,11 @@ impl<'a> Records<'a> {
                 owner: Owner(self.take()?),
                 delta: self.delta()?,
             },
-            DELTA => Record::Delta { addr: BlockAddr(self.number()?), delta: self.delta()? },
+            DELTA => Record::Delta {
+                addr: BlockAddr(self.number()?),
+                previous: Link(u32::from_le_bytes(self.take()?)),
+                delta: self.delta()?,
+            },
             FORGET => Record::Forget { addr: BlockAddr(self.number()?) },
             RELEASE => Record::Release { owner: Owner(self.take()?), before: self.number()? },
             _ => return None,
@@ -258,9 +273,10 @@ impl CommitBuilder {
         self.difference(&blank(self.stamp.volume, block.addr(), block.owner()), block);
     }
 
-    /// Adds a [`Record::Delta`].
-    pub fn delta(&mut self, old: &Block, new: &Block) {
+    /// Adds a [`Record::Delta`] to `old`, which was last logged in the commit `previous`.
+    pub fn delta(&mut self, old: &Block, previous: Link, new: &Block) {
         self.begin(DELTA, new.addr());
+        self.bytes.extend_from_slice(&previous.0.to_le_bytes());
         self.difference(old, new);
     }
 

@@ -47,14 +47,14 @@ impl Fs {
     /// Does the growing, under the lock that keeps other growers out.
     async fn grow_alone(&self, slots: Option<u16>) -> Result<(), VolumeError> {
         let _guard = self.locks.lock(Lock::Growth.key(), Mode::Exclusive).await.map_err(Error::from)?;
-        self.superblock.refresh(&self.disk).await?;
-        self.disk.refresh_capacity().await?;
+        self.superblock.refresh(self.disk.raw()).await?;
+        self.disk.raw().refresh_capacity().await?;
         let old: &Superblock = &self.superblock;
-        let new = old.laid_out(self.disk.capacity_bytes(), slots)?;
+        let new = old.laid_out(self.disk.raw().capacity_bytes(), slots)?;
 
         failpoint("fs.grow.before_format").await;
-        format_tables(&self.disk, &new, Slot(old.slots), GroupId(old.groups)).await?;
-        allmend_journal::format_slots(&self.disk, &new, old.slots..new.slots).await?;
+        format_tables(self.disk.raw(), &new, Slot(old.slots), GroupId(old.groups)).await?;
+        allmend_journal::format_slots(self.disk.raw(), &new, old.slots..new.slots).await?;
         failpoint("fs.grow.before_layout").await;
         self.publish(&new).await?;
         failpoint("fs.grow.before_opening").await;
@@ -66,7 +66,7 @@ impl Fs {
 
     /// Writes `superblock`, and returns once every member has read it or has been fenced.
     async fn publish(&self, superblock: &Superblock) -> Result<(), VolumeError> {
-        write_superblock(&self.disk, superblock).await?;
+        write_superblock(self.disk.raw(), superblock).await?;
         failpoint("fs.grow.before_telling").await;
         self.cluster.refresh_view(self.cluster.read_view_number().await?).await;
         let view = self.cluster.view();
@@ -82,7 +82,7 @@ impl Fs {
     pub(crate) fn serve_growth(&self) {
         self.serve(GROWN, async |fs, _, (): ()| {
             failpoint("fs.grow.before_learning").await;
-            match fs.superblock.refresh(&fs.disk).await {
+            match fs.superblock.refresh(fs.disk.raw()).await {
                 // The grower will hear that this node has gone.
                 Err(VolumeError::Disk(allmend_device::Error::Fenced)) => std::future::pending().await,
                 read => read.map_err(|error| error.to_string()),

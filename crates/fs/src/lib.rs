@@ -35,8 +35,7 @@ mod xattr;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::Cluster;
-use allmend_device::Disk;
+use allmend_cluster::{Cluster, RemappedDisk};
 use allmend_format::{Block, BlockAddr};
 use allmend_journal::Journal;
 use allmend_locks::Locks;
@@ -61,7 +60,7 @@ pub use types::*;
 pub struct Fs {
     this: Weak<Fs>,
     superblock: geometry::Geometry,
-    disk: Disk,
+    disk: RemappedDisk,
     cluster: Cluster,
     journal: Journal,
     locks: Locks,

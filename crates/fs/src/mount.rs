@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::{Cluster, Replay, Stopped};
+use allmend_cluster::{Cluster, RemappedDisk, Replay, Stopped};
 use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
 use allmend_format::group::BITMAP_BLOCKS;
@@ -60,6 +60,7 @@ impl Fs {
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
+        let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
         let fs =
@@ -88,7 +89,7 @@ impl Fs {
     fn new(
         this: &Weak<Self>,
         superblock: Superblock,
-        disk: Disk,
+        disk: RemappedDisk,
         cluster: Cluster,
         journal: Journal,
         cache_bytes: usize,

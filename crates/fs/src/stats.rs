@@ -63,6 +63,6 @@ impl Fs {
             orphans: self.ledger.borrow().orphans(),
         };
         let (locks, journal) = (self.locks.stats(), self.journal.stats());
-        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk: self.disk.stats() }
+        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk: self.disk.raw().stats() }
     }
 }

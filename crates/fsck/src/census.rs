@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use allmend_format::inode::{FileKind, Flag};
-use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId};
+use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId, Superblock};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
@@ -73,6 +73,12 @@ pub(crate) struct Census {
 }
 
 impl Census {
+    pub fn with_root(superblock: &Superblock) -> Self {
+        let mut census = Self::default();
+        census.enrol(superblock.root());
+        census
+    }
+
     /// The number of `id`. A file that is new to the census is read by the next [`Census::read_all`].
     pub fn enrol(&mut self, id: FileId) -> FileNumber {
         *self.numbers.entry(id).or_insert_with(|| {

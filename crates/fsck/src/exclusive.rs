@@ -1,17 +1,18 @@
 //! Getting the volume to ourselves, even if the sectors that say who has it are damaged.
 
 use allmend_cluster::{Error as ClusterError, Exclusive, Mended, damaged_slots};
+use allmend_device::Disk;
+use allmend_format::Superblock;
 
-use crate::volume::Volume;
 use crate::{Findings, Problem, Result, Subject};
 
 /// Takes the volume. Without `repair`, `None` if damage hides whether a node has it mounted.
 pub(crate) async fn take(
-    volume: &Volume,
+    disk: &Disk,
+    superblock: &Superblock,
     repair: bool,
     findings: &mut Findings,
 ) -> Result<Option<Exclusive>> {
-    let Volume { disk, superblock } = volume;
     if repair {
         let exclusive = Exclusive::take_and_mend(disk, superblock).await?;
         for mended in exclusive.mended() {

@@ -38,7 +38,7 @@ pub enum Target {
 
 /// Describes `target` to `out`.
 pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result<()> {
-    let volume = &Volume { disk: disk.clone(), superblock: superblock::find(disk, None).await?.superblock };
+    let volume = &Volume::new(disk, &superblock::find(disk, None).await?.superblock);
     let (blocks, slots) = (volume.superblock.blocks, volume.superblock.slots);
     match target {
         Target::Inode(addr) | Target::Block(addr) if addr.0 >= blocks => {
@@ -54,7 +54,7 @@ pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result
         },
         Target::Path(path) => file(volume, &resolve(volume, &path).await?, out).await,
         Target::Block(addr) => {
-            let bytes = disk.read(addr.offset(), BLOCK_BYTES).await?;
+            let bytes = volume.disk.read(addr.offset(), BLOCK_BYTES).await?;
             Ok(block(&volume.superblock, addr, &bytes, out)?)
         }
         Target::Journal(slot) => journal(volume, slot, out).await,
@@ -299,7 +299,7 @@ async fn journal(volume: &Volume, slot: Slot, out: &mut dyn Write) -> Result<()>
             outcome = writeln!(out, "{position:>12}  {line}");
         }
     };
-    let summary = allmend_journal::scan(&volume.disk, &volume.superblock, slot, show).await?;
+    let summary = allmend_journal::scan(volume.disk.raw(), &volume.superblock, slot, show).await?;
     outcome?;
     match summary.writer {
         Some(node) => {

@@ -3,69 +3,74 @@
 //! A node that died and was never recovered is no damage: it is recovered here just as the next mount
 //! would do it. What a repair does with a journal that cannot be replayed depends on why:
 //!
-//! - Its head, or a commit that later ones rely on, is lost: it is thrown away whole. Its sound part is of no
-//!   use, because the lost part may say that those blocks had since gone to other nodes.
-//! - The disk cannot read its end: the commits before that are salvaged.
-//! - The disk cannot write one of its blocks: it is kept, and nothing else can be repaired yet.
+//! - It has lost a commit, or may have: the rest is salvaged (see `salvage`).
+//! - It has lost both copies of its head: it is thrown away, since nothing says where it begins.
+//! - The disk cannot write one of its blocks, and there is no spare: it is kept, and nothing else can be
+//!   repaired yet.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use allmend_cluster::{Exclusive, Fenced, Replay};
+use allmend_device::Disk;
 use allmend_format::record::Head;
-use allmend_format::{SECTOR_BYTES, Slot};
-use allmend_journal::{Error as JournalError, discard, replay, replay_offline, salvage, scan};
+use allmend_format::{SECTOR_BYTES, Slot, Superblock};
+use allmend_journal::{Error as JournalError, discard, replay, replay_offline, scan};
 
 use crate::volume::Volume;
-use crate::{Findings, Problem, Report, Result, Subject};
+use crate::{Findings, Options, Problem, Report, Result, Subject, salvage};
 
 /// Why the journal of each slot could not be emptied.
 type Failures = BTreeMap<Slot, JournalError>;
 
 /// Recovers the dead, and checks the other journals' heads. Returns what a repair has had to leave.
 pub(crate) async fn empty_all(
-    volume: &Rc<Volume>,
+    disk: &Disk,
+    superblock: &Superblock,
     exclusive: &mut Exclusive,
-    repair: bool,
+    options: &Options,
     report: &mut Report,
 ) -> Result<Findings> {
     let (dead, mut left) = (exclusive.unrecovered(), Findings::default());
-    let failures = recover(volume, exclusive, Failures::new()).await?;
-    failures.iter().try_for_each(|(slot, error)| note(&mut report.found, *slot, error))?;
-    // A salvage looks at the homes, so it comes after all the replays.
-    if repair && !failures.is_empty() {
-        let failures = recover(volume, exclusive, failures).await?;
-        failures.iter().try_for_each(|(slot, error)| note(&mut left, *slot, error))?;
-    }
-
-    let unrecovered = exclusive.unrecovered();
-    report.replayed = dead.into_iter().filter(|node| !unrecovered.contains(node)).collect();
-    let Volume { disk, superblock } = &**volume;
-    let table =
-        disk.read(superblock.journal_head_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
-    for (slot, sector) in superblock.all_slots().zip(table.await?.chunks(SECTOR_BYTES)) {
-        let is_closed = Head::decode(sector, superblock.volume, slot).is_some_and(|head| head.tail.is_none());
-        if !is_closed && unrecovered.iter().all(|node| node.slot != slot) {
-            let closed = close_stray(volume, slot, repair, &mut report.found).await?;
-            closed.or_else(|error| note(&mut left, slot, &error))?;
+    let mut failures = recover(disk, superblock, exclusive).await?;
+    for slot in unclosed(&Volume::new(disk, superblock)).await? {
+        if !failures.contains_key(&slot) {
+            let failure = close_stray(disk, superblock, slot, options.repair, &mut report.found).await.err();
+            failures.extend(failure.map(|failure| (slot, failure)));
         }
     }
+    failures.iter().try_for_each(|(slot, error)| note(&mut report.found, *slot, error))?;
+
+    if options.repair && !failures.is_empty() {
+        let is_kept = |error: &JournalError| matches!(error, JournalError::UnwritableHome { .. });
+        let mut kept = failures.iter().filter(|(_, error)| is_kept(error));
+        kept.try_for_each(|(slot, error)| note(&mut left, *slot, error))?;
+        // A salvage looks at the homes, so it must wait for every replay.
+        if left.is_empty() {
+            let slots = Vec::from_iter(failures.into_keys());
+            salvage::write_what_is_safe(&Volume::new(disk, superblock), &slots, options).await?;
+            for slot in slots {
+                discard(disk, superblock, slot).await?;
+            }
+            let failures = recover(disk, superblock, exclusive).await?;
+            failures.iter().try_for_each(|(slot, error)| note(&mut left, *slot, error))?;
+        }
+    }
+    let unrecovered = exclusive.unrecovered();
+    report.replayed = dead.into_iter().filter(|node| !unrecovered.contains(node)).collect();
     Ok(left)
 }
 
-/// Recovers the dead. The journals in `to_mend` are mended, and the others replayed.
-async fn recover(volume: &Rc<Volume>, exclusive: &mut Exclusive, to_mend: Failures) -> Result<Failures> {
+/// Recovers the dead, as far as their journals can be replayed.
+async fn recover(disk: &Disk, superblock: &Superblock, exclusive: &mut Exclusive) -> Result<Failures> {
     let failures = Rc::new(RefCell::new(Failures::new()));
-    let (volume, failed) = (volume.clone(), failures.clone());
+    let (disk, superblock, failed) = (disk.clone(), superblock.clone(), failures.clone());
     let empty: Replay = Rc::new(move |fenced: Fenced| {
-        let (volume, failed, slot) = (volume.clone(), failed.clone(), fenced.node().slot);
-        let failure = to_mend.get(&slot).cloned();
+        let (disk, superblock, failed) = (disk.clone(), superblock.clone(), failed.clone());
         Box::pin(async move {
-            let outcome = match failure {
-                Some(failure) => mend(&volume, slot, failure).await,
-                None => replay(&volume.disk, &volume.superblock, &fenced).await.map(drop),
-            };
+            let outcome = replay(&disk, &superblock, &fenced).await.map(drop);
+            let slot = fenced.node().slot;
             let remember = |error: &JournalError| drop(failed.borrow_mut().insert(slot, error.clone()));
             outcome.inspect_err(remember).map_err(|error| error.to_string())
         })
@@ -79,43 +84,48 @@ async fn recover(volume: &Rc<Volume>, exclusive: &mut Exclusive, to_mend: Failur
     Ok(failures)
 }
 
-/// Sees to a journal that is not closed although its slot is free. The inner error is why mending it failed.
+/// The slots whose heads do not say that their journals are closed.
+async fn unclosed(Volume { disk, superblock }: &Volume) -> Result<Vec<Slot>> {
+    let table =
+        disk.read(superblock.journal_head_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
+    let table = table.await?;
+    let is_closed =
+        |slot, sector| Head::decode(sector, superblock.volume, slot).is_some_and(|it| it.tail.is_none());
+    let heads = superblock.all_slots().zip(table.chunks(SECTOR_BYTES));
+    Ok(heads.filter(|(slot, sector)| !is_closed(*slot, sector)).map(|(slot, _)| slot).collect())
+}
+
+/// Sees to a journal that is not closed although its slot is free.
 async fn close_stray(
-    volume: &Volume,
+    disk: &Disk,
+    superblock: &Superblock,
     slot: Slot,
     repair: bool,
     found: &mut Findings,
-) -> Result<Result<(), JournalError>> {
-    let Volume { disk, superblock } = volume;
-    let outcome = match repair {
-        true => replay_offline(disk, superblock, slot).await.map(drop),
-        false => scan(disk, superblock, slot, |_, _| ()).await.map(drop),
-    };
-    let Err(failure) = outcome else {
-        found.note(Problem::Slot, Subject::Slot(slot), "it has no owner, and its journal is open");
-        return Ok(Ok(()));
-    };
-    note(found, slot, &failure)?;
-    Ok(if repair { mend(volume, slot, failure).await } else { Ok(()) })
-}
-
-/// Closes a journal whose replay has met `failure`, if the journal itself is to blame.
-async fn mend(volume: &Volume, slot: Slot, failure: JournalError) -> Result<(), JournalError> {
-    let Volume { disk, superblock } = volume;
-    match failure {
-        JournalError::DamagedHead(_) | JournalError::Damaged { .. } => discard(disk, superblock, slot).await,
-        JournalError::UnreadableEnd { .. } => salvage(disk, superblock, slot).await.map(drop),
-        _ => Err(failure),
+) -> Result<(), JournalError> {
+    if repair {
+        replay_offline(disk, superblock, slot).await?;
+        discard(disk, superblock, slot).await?;
+    } else {
+        scan(disk, superblock, slot, |_, _| ()).await?;
     }
+    found.note(
+        Problem::Slot,
+        Subject::Slot(slot),
+        "it has no owner, and its journal's head is open or damaged",
+    );
+    Ok(())
 }
 
 /// Notes `error` as damage, or fails with it if it is none.
 fn note(findings: &mut Findings, slot: Slot, error: &JournalError) -> Result<()> {
-    const LOSS: &str = "changes that only the journal held are lost";
     let detail = match error {
-        JournalError::DamagedHead(_) => format!("its journal's head is damaged; {LOSS}"),
+        JournalError::DamagedHead(_) => {
+            "its journal's head is damaged, and so is the copy; changes that only the journal held are lost"
+                .into()
+        }
         JournalError::Damaged { offset, problem, .. } => {
-            format!("its journal is damaged at byte {offset}: {problem}; {LOSS}")
+            format!("its journal is damaged at byte {offset}: {problem}; the changes that lay there are lost")
         }
         JournalError::UnreadableEnd { offset, .. } => {
             format!(

@@ -6,6 +6,7 @@
 //! the disk holds, none of this panics or goes on for ever, and its memory is in proportion to the metadata
 //! that is really there.
 
+mod bad_sectors;
 mod bitmaps;
 mod census;
 mod claims;
@@ -19,6 +20,7 @@ mod namespace;
 mod paths;
 mod repair;
 mod report;
+mod salvage;
 mod superblock;
 mod survey;
 mod tree;
@@ -132,25 +134,28 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     if doubtful && !options.repair {
         return Ok(report);
     }
-    let volume = Rc::new(Volume { disk: disk.clone(), superblock });
-    let Some(mut exclusive) = exclusive::take(&volume, options.repair, &mut report.found).await? else {
+    let Some(mut exclusive) = exclusive::take(disk, &superblock, options.repair, &mut report.found).await?
+    else {
         return Ok(report);
     };
     report.reserved_again = exclusive.reserved_again();
     let outcome = async {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;
-        superblock::check_unchanged(disk, &volume.superblock).await?;
+        superblock::check_unchanged(disk, &superblock).await?;
         if let Some(addr) = spoilt.filter(|_| options.repair) {
-            disk.write(addr.offset(), volume.superblock.encode()).await?;
+            disk.write(addr.offset(), superblock.encode()).await?;
         }
-        let left = journals::empty_all(&volume, &mut exclusive, options.repair, &mut report).await?;
+        if !bad_sectors::check_table(disk, &superblock, options.repair, &mut report).await? {
+            return Ok(());
+        }
+        let left = journals::empty_all(disk, &superblock, &mut exclusive, &options, &mut report).await?;
         // That journal's replay would later overwrite whatever was repaired now.
         if !left.is_empty() {
             report.remaining = Some(left);
             return Ok(());
         }
-        walk(&volume, &options, &mut report).await
+        walk(&Volume::new(disk, &superblock), &options, &mut report).await
     }
     .await;
     let released = exclusive.release().await;

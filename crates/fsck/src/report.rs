@@ -14,6 +14,8 @@ pub struct Report {
     pub replayed: Vec<NodeId>,
     /// Whether the disk's reservation had to be taken again, without which no node mounts. That is no damage either.
     pub reserved_again: bool,
+    /// How many sectors the disk would not write, and spares have replaced. Nor is that damage.
+    pub remapped_sectors: u64,
     /// The damage that the volume had.
     pub found: Findings,
     /// The damage that it has now, if a repair was tried.
@@ -57,6 +59,13 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.reserved_again {
             writeln!(f, "the disk had lost its reservation: took it again")?;
+        }
+        if self.remapped_sectors > 0 {
+            writeln!(
+                f,
+                "spares have replaced {} sectors that the disk would not write",
+                self.remapped_sectors
+            )?;
         }
         for node in &self.replayed {
             writeln!(f, "node {node} had died: fenced it and replayed its journal")?;

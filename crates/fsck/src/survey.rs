@@ -24,8 +24,11 @@ pub(crate) struct Survey {
 
 impl Survey {
     pub async fn take(volume: &Volume, options: &Options) -> Result<Self> {
-        let mut census = Census::default();
-        census.enrol(volume.superblock.root());
+        Self::take_from(Census::with_root(&volume.superblock), volume, options).await
+    }
+
+    /// A walk that also visits the files which `census` has enrolled.
+    pub async fn take_from(mut census: Census, volume: &Volume, options: &Options) -> Result<Self> {
         let totals = ledgers::read_all(volume, &mut census).await?;
 
         let read = Cell::new(0);

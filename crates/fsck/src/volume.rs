@@ -3,6 +3,7 @@
 //! A block that the disk cannot read is damage like any other, and does not spoil its neighbours.
 //! Only the loss of the disk itself is an error.
 
+use allmend_cluster::RemappedDisk;
 use allmend_device::{Disk, Error as DiskError};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, FileId, Owner, Superblock};
 use futures::future::try_join_all;
@@ -41,11 +42,16 @@ pub(crate) fn expect(fetched: Fetched, kind: BlockKind, owner: impl Into<Owner>)
 
 /// A disk, and the geometry of the volume on it.
 pub(crate) struct Volume {
-    pub disk: Disk,
+    pub disk: RemappedDisk,
     pub superblock: Superblock,
 }
 
 impl Volume {
+    /// It learns of the bad sectors at its first use, so make another after a replay.
+    pub fn new(disk: &Disk, superblock: &Superblock) -> Self {
+        Self { disk: RemappedDisk::private(disk, superblock), superblock: superblock.clone() }
+    }
+
     /// The block at `addr`, which must lie within the volume.
     ///
     /// A repair must not delete a file over bad reads, so damage is believed only when two reads agree.

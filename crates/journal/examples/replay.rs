@@ -40,7 +40,14 @@ const SHAPES: [Shape; 6] = [
 
 async fn fill(disk: &Disk, superblock: &Superblock, shape: &Shape) {
     let config = Config::put_off_checkpoints();
-    let journal = Journal::open(disk.clone(), superblock.clone(), NODE, config).await.unwrap();
+    let journal = Journal::open(
+        allmend_cluster::RemappedDisk::private(disk, superblock),
+        superblock.clone(),
+        NODE,
+        config,
+    )
+    .await
+    .unwrap();
     let first = superblock.group_space(GroupId(0)).start;
     let mut turn = 0;
     while journal.stats().used_bytes < shape.journal_bytes {

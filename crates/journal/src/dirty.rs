@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
-use allmend_format::record::CommitBuilder;
+use allmend_format::record::{CommitBuilder, Link};
 use allmend_format::{Block, BlockAddr, Owner};
 use rustc_hash::FxHashMap;
 
@@ -137,8 +137,8 @@ impl Dirty {
         let Some(block) = self.blocks.get_mut(&addr).filter(|block| block.changed) else { return };
         match &block.logged {
             // A replay learns a block's owner from its image.
-            Some((logged, _)) if logged.owner() == block.newest.owner() => {
-                commit.delta(logged, &block.newest)
+            Some((logged, position)) if logged.owner() == block.newest.owner() => {
+                commit.delta(logged, Link::to(*position), &block.newest)
             }
             _ => commit.image(&block.newest),
         }

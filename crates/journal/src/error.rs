@@ -14,7 +14,7 @@ pub enum Error {
     /// The journal takes no more transactions.
     #[error("the journal is closed")]
     Closed,
-    /// The sector that says where the journal begins is not sound.
+    /// Neither the sector that says where the journal begins nor its copy is sound.
     #[error("the head of journal {0} is damaged; unmount everywhere and run `allmend fsck --repair`")]
     DamagedHead(Slot),
     /// Something that the disk had acknowledged does not read back. Nothing was replayed.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use allmend_env::{Bug, planted, reached};
-use allmend_format::record::{Record, Records, blank};
+use allmend_format::record::{Link, Record, Records, blank};
 use allmend_format::{Block, BlockAddr, Owner, SealKey, VolumeId};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +16,8 @@ struct Chain {
     owner: Owner,
     /// The position of the commit with its first record.
     start: u64,
+    /// The position of the commit with its last record.
+    last: u64,
 }
 
 /// The blocks of one pass over the ring.
@@ -41,6 +43,11 @@ impl Images {
         }
     }
 
+    /// For one pass that covers every address.
+    pub fn unbounded(volume: VolumeId) -> Self {
+        Self::new(volume, BlockAddr(0), usize::MAX)
+    }
+
     /// Takes in the next record, from the commit at `position`.
     pub fn apply(&mut self, position: u64, record: Record<'_>) {
         match record {
@@ -49,12 +56,15 @@ impl Images {
             Record::Image { addr, owner, delta } => {
                 let mut image = blank(self.volume, addr, owner);
                 delta.apply(image.bytes_mut());
-                self.insert(addr, Chain { image, owner, start: position });
+                self.insert(addr, Chain { image, owner, start: position, last: position });
             }
-            // If its image lies before the tail, the whole chain is home.
-            Record::Delta { addr, delta } => {
-                if let Some(chain) = self.chains.get_mut(&addr) {
+            // If its image lies before the tail, the whole chain is home. A link fails only in a salvage.
+            Record::Delta { addr, previous, delta } => {
+                if let Some(chain) =
+                    self.chains.get_mut(&addr).filter(|chain| Link::to(chain.last) == previous)
+                {
                     delta.apply(chain.image.bytes_mut());
+                    chain.last = position;
                 }
             }
             Record::Forget { addr } => self.remove(addr),
@@ -91,11 +101,16 @@ impl Images {
     /// The images in the order of their homes, and where the next pass must begin. `None` if an image does
     /// not belong at the address that it was logged for.
     pub fn finish(self) -> Option<(Vec<Block>, Option<BlockAddr>)> {
+        let rest = self.rest;
+        let images = self.into_chains().map(|(addr, image, _)| (image.addr() == addr).then_some(image));
+        Some((images.collect::<Option<_>>()?, rest))
+    }
+
+    /// Each address in order, with its image and the position of its last record.
+    pub fn into_chains(self) -> impl Iterator<Item = (BlockAddr, Block, u64)> {
         let mut chains: Vec<_> = self.chains.into_iter().collect();
         chains.sort_unstable_by_key(|(addr, _)| *addr);
-        let images =
-            chains.into_iter().map(|(addr, chain)| (chain.image.addr() == addr).then_some(chain.image));
-        Some((images.collect::<Option<_>>()?, self.rest))
+        chains.into_iter().map(|(addr, chain)| (addr, chain.image, chain.last))
     }
 }
 
@@ -141,7 +156,7 @@ mod tests {
             match kind {
                 0 => commit.forget(old.addr()),
                 1 => commit.release(old.owner(), 1),
-                2..6 => commit.delta(&old, &new),
+                2..6 => commit.delta(&old, Link::to(0), &new),
                 _ => commit.image(&new),
             }
         }

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use allmend_device::Disk;
+use allmend_cluster::RemappedDisk;
 use allmend_env::failpoint;
 use allmend_format::record::{Head, Stamp};
 use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
@@ -57,9 +57,14 @@ impl Drop for Handle {
 
 impl Journal {
     /// Starts an empty journal in the slot of `me`, whose earlier one must be closed or replayed.
-    pub async fn open(disk: Disk, superblock: Superblock, me: NodeId, config: Config) -> Result<Self> {
+    pub async fn open(
+        disk: RemappedDisk,
+        superblock: Superblock,
+        me: NodeId,
+        config: Config,
+    ) -> Result<Self> {
         assert!(config.commits_in_flight > 0, "a journal must be allowed to commit");
-        let ring = Ring::new(&disk, &superblock, me.slot);
+        let ring = Ring::new(disk, &superblock, me.slot);
         let stamp = Stamp::new(superblock.volume, me, allmend_env::random());
         failpoint("journal.open.before_head").await;
         ring.write_head(Head { stamp, tail: Some(0) }).await?;

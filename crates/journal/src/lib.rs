@@ -38,8 +38,9 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use images::fuzz_records;
 pub use journal::{Change, Journal, Lsn, Room};
-pub use replay::{Replayed, replay, replay_offline, salvage};
+pub use replay::{Replayed, replay, replay_offline};
 pub use ring::{discard, format_disk, format_slots};
+pub use salvage::{Salvage, salvage};
 pub use scan::{Summary, scan};
 pub use state::Stats;
 

@@ -29,14 +29,28 @@ const YIELD_EVERY_BYTES: u64 = 64 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct End {
     pub position: u64,
-    /// Whether the disk cannot read what follows, which may be a commit that it had acknowledged.
-    pub is_in_doubt: bool,
+    pub beyond: Beyond,
+}
+
+/// What follows the sound commits.
+#[derive(Clone, Copy)]
+pub(crate) enum Beyond {
+    /// Nothing that the disk had acknowledged.
+    Nothing,
+    /// Sectors that the disk cannot read, which may hold a commit that it had acknowledged.
+    Unreadable,
+    /// A commit that is lost. The next one may begin at `resume`.
+    Damage { problem: &'static str, resume: u64 },
 }
 
 impl End {
     /// The position, if nothing can have been lost beyond it.
     pub fn certain(self, ring: &Ring) -> Result<u64> {
-        if self.is_in_doubt { Err(ring.unreadable_end(self.position)) } else { Ok(self.position) }
+        match self.beyond {
+            Beyond::Nothing => Ok(self.position),
+            Beyond::Unreadable => Err(ring.unreadable_end(self.position)),
+            Beyond::Damage { problem, .. } => Err(ring.damaged(self.position, problem)),
+        }
     }
 }
 
@@ -56,6 +70,8 @@ pub(crate) struct Reader<'a> {
     requested: u64,
     /// How often the commit at `position` has been read again.
     rereads: usize,
+    /// How far beyond a gap it looks for another commit.
+    gap_bytes_max: u64,
 }
 
 impl<'a> Reader<'a> {
@@ -70,13 +86,19 @@ impl<'a> Reader<'a> {
             ahead: VecDeque::new(),
             requested: tail,
             rereads: 0,
+            gap_bytes_max: COMMIT_BYTES_MAX as u64,
         }
+    }
+
+    /// Has it look beyond a gap of any length. That takes too long for every replay to do it.
+    pub fn searching_whole_ring(self) -> Self {
+        Self { gap_bytes_max: u64::MAX, ..self }
     }
 
     /// Shows `visit` each record, with the position of its commit.
     pub async fn read(mut self, mut visit: impl FnMut(u64, Record<'_>) -> Result<()>) -> Result<End> {
         let mut yielded = self.position;
-        let is_in_doubt = loop {
+        let is_unreadable = loop {
             let header = self.header().await?;
             let bytes = header.map_or(SECTOR_BYTES, |header| header.commit_bytes());
             if !self.fill(bytes).await? {
@@ -92,7 +114,11 @@ impl<'a> Reader<'a> {
                 break self.unreadable.range(self.position..self.position + bytes as u64).next().is_some();
             };
             for record in records {
-                let record = record.map_err(|_| self.ring.damaged(self.position, "a record is malformed"))?;
+                let Ok(record) = record else {
+                    let resume = self.position + bytes as u64;
+                    let beyond = Beyond::Damage { problem: "a record is malformed", resume };
+                    return Ok(End { position: self.position, beyond });
+                };
                 visit(self.position, record)?;
             }
             self.skip(bytes);
@@ -102,7 +128,15 @@ impl<'a> Reader<'a> {
                 allmend_env::yield_now().await;
             }
         };
-        Ok(End { position: self.check_beyond_gap().await?, is_in_doubt })
+        let position = self.position;
+        let beyond = match self.search_beyond_gap().await? {
+            Some(resume) => {
+                Beyond::Damage { problem: "a commit is unreadable, and later ones rely on it", resume }
+            }
+            None if is_unreadable => Beyond::Unreadable,
+            None => Beyond::Nothing,
+        };
+        Ok(End { position, beyond })
     }
 
     /// Reads the next `bytes` again. A bit that flipped on the way here must not pass for the end.
@@ -124,22 +158,23 @@ impl<'a> Reader<'a> {
         Ok(differs)
     }
 
-    /// Looks past the gap for a commit that says the missing one had been acknowledged. If there is none,
-    /// the gap is the end, and its position is returned.
-    async fn check_beyond_gap(mut self) -> Result<u64> {
+    /// Looks past the gap for a commit that says the missing one had been acknowledged. If there is one, it
+    /// returns the position of the first commit after the gap.
+    async fn search_beyond_gap(mut self) -> Result<Option<u64>> {
         let gap = self.position;
-        let mut last_seen = gap;
-        while self.position - last_seen <= COMMIT_BYTES_MAX as u64 && self.fill(SECTOR_BYTES).await? {
+        let (mut first_seen, mut last_seen) = (None, gap);
+        while self.position - last_seen <= self.gap_bytes_max && self.fill(SECTOR_BYTES).await? {
             if let Some(header) = self.header().await?.filter(|_| self.position > gap) {
+                first_seen.get_or_insert(self.position);
                 if header.acknowledged > gap {
-                    return Err(self.ring.damaged(gap, "a commit is unreadable, and later ones rely on it"));
+                    return Ok(first_seen);
                 }
                 allmend_env::reached("a commit had overtaken one that was lost");
                 last_seen = self.position;
             }
             self.skip(SECTOR_BYTES);
         }
-        Ok(gap)
+        Ok(None)
     }
 
     async fn header(&mut self) -> Result<Option<CommitHeader>> {

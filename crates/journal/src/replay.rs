@@ -15,9 +15,8 @@ use serde::Serialize;
 
 use crate::home::{runs, write_run};
 use crate::images::Images;
-use crate::reader::{End, Reader};
+use crate::reader::Reader;
 use crate::ring::Ring;
-use crate::salvage::without_outdated;
 use crate::{Error, Result};
 
 /// 256 MiB of images: eight times what a node keeps dirty by default.
@@ -37,25 +36,12 @@ pub struct Replayed {
 /// The caller holds the slot's lock.
 pub async fn replay(disk: &Disk, superblock: &Superblock, fenced: &Fenced) -> Result<Replayed> {
     let node = fenced.node();
-    replay_if(disk, superblock, node.slot, Doubt::Refuse, |writer| writer == node).await
+    replay_if(disk, superblock, node.slot, |writer| writer == node).await
 }
 
 /// Replays whatever the journal of `slot` holds. It is for `fsck`, which must have the volume to itself.
 pub async fn replay_offline(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Replayed> {
-    replay_if(disk, superblock, slot, Doubt::Refuse, |_| true).await
-}
-
-/// Like [`replay_offline`], but of a journal with an [`Error::UnreadableEnd`] it keeps the commits that can be
-/// read. The sound journals must have been replayed before.
-pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Replayed> {
-    replay_if(disk, superblock, slot, Doubt::Salvage, |_| true).await
-}
-
-/// What to do if the last commit may have been lost.
-#[derive(Clone, Copy, PartialEq)]
-enum Doubt {
-    Refuse,
-    Salvage,
+    replay_if(disk, superblock, slot, |_| true).await
 }
 
 /// Replays the journal of `slot`, if `is_dead` holds for the incarnation that wrote it.
@@ -63,10 +49,9 @@ async fn replay_if(
     disk: &Disk,
     superblock: &Superblock,
     slot: Slot,
-    doubt: Doubt,
     is_dead: impl Fn(NodeId) -> bool,
 ) -> Result<Replayed> {
-    let ring = Ring::new(disk, superblock, slot);
+    let ring = Ring::private(disk, superblock, slot);
     let mut replayed = Replayed::default();
     let mut first = BlockAddr(0);
     failpoint("journal.replay.begin").await;
@@ -80,12 +65,7 @@ async fn replay_if(
         if disk.session() != session {
             reached("a replay went on after losing its session");
         }
-        let Some(mut pass) = pass? else { return Ok(replayed) };
-        if pass.end.is_in_doubt && doubt == Doubt::Salvage {
-            pass.images = without_outdated(&ring, pass.images).await?;
-        } else {
-            pass.end.certain(&ring)?;
-        }
+        let Some(pass) = pass? else { return Ok(replayed) };
         write_homes(&ring, &pass.images).await?;
         replayed.journal_bytes = pass.journal_bytes;
         replayed.blocks += pass.images.len() as u64;
@@ -103,7 +83,6 @@ async fn replay_if(
 /// What one read of the ring has found.
 struct Pass {
     head: Head,
-    end: End,
     journal_bytes: u64,
     images: Vec<Block>,
     /// The first address that did not fit in memory.
@@ -123,20 +102,23 @@ async fn read_pass(
         reached("a replay found no open journal");
         return Ok(None);
     };
-    let homes = superblock.ledger_page(Slot(0), 0)..superblock.copy_addr();
     let mut images = Images::new(ring.volume, first, BLOCKS_IN_MEMORY_MAX);
-    let visit = |position, record: Record<'_>| match record {
-        Record::Image { addr, .. } if !homes.contains(&addr) => {
-            Err(ring.damaged(position, "a block has no home on this volume"))
+    let visit = |position, record: Record<'_>| {
+        if !has_home(superblock, record) {
+            return Err(ring.damaged(position, "a block has no home on this volume"));
         }
-        _ => {
-            images.apply(position, record);
-            Ok(())
-        }
+        images.apply(position, record);
+        Ok(())
     };
-    let end = Reader::new(ring, head.stamp, tail).read(visit).await?;
+    let end = Reader::new(ring, head.stamp, tail).read(visit).await?.certain(ring)?;
     let (images, rest) = images.finish().ok_or(ring.damaged(tail, "a block names another's home"))?;
-    Ok(Some(Pass { head, end, journal_bytes: end.position - tail, images, rest }))
+    Ok(Some(Pass { head, journal_bytes: end - tail, images, rest }))
+}
+
+/// False for the image of a block that lies outside the volume, or among its control sectors.
+pub(crate) fn has_home(superblock: &Superblock, record: Record<'_>) -> bool {
+    let homes = superblock.ledger_page(Slot(0), 0)..superblock.copy_addr();
+    !matches!(record, Record::Image { addr, .. } if !homes.contains(&addr))
 }
 
 async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {

@@ -1,7 +1,10 @@
 //! One slot's journal on the disk: its head sector, and the ring that positions wrap around.
+//!
+//! The head has a copy behind the ring. That is written first, so it is never the older of the two.
 
 use std::ops::Range;
 
+use allmend_cluster::RemappedDisk;
 use allmend_device::{Disk, Error as DiskError};
 use allmend_format::record::Head;
 use allmend_format::{SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
@@ -26,7 +29,7 @@ pub(crate) struct Stretch {
 
 /// Where one journal lies. A position counts bytes since the journal was opened, and never wraps itself.
 pub(crate) struct Ring {
-    pub disk: Disk,
+    pub disk: RemappedDisk,
     pub volume: VolumeId,
     pub seal_key: SealKey,
     pub slot: Slot,
@@ -35,16 +38,15 @@ pub(crate) struct Ring {
 }
 
 impl Ring {
-    pub fn new(disk: &Disk, superblock: &Superblock, slot: Slot) -> Self {
-        let (head_offset, area) = (superblock.journal_head_offset(slot), superblock.journal_area(slot));
-        Self {
-            disk: disk.clone(),
-            volume: superblock.volume,
-            seal_key: superblock.seal_key,
-            slot,
-            head_offset,
-            area,
-        }
+    pub fn new(disk: RemappedDisk, superblock: &Superblock, slot: Slot) -> Self {
+        let (head_offset, mut area) = (superblock.journal_head_offset(slot), superblock.journal_area(slot));
+        area.end -= SECTOR_BYTES as u64;
+        Self { disk, volume: superblock.volume, seal_key: superblock.seal_key, slot, head_offset, area }
+    }
+
+    /// The ring of a journal that its writer no longer uses.
+    pub fn private(disk: &Disk, superblock: &Superblock, slot: Slot) -> Self {
+        Self::new(RemappedDisk::private(disk, superblock), superblock, slot)
     }
 
     pub fn capacity_bytes(&self) -> u64 {
@@ -69,25 +71,23 @@ impl Ring {
     }
 
     pub async fn read_head(&self) -> Result<Head> {
-        let decode = |sector: &[u8]| Head::decode(sector, self.volume, self.slot);
-        self.read_sound(self.head_offset, SECTOR_BYTES, decode).await?.ok_or(Error::DamagedHead(self.slot))
+        if let Some(head) = self.read_head_at(self.head_offset).await? {
+            return Ok(head);
+        }
+        tracing::warn!("the head of journal {} is damaged; going by its copy", self.slot);
+        self.read_head_at(self.area.end).await?.ok_or(Error::DamagedHead(self.slot))
     }
 
-    /// Reads until `decode` succeeds. `None` only if the disk cannot read there, or keeps giving the same bytes.
-    pub async fn read_sound<T>(
-        &self,
-        offset: u64,
-        bytes: usize,
-        decode: impl Fn(&[u8]) -> Option<T>,
-    ) -> Result<Option<T>> {
+    /// Reads until it gets a sound head. `None` only if the disk cannot read there, or keeps giving the same bytes.
+    async fn read_head_at(&self, offset: u64) -> Result<Option<Head>> {
         let mut unsound = Vec::new();
         while unsound.len() < READ_ATTEMPTS {
-            let read = match self.disk.read(offset, bytes).await {
+            let read = match self.disk.read(offset, SECTOR_BYTES).await {
                 Err(DiskError::Medium(_)) => return Ok(None),
                 read => read?,
             };
-            if let Some(sound) = decode(&read) {
-                return Ok(Some(sound));
+            if let Some(head) = Head::decode(&read, self.volume, self.slot) {
+                return Ok(Some(head));
             }
             unsound.push(read);
         }
@@ -96,7 +96,9 @@ impl Ring {
     }
 
     pub async fn write_head(&self, head: Head) -> Result<()> {
-        Ok(self.disk.urgent().write(self.head_offset, Bytes::copy_from_slice(&head.encode())).await?)
+        let (disk, sector) = (self.disk.urgent(), Bytes::copy_from_slice(&head.encode()));
+        disk.write(self.area.end, sector.clone()).await?;
+        Ok(disk.write(self.head_offset, sector).await?)
     }
 
     /// Starts to read up to `bytes` at `position`, and says how many it will be.
@@ -130,7 +132,7 @@ impl Ring {
 }
 
 /// Gets what can be had of the `bytes` at `offset` of the disk, which is `position` of a ring.
-async fn read_by_sector(disk: &Disk, offset: u64, position: u64, bytes: usize) -> Result<Stretch> {
+async fn read_by_sector(disk: &RemappedDisk, offset: u64, position: u64, bytes: usize) -> Result<Stretch> {
     let skips = (0..bytes as u64).step_by(SECTOR_BYTES);
     let sectors = join_all(skips.clone().map(|skip| disk.read(offset + skip, SECTOR_BYTES))).await;
     let (mut bytes, mut unreadable) = (Vec::with_capacity(bytes), Vec::new());
@@ -158,7 +160,7 @@ pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16
     Ok(disk.write(offset, heads.collect()).await?)
 }
 
-/// Throws away what the journal of `slot` holds. It is for `fsck`, when a journal is damaged.
+/// Closes the journal of `slot`, whatever it holds. It is for `fsck`, when a journal is damaged.
 pub async fn discard(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
-    Ring::new(disk, superblock, slot).write_head(Head::unused(superblock.volume, slot)).await
+    Ring::private(disk, superblock, slot).write_head(Head::unused(superblock.volume, slot)).await
 }

@@ -1,34 +1,55 @@
-//! Choosing what to write home from a journal whose last commit may have been lost.
+//! Reading what is left of a journal that has lost some of its commits. It is for `fsck`.
 //!
-//! Most likely that commit was never acknowledged, and every image is due. But if it was, it may have released
-//! a lock, and others have since changed those blocks. So this, unlike a replay, looks at the homes. It relies
-//! on a block's version rising for as long as the block has one owner.
+//! A lost commit may have changed a block, freed it, or released it to other nodes, who may since have put it to
+//! any use. So the chains that remain are of two kinds:
+//!
+//! - A chain with a record after the last loss is *certain*. Each delta names the commit of the record before
+//!   it, so such a chain has missed nothing, and whatever could have ended it can be read.
+//! - Any other is *doubtful*. Its image was right once. Only someone who knows which file has the block now can
+//!   tell whether it may still be written.
 
-use std::collections::BTreeSet;
-
-use allmend_format::{BLOCK_BYTES, Block, BlockKind};
-use futures::{StreamExt, TryStreamExt, stream};
+use allmend_device::Disk;
+use allmend_format::record::{Head, Record};
+use allmend_format::{Block, Slot, Superblock};
 
 use crate::Result;
+use crate::images::Images;
+use crate::reader::{Beyond, Reader};
+use crate::replay::has_home;
 use crate::ring::Ring;
 
-const READS_IN_FLIGHT: usize = 64;
-
-/// Drops all the images of every owner that has a newer block at home.
-pub(crate) async fn without_outdated(ring: &Ring, mut images: Vec<Block>) -> Result<Vec<Block>> {
-    let outdated: BTreeSet<_> = stream::iter(&images)
-        .map(async |image| is_outdated(ring, image).await.map(|is| is.then_some(image.owner())))
-        .buffer_unordered(READS_IN_FLIGHT)
-        .try_collect()
-        .await?;
-    images.retain(|image| !outdated.contains(&Some(image.owner())));
-    Ok(images)
+/// The last image of each block that a damaged journal still holds.
+#[derive(Default)]
+pub struct Salvage {
+    /// What a replay would have written if nothing had been lost.
+    pub certain: Vec<Block>,
+    /// These may be out of date, and their homes may be another file's.
+    pub doubtful: Vec<Block>,
+    /// Whether commits follow one that is lost.
+    pub has_gap: bool,
 }
 
-async fn is_outdated(ring: &Ring, image: &Block) -> Result<bool> {
-    let verify = |bytes: &[u8]| Block::verify(bytes, ring.seal_key, image.addr()).ok();
-    let home = ring.read_sound(image.addr().offset(), BLOCK_BYTES, verify).await?;
-    // A tombstone has no version, and comes last.
-    let rank = |block: &Block| (block.kind() == Some(BlockKind::Tombstone), block.version());
-    Ok(home.is_some_and(|home| home.owner() == image.owner() && rank(&home) > rank(image)))
+/// Reads the journal of `slot`, past any damage. It writes nothing.
+pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Salvage> {
+    let ring = Ring::private(disk, superblock, slot);
+    let Head { stamp, tail: Some(mut from) } = ring.read_head().await? else { return Ok(Salvage::default()) };
+    let (mut images, mut salvage) = (Images::unbounded(ring.volume), Salvage::default());
+    let certain_from = loop {
+        let visit = |position, record: Record<'_>| {
+            if has_home(superblock, record) {
+                images.apply(position, record);
+            }
+            Ok(())
+        };
+        match Reader::new(&ring, stamp, from).searching_whole_ring().read(visit).await?.beyond {
+            Beyond::Nothing => break from,
+            Beyond::Unreadable => break u64::MAX,
+            Beyond::Damage { resume, .. } => (from, salvage.has_gap) = (resume, true),
+        }
+    };
+    for (addr, image, last_record) in images.into_chains() {
+        let Ok(image) = Block::verify(&image.sealed(ring.seal_key), ring.seal_key, addr) else { continue };
+        if last_record >= certain_from { &mut salvage.certain } else { &mut salvage.doubtful }.push(image);
+    }
+    Ok(salvage)
 }

@@ -37,7 +37,7 @@ pub async fn scan(
     slot: Slot,
     mut visit: impl FnMut(u64, Record<'_>),
 ) -> Result<Summary> {
-    let ring = Ring::new(disk, superblock, slot);
+    let ring = Ring::private(disk, superblock, slot);
     let head = ring.read_head().await?;
     let Some(tail) = head.tail else { return Ok(Summary::default()) };
     let mut summary = Summary { writer: Some(head.stamp.node()), tail, ..Summary::default() };

@@ -1,6 +1,5 @@
 //! Who hears of writes that had returned, and that the disk then refused.
 
-use allmend_disk::{BadRange, Faults};
 use allmend_fs::WriteAt;
 
 use crate::rig::*;
@@ -14,8 +13,8 @@ fn every_close_reports_a_lost_write_until_a_sync_has() {
         let sector = old[..512].to_vec();
         let file = node.run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
         let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
-        let bad = BadRange { offset, bytes: 512, reads: false, writes: true };
-        rig.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+        rig.refuse_writes(offset, 512);
+        rig.spoil_spares().await;
 
         let calls = node.run(async move |fs| {
             let (handle, _) = fs.open(file).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod advisory;
 mod age;
+mod bad_sectors;
 mod contents;
 mod famine;
 mod forgery;

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_disk::BadRange;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_fs::{Config, FileId, FileKind, Fs, Handle, IfExists, Lookup, NewFile, Plan, Result, WriteAt};
@@ -84,6 +85,19 @@ impl Rig {
     pub async fn unmount(&self, node: &Node) {
         self.nodes.borrow_mut().retain(|other| !Rc::ptr_eq(&other.fs, &node.fs));
         node.run(async |fs| fs.unmount().await.unwrap()).await;
+    }
+
+    /// Has the disk fail every write to the `bytes` at `offset`.
+    pub fn refuse_writes(&self, offset: u64, bytes: u64) {
+        let mut faults = self.disk.faults();
+        faults.bad_ranges.push(BadRange { offset, bytes, reads: false, writes: true });
+        self.disk.set_faults(faults);
+    }
+
+    /// Makes the spares bad too, so that a write to a bad sector is lost.
+    pub async fn spoil_spares(&self) {
+        let spares = allmend_fs::read_superblock(&connect(&self.disk).await).await.unwrap().spare_area();
+        self.refuse_writes(spares.start, spares.end - spares.start);
     }
 
     pub fn kill(&self, node: &Node) {

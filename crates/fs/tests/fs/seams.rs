@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allmend_disk::{BadRange, Faults};
+use allmend_disk::Faults;
 use allmend_env::sim::Fault;
 use allmend_fs::{Error, Rename, WriteAt};
 use futures::future::join_all;
@@ -97,8 +97,8 @@ fn an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector() {
         let sector = old[..512].to_vec();
         let file = writer.run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
         let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
-        let bad = BadRange { offset, bytes: 512, reads: false, writes: true };
-        rig.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+        rig.refuse_writes(offset, 512);
+        rig.spoil_spares().await;
 
         let open = async move |fs: &allmend_fs::Fs| fs.open(file).await.unwrap().0;
         let early = syncer.run(open).await;

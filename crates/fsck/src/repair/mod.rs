@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use allocator::Allocator;
 use file::NewEntry;
 use writer::Writer;
-pub(crate) use writer::restore_torn;
+pub(crate) use writer::{restore_torn, write_homes};
 
 use crate::census::FileNumber;
 use crate::survey::Survey;

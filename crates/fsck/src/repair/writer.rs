@@ -49,8 +49,8 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// Writes blocks that either nothing refers to yet or the scratch area has.
-pub(super) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
+/// Writes blocks that either nothing refers to yet, or the scratch area or a journal has.
+pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
         try_join_all(
             batch.iter().map(|block| {

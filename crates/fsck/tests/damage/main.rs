@@ -3,6 +3,7 @@
 mod files;
 mod interruptions;
 mod names;
+mod salvage;
 mod slots;
 mod sound;
 mod space;

@@ -2,6 +2,7 @@
 
 use allmend_format::InSector;
 use allmend_format::record::{Head, Record};
+use allmend_format::remap::RemapTable;
 use allmend_format::slot::Control;
 use allmend_fsck::Error;
 use allmend_fsck::Problem::{Slot as SlotProblem, Superblock};
@@ -78,6 +79,10 @@ fn a_journal_is_kept_until_the_disk_takes_all_its_blocks() {
         let (homes, _) = journal_contents(specimen).await;
         let bad = *homes.last().unwrap();
         specimen.fail_sector(bad.offset(), Failing::Writes);
+        let (mut faults, spares) = (specimen.disk.faults(), specimen.superblock().spare_area());
+        let bytes = spares.end - spares.start;
+        faults.bad_ranges.push(BadRange { offset: spares.start, bytes, reads: false, writes: true });
+        specimen.disk.set_faults(faults);
         let report = specimen.repair().await.unwrap();
         assert!(!report.is_sound() && report.to_string().contains(&format!("block {bad}")), "{report}");
         homes.iter().filter(|home| **home != bad).for_each(|home| drop(specimen.block(*home)));
@@ -85,6 +90,15 @@ fn a_journal_is_kept_until_the_disk_takes_all_its_blocks() {
         specimen.disk.set_faults(Faults::default());
         assert!(contents(specimen).await == specimen.image.tree);
     });
+}
+
+#[test]
+fn a_damaged_table_of_bad_sectors_is_reported_and_emptied() {
+    assert_unchanged(&mended(&[Problem::BadBlock], |s| {
+        let offset = s.superblock().remap_table_offset();
+        s.disk.poke(offset, &RemapTable::default().encode(s.superblock().volume, 0));
+        s.flip_bit(offset + 100);
+    }));
 }
 
 #[test]

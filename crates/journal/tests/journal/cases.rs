@@ -6,7 +6,7 @@ use std::time::Duration;
 use allmend_disk::{BadRange, Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{sleep, spawn, timeout};
-use allmend_format::{Block, BlockKind, NodeId, SECTOR_BYTES, Slot};
+use allmend_format::{Block, NodeId, SECTOR_BYTES, Slot};
 use allmend_iscsi::Disk;
 use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, salvage, scan};
 use futures::future::join_all;
@@ -26,7 +26,7 @@ fn case(config: Config, test: impl AsyncFnOnce(Case)) {
     Sim::new(1).block_on(async {
         let rig = Rig::new().await;
         let disk = rig.connect(key_of(ME)).await;
-        let journal = Journal::open(disk.clone(), rig.superblock.clone(), ME, config).await.unwrap();
+        let journal = rig.open(&disk, ME, config).await;
         test(Case { rig, disk, journal }).await;
     });
 }
@@ -274,28 +274,34 @@ fn an_unreadable_sector_that_may_be_a_confirmed_commits_never_passes_for_the_end
 }
 
 #[test]
-fn a_salvage_keeps_what_can_be_read_and_does_not_undo_a_later_owners_work() {
-    for is_deleted in [false, true] {
-        case(Config::default(), async |case| {
-            let (rig, kept, mut given) = (&case.rig, case.block(0), case.block(1));
-            given.set_version(1);
-            case.commit(&kept).await;
-            case.commit(&given).await;
-            let release = case.journal.stats().used_bytes;
-            case.journal.release(given.owner()).await.unwrap();
-            given.set_version(2);
-            if is_deleted {
-                given = Block::new(BlockKind::Tombstone, rig.superblock.volume, given.addr(), given.owner());
-            }
-            rig.disk.write(given.addr().offset(), given.sealed(rig.superblock.seal_key)).await.unwrap();
+fn a_salvage_is_certain_only_of_chains_that_reach_past_the_loss_whole() {
+    case(Config::default(), async |case| {
+        let [idle, mut spared, mut broken, late] = [0, 1, 2, 3].map(|number| case.block(number));
+        for block in [&idle, &spared, &broken] {
+            case.commit(block).await;
+        }
+        let (before_loss, lost) = (broken.clone(), case.journal.stats().used_bytes);
+        scribble(&mut broken, 100);
+        case.commit(&broken).await;
+        [&mut spared, &mut broken].into_iter().for_each(|block| scribble(block, 100));
+        for block in [&spared, &broken, &late] {
+            case.commit(block).await;
+        }
+        case.spoil_sector(lost).await;
+        let saved = salvage(&case.disk, &case.rig.superblock, ME.slot).await.unwrap();
+        assert_eq!((saved.certain, saved.doubtful), (vec![spared, late], vec![idle, before_loss]));
+    });
+}
 
-            case.lose_sector(release);
-            assert!(matches!(case.fence_and_replay().await, Err(Error::UnreadableEnd { .. })));
-            salvage(&rig.disk, &rig.superblock, ME.slot).await.unwrap();
-            rig.check_home(&rig.disk, &kept).await;
-            rig.check_home(&rig.disk, &given).await;
-        });
-    }
+#[test]
+fn a_damaged_head_does_not_hinder_a_replay() {
+    case(Config::default(), async |case| {
+        let (rig, block) = (&case.rig, case.block(0));
+        case.commit(&block).await;
+        rig.target.poke(rig.superblock.journal_head_offset(ME.slot), &[0xaa; SECTOR_BYTES]);
+        case.fence_and_replay().await.unwrap();
+        rig.check_home(&case.disk, &block).await;
+    });
 }
 
 #[test]

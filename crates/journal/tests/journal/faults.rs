@@ -91,7 +91,7 @@ impl Farm {
         let workers = Rc::new(RefCell::new(Vec::new()));
         let started = workers.clone();
         let opening = host.spawn(async move {
-            let journal = Journal::open(disk.clone(), rig.superblock.clone(), id, config).await.unwrap();
+            let journal = rig.open(&disk, id, config).await;
             let (node, generation) = (id.slot.0.into(), id.generation);
             let worker = Worker { rig, model, load, node, generation, disk, journal };
             started.borrow_mut().extend((0..3).map(|_| spawn(worker.clone().run())));

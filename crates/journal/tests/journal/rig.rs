@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_cluster::Fenced;
+use allmend_cluster::{Fenced, RemappedDisk};
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::Host;
 use allmend_env::{random, sleep};
@@ -11,7 +11,7 @@ use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, GroupId, NodeId, Owner, Plan, Superblock,
 };
 use allmend_iscsi::{Disk, Options};
-use allmend_journal::{Replayed, Result};
+use allmend_journal::{Config, Journal, Replayed, Result};
 
 const DISK_BYTES: u64 = 256 << 20;
 const HEADER_BYTES: usize = 64;
@@ -78,6 +78,11 @@ impl Rig {
             }
             sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    pub async fn open(&self, disk: &Disk, node: NodeId, config: Config) -> Journal {
+        let disk = RemappedDisk::private(disk, &self.superblock);
+        Journal::open(disk, self.superblock.clone(), node, config).await.unwrap()
     }
 
     /// Fences `key`. If its host was only paused, that now runs on and does its worst.

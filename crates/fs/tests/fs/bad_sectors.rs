@@ -1,0 +1,107 @@
+//! Sectors that the disk will not write.
+
+use allmend_disk::{BadRange, Faults};
+use allmend_env::sim::Fault;
+use allmend_format::Slot;
+use allmend_fs::WriteAt;
+
+use crate::rig::*;
+
+/// A write that fails may land all the same. Failing the reads too shows up a node that does not use the spares.
+fn wear_out(rig: &Rig, offset: u64, bytes: u64) {
+    let bad_ranges = vec![BadRange { offset, bytes, reads: true, writes: true }];
+    rig.disk.set_faults(Faults { bad_ranges, ..rig.disk.faults() });
+}
+
+#[test]
+fn data_that_meets_a_bad_sector_is_kept_elsewhere_and_every_node_finds_it() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await];
+        let old = noise(0, 16 * 4096);
+        let sector = old[5120..5632].to_vec();
+        let file = nodes[0].run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
+        nodes[1].run(async move |fs| contents(fs, file).await).await;
+        let offset = (1024..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
+        wear_out(rig, offset, 1024);
+
+        for turn in 1..4 {
+            let overwrite = nodes[turn % 2].run(async move |fs| {
+                let (handle, _) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &noise(turn as u64, 16 * 4096), false).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            });
+            overwrite.await;
+            let seen = nodes[(turn + 1) % 2].run(async move |fs| contents(fs, file).await).await;
+            assert!(seen == noise(turn as u64, 16 * 4096));
+        }
+        nodes.iter().for_each(|node| rig.kill(node));
+        assert!(rig.mount().await.run(async move |fs| contents(fs, file).await).await == noise(3, 16 * 4096));
+    });
+}
+
+#[test]
+fn an_inode_whose_home_is_bad_stops_neither_its_node_nor_the_replay() {
+    for dies in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let (writer, reader) = (rig.mount().await, rig.mount().await);
+            let file = writer.run(async |fs| put(fs, fs.root(), "note", b"old").await.unwrap()).await;
+            reader.run(async move |fs| contents(fs, file).await).await;
+            wear_out(rig, file.block().offset(), 4096);
+            let append = writer.run(async move |fs| {
+                let (handle, _) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::End, b" and new", false).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            });
+            append.await;
+            if dies {
+                rig.kill(&writer);
+            }
+            let read = reader.run(async move |fs| contents(fs, file).await);
+            let read = allmend_env::timeout(std::time::Duration::from_secs(30), read).await;
+            assert_eq!(read.expect("the file's lock never came"), b"old and new");
+            let late = rig.mount().await;
+            rig.kill(&reader);
+            assert_eq!(late.run(async move |fs| contents(fs, file).await).await, b"old and new");
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_meets_a_bad_sector_is_confirmed_and_replayed() {
+    on_volume(256 * MIB, async |rig| {
+        let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
+        superblock.all_slots().for_each(|slot| rig.refuse_writes(superblock.journal_area(slot).start, 8192));
+        rig.refuse_writes(superblock.journal_head_offset(Slot(0)), 2048);
+        let writer = rig.mount().await;
+        let file = writer.run(async |fs| put(fs, fs.root(), "note", b"kept").await.unwrap()).await;
+        rig.kill(&writer);
+        assert_eq!(rig.mount().await.run(async move |fs| contents(fs, file).await).await, b"kept");
+    });
+}
+
+#[test]
+fn a_node_that_dies_while_it_replaces_a_sector_leaves_it_old_or_new_for_everyone() {
+    for step in ["cluster.remap.before_entry", "cluster.remap.before_view"] {
+        on_volume(256 * MIB, async |rig| {
+            let (writer, reader) = (rig.mount().await, rig.mount().await);
+            let file = writer.run(async |fs| put(fs, fs.root(), "log", &noise(0, 4096)).await.unwrap()).await;
+            reader.run(async move |fs| contents(fs, file).await).await;
+            let is_data = |at: &u64| rig.disk.peek(*at, 4096) == noise(0, 4096);
+            let offset = (0..256 * MIB).step_by(4096).find(is_data).unwrap();
+            rig.refuse_writes(offset, 4096);
+            let trap = Trap::set(step, Fault::Pause);
+            writer.run(async move |fs| {
+                let (handle, _) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &noise(1, 4096), false).await.unwrap();
+                fs.flush(&handle).await
+            });
+            trap.sprung().await;
+            rig.kill(&writer);
+            rig.disk.poke(offset, &noise(0, 4096));
+            let expected = noise(u64::from(step.ends_with("view")), 4096);
+            for node in [reader, rig.mount().await] {
+                assert!(node.run(async move |fs| contents(fs, file).await).await == expected);
+            }
+        });
+    }
+}

@@ -1,0 +1,163 @@
+//! Journals that have lost a commit: what is kept, and what is never overwritten.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim::Host;
+use allmend_format::record::Record;
+use allmend_format::{BLOCK_BYTES, NodeId};
+use allmend_fs::{Config, Fs, NewFile, WriteAt};
+use allmend_specimen::write_file;
+
+use crate::*;
+
+/// A mounted node whose journal keeps all that it has done.
+struct Node {
+    host: Host,
+    fs: Rc<Fs>,
+}
+
+impl Node {
+    async fn mount(specimen: &Specimen, number: u8) -> Self {
+        let (host, specimen) =
+            (Host::new(format!("node{number}"), [10, 9, 1, number].into()), specimen.clone());
+        let config = Config { journal: allmend_journal::Config::put_off_checkpoints(), ..Config::default() };
+        let fs = host.spawn(async move { Fs::mount(specimen.connect().await, config).await.unwrap() }).await;
+        Self { host, fs }
+    }
+
+    async fn run<T: 'static>(&self, work: impl AsyncFnOnce(&Fs) -> T + 'static) -> T {
+        let fs = self.fs.clone();
+        self.host.spawn(async move { work(&fs).await }).await
+    }
+
+    fn id(&self) -> NodeId {
+        self.fs.cluster().me()
+    }
+
+    /// Where on the disk the last commit begins that has a record which `is_wanted`.
+    async fn commit_with(&self, specimen: &Specimen, is_wanted: impl Fn(Record<'_>) -> bool) -> u64 {
+        let (disk, superblock, mut found) = (specimen.connect().await, specimen.superblock(), None);
+        let visit = |position, record: Record<'_>| found = is_wanted(record).then_some(position).or(found);
+        allmend_journal::scan(&disk, superblock, self.id().slot, visit).await.unwrap();
+        superblock.journal_area(self.id().slot).start + found.unwrap()
+    }
+}
+
+async fn mkdir(fs: &Fs, name: &str) -> FileId {
+    fs.make(fs.root(), name.as_bytes(), NewFile::of(FileKind::Directory, 0o755)).await.unwrap().file
+}
+
+/// Writes three files in `/quiet` and three in `/busy`, and dies. Returns what it saw, and where the commit
+/// begins that made `/busy/1`.
+async fn die_after_six_files(specimen: &Specimen) -> (Tree, u64) {
+    let node = Node::mount(specimen, 1).await;
+    let (tree, victim) = node
+        .run(async |fs| {
+            let (quiet, busy, mut files) = (mkdir(fs, "quiet").await, mkdir(fs, "busy").await, Vec::new());
+            for name in ["0", "1", "2"] {
+                write_file(fs, quiet, name, 2 * BLOCK_BYTES).await.unwrap();
+                files.push(write_file(fs, busy, name, 3 * BLOCK_BYTES).await.unwrap().0);
+            }
+            (read_tree(fs).await.unwrap(), files[1])
+        })
+        .await;
+    node.host.kill();
+    let is_victim =
+        |record: Record<'_>| matches!(record, Record::Image { addr, .. } if addr == victim.block());
+    (tree, node.commit_with(specimen, is_victim).await)
+}
+
+#[test]
+fn damage_in_the_middle_of_a_journal_costs_only_what_that_commit_changed() {
+    for is_unreadable in [false, true] {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            let (mut expected, commit) = die_after_six_files(specimen).await;
+            match is_unreadable {
+                true => specimen.fail_sector(commit, Failing::Reads),
+                false => specimen.flip_bit(commit + 70),
+            }
+            assert!(specimen.repair().await.unwrap().is_sound());
+            specimen.disk.set_faults(Faults::default());
+            let mut tree = contents(specimen).await;
+
+            // The directory's later changes build on the lost one, so the file that came next has no name.
+            let nameless = expected.remove("/busy/2").unwrap();
+            assert!(tree.remove(&format!("/lost+found/#{}", nameless.file)) == Some(nameless));
+            for path in ["/", "/lost+found", "/busy", "/busy/1"] {
+                drop((tree.remove(path), expected.remove(path)));
+            }
+            assert!(tree == expected, "{:?}", tree.keys());
+        });
+    }
+}
+
+#[test]
+fn a_journal_whose_head_is_damaged_loses_nothing() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (expected, _) = die_after_six_files(specimen).await;
+        specimen.superblock().all_slots().for_each(|slot| {
+            specimen.flip_bit(specimen.superblock().journal_head_offset(slot));
+        });
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert!(contents(specimen).await == expected);
+    });
+}
+
+/// One node makes `/docs/old` and gives it to another, which does `work` and leaves. Then the first dies, and
+/// the disk cannot read the end of its journal, where it released the file. A repair must change nothing.
+fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'static) {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (first, second) = (Node::mount(specimen, 1).await, Node::mount(specimen, 2).await);
+        let (docs, frames, copy) = (specimen.file("/docs"), specimen.file("/frames"), specimen.clone());
+        let make = async move |fs: &Fs| {
+            write_file(fs, frames, "kept", 10).await.unwrap();
+            write_file(fs, docs, "old", 10).await.unwrap().0
+        };
+        let old = first.run(make).await;
+        let mut expected = first.run(async |fs| read_tree(fs).await.unwrap()).await;
+        // The second node takes `/docs` for itself, or its changes there would be among the commits that are lost.
+        allmend_env::sleep(Duration::from_secs(1)).await;
+        second.run(async move |fs| work(fs, &copy, old).await).await;
+        let is_release =
+            |record: Record<'_>| matches!(record, Record::Release { owner, .. } if owner == old.into());
+        let release = first.commit_with(specimen, is_release).await;
+        second.run(async |fs| fs.unmount().await.unwrap()).await;
+        first.host.kill();
+
+        let bad = BadRange { offset: release, bytes: 64 << 10, reads: true, writes: false };
+        let given = specimen.disk.peek(old.block().offset(), BLOCK_BYTES);
+        specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+        let report = specimen.repair().await.unwrap();
+        assert!(report.is_sound() && kinds(&report) == [Problem::Slot], "{report}");
+        assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == given);
+        specimen.disk.set_faults(Faults::default());
+        let mut tree = contents(specimen).await;
+        for files in [&mut tree, &mut expected] {
+            files.retain(|path, _| !["/docs/old", "/docs/new"].contains(&path.as_str()));
+        }
+        assert!(tree == expected);
+    });
+}
+
+#[test]
+fn a_salvage_does_not_undo_a_later_owners_work() {
+    lose_the_release_before(async |fs, _, old| {
+        fs.write(&fs.open(old).await.unwrap().0, WriteAt::End, b"more", false).await.unwrap();
+    });
+    lose_the_release_before(async |fs, specimen, _| {
+        _ = fs.unlink(specimen.file("/docs"), b"old").await.unwrap()
+    });
+}
+
+#[test]
+fn a_salvage_leaves_alone_a_block_that_another_file_has_reused() {
+    lose_the_release_before(async |fs, specimen, old| {
+        let (_, file) = write_file(fs, specimen.file("/docs"), "new", 0).await.unwrap();
+        fs.unlink(specimen.file("/docs"), b"old").await.unwrap();
+        allmend_env::sleep(Duration::from_secs(5)).await;
+        fs.write(&file, WriteAt::End, &[b'x'; BLOCK_BYTES], false).await.unwrap();
+        fs.flush(&file).await.unwrap();
+        assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == [b'x'; BLOCK_BYTES], "no reuse");
+    });
+}
