@@ -7,6 +7,7 @@
 //! This crate depends on no other part of Allmend, and was written from the documents alone: it should share
 //! none of the file system's mistakes. `docs/reliability.md` describes the checks.
 
+pub mod calls;
 mod check;
 mod faults;
 mod history;

@@ -44,6 +44,10 @@ pub struct Options {
     /// have no name
     #[arg(long)]
     pub corners: bool,
+    /// Add clients that race at the kernel's edge: mappings beside writes, io_uring, claims by rename, saves
+    /// under a reader, and users who fight over a file
+    #[arg(long)]
+    pub races: bool,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
@@ -118,6 +122,7 @@ impl Options {
             .chain(without_crowd)
             .chain(Repertoire::FinePrint.promises().filter(|_| !self.fine_print))
             .chain(Repertoire::Corners.promises().filter(|_| !self.corners))
+            .chain(Repertoire::Races.promises().filter(|_| !self.races))
             .collect()
     }
 }

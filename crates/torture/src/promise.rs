@@ -83,4 +83,12 @@ promises! {
     FreshSplice: "sendfile gives another node's changes",
     SharedFlock: "flock is shared only by readers, and ends with its file",
     Spelling: "long names, and names that differ only in case, are kept apart",
+    SharedPage: "stores and writes that race on one page all stay",
+    FreshStore: "a store to a mapping is seen at once, without msync",
+    FreshSize: "io_uring, AIO, splice and mappings go by the true size",
+    OneWinner: "the same rename has one winner, through io_uring too",
+    PresentOwner: "only the present owner may chmod, whatever his kernel knows",
+    SavedOver: "a reader gets no zeros while another node saves over the file",
+    NoOldTime: "threads that stat at once see no time that has been replaced",
+    ContestedName: "a name that users fight over gives only a local file system's errors",
 }

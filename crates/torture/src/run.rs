@@ -63,6 +63,7 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
         crowd: options.crowd,
         probes: options.fine_print,
         corners: options.corners,
+        races: options.races,
     };
     let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;

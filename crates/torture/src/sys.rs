@@ -130,13 +130,14 @@ impl Mapped {
         unsafe { self.start.copy_to_nonoverlapping(bytes.as_mut_ptr(), bytes.len()) }
     }
 
-    /// Copies `bytes` in, and calls `msync`.
-    pub fn store(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+    pub fn store(&self, offset: usize, bytes: &[u8]) {
         assert!(offset + bytes.len() <= self.len_bytes);
         // SAFETY: the range is mapped, and no reference into it exists.
-        unsafe {
-            self.start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-            Ok(msync(self.start.cast(), self.len_bytes, MsyncFlags::SYNC)?)
-        }
+        unsafe { self.start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) }
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        // SAFETY: exactly the mapping.
+        Ok(unsafe { msync(self.start.cast(), self.len_bytes, MsyncFlags::SYNC) }?)
     }
 }

@@ -25,6 +25,7 @@ use crate::sys::{self, Mapped};
 pub const MAPPED_BYTES: usize = 256 << 10;
 const LOAD: u64 = 0;
 const STORE: u64 = 1;
+const STORE_AND_SYNC: u64 = 2;
 
 /// A process that starts a child for each mapping. It never holds a file, so no fault can stop it.
 pub struct Mapper {
@@ -71,7 +72,16 @@ impl Mapping {
 
     /// Stores `bytes` at `offset`, and calls `msync`.
     pub fn store(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        self.ask([STORE, offset as u64, bytes.len() as u64])?;
+        self.send(STORE_AND_SYNC, offset, bytes)
+    }
+
+    /// The same without `msync`.
+    pub fn store_unsynced(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.send(STORE, offset, bytes)
+    }
+
+    fn send(&self, verb: u64, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.ask([verb, offset as u64, bytes.len() as u64])?;
         (&self.socket).write_all(bytes)?;
         self.outcome()
     }
@@ -142,7 +152,9 @@ fn serve(mut socket: &UnixStream, buffer: &mut [u8]) -> io::Result<()> {
             socket.write_all(bytes)?;
         } else {
             socket.read_exact(bytes)?;
-            socket.write_all(&errno(mapped.store(offset as usize, bytes).as_ref().err()))?;
+            mapped.store(offset as usize, bytes);
+            let synced = if verb == STORE_AND_SYNC { mapped.sync() } else { Ok(()) };
+            socket.write_all(&errno(synced.as_ref().err()))?;
         }
     }
 }

@@ -98,6 +98,8 @@ pub struct Extras {
     pub probes: bool,
     /// For `--corners`.
     pub corners: bool,
+    /// For `--races`.
+    pub races: bool,
 }
 
 /// What the clients of one run share.

@@ -47,6 +47,9 @@ impl Load {
             if self.extras.corners {
                 self.spawn(move |load| roles::prober(load, node, Repertoire::Corners));
             }
+            if self.extras.races {
+                self.spawn(move |load| roles::prober(load, node, Repertoire::Races));
+            }
             if self.assets() > 0 {
                 (0..READERS_PER_NODE)
                     .for_each(|_| self.spawn(move |load| roles::reader(load, node, reader_rate)));

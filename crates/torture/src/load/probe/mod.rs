@@ -1,16 +1,20 @@
 //! Short scripts that two nodes play on a file of their own, each for one promise of the fine print.
 //!
-//! Nothing overlaps, so every answer is known. A crash would excuse a wrong one, so the verdict is recorded
+//! Nothing overlaps but in a `race`, so the right answers are known. A crash would excuse a wrong one, so the verdict is recorded
 //! only once both nodes have proved, by an fsync, that they outlived it.
 
+mod claims;
 mod flocks;
 mod holes;
 mod identity;
 mod moved;
 mod nameless;
+mod pages;
 mod permissions;
 mod privileges;
+mod race;
 mod ranges;
+mod sizes;
 mod spelling;
 mod spliced;
 mod times;
@@ -26,6 +30,7 @@ use rustix::fs::{AtFlags, OFlags};
 use rustix::io::Errno;
 
 use super::client::{Client, OPEN_TO_ALL, Step, Stop};
+use super::mapping::Mapper;
 use super::posix::open_at;
 use crate::history::{Answer, Call, Chore};
 use crate::promise::Promise;
@@ -59,11 +64,23 @@ const CORNERS: [(Promise, Script); 7] = [
     (Promise::Spelling, spelling::play),
 ];
 
+const RACES: [(Promise, Script); 8] = [
+    (Promise::SharedPage, pages::share),
+    (Promise::FreshStore, pages::take_turns),
+    (Promise::FreshSize, sizes::follow),
+    (Promise::OneWinner, claims::rename),
+    (Promise::PresentOwner, privileges::present_owner),
+    (Promise::SavedOver, sizes::save_over),
+    (Promise::NoOldTime, times::race),
+    (Promise::ContestedName, claims::contest),
+];
+
 /// The scripts that one flag adds.
 #[derive(Clone, Copy)]
 pub enum Repertoire {
     FinePrint,
     Corners,
+    Races,
 }
 
 impl Repertoire {
@@ -71,6 +88,7 @@ impl Repertoire {
         match self {
             Self::FinePrint => &FINE_PRINT,
             Self::Corners => &CORNERS,
+            Self::Races => &RACES,
         }
     }
 
@@ -99,6 +117,8 @@ type Played<T = ()> = Result<T, Halt>;
 /// Two clients, each with the script's directory open. A *side* is 0 or 1.
 struct Probe<'a> {
     sides: [(&'a mut Client, File); 2],
+    /// Only the scripts that map files need one.
+    mapper: Option<&'a Mapper>,
     /// What has been done so far, for the report.
     story: Vec<String>,
 }
@@ -123,10 +143,7 @@ impl Probe<'_> {
     ) -> Played<Result<T, Errno>> {
         let (client, dir) = &mut self.sides[side];
         self.story.push(format!("node{}: {what}", client.node));
-        let refusal = |error: io::Error| {
-            Errno::from_io_error(&error).filter(|errno| REFUSALS.contains(errno)).map(Err).ok_or(error)
-        };
-        Ok(client.chore(Chore::Probe, || call(dir).map(Ok).or_else(|error| refusal(error.into())))?)
+        client.attempt(|| call(dir))
     }
 
     /// Makes a call that must not be refused.
@@ -164,8 +181,19 @@ impl Probe<'_> {
 }
 
 impl Client {
+    /// Makes one call of a script.
+    fn attempt<T, E: Into<io::Error>>(
+        &mut self,
+        call: impl FnOnce() -> Result<T, E>,
+    ) -> Played<Result<T, Errno>> {
+        let refusal = |error: io::Error| {
+            Errno::from_io_error(&error).filter(|errno| REFUSALS.contains(errno)).map(Err).ok_or(error)
+        };
+        Ok(self.chore(Chore::Probe, || call().map(Ok).or_else(|error| refusal(error.into())))?)
+    }
+
     /// Plays one of the scripts with `partner`, in a new directory.
-    pub fn probe(&mut self, partner: &mut Client, repertoire: Repertoire) -> Step {
+    pub fn probe(&mut self, partner: &mut Client, repertoire: Repertoire, mapper: Option<&Mapper>) -> Step {
         let scripts = repertoire.scripts();
         let (promise, script) = scripts[self.rng.random_range(0..scripts.len())];
         let path = format!("notes/{}/probe.{}", self.node, self.load.stamp());
@@ -177,7 +205,7 @@ impl Client {
         let (ours, theirs) = (self.open(&path, OFlags::RDONLY)?, partner.open(&path, OFlags::RDONLY)?);
 
         let start = self.load.clock.now();
-        let mut probe = Probe { sides: [(self, ours), (partner, theirs)], story: Vec::new() };
+        let mut probe = Probe { sides: [(self, ours), (partner, theirs)], mapper, story: Vec::new() };
         let answer = match script(&mut probe) {
             Ok(()) => Answer::Done,
             Err(Halt::Wrong(what)) => Answer::Wrong(format!("in {path}\n{}: {what}", probe.story.join("\n"))),
@@ -200,7 +228,7 @@ mod tests {
     use crate::timeline::{Clock, LifeId};
 
     /// Plays `script` in local directories, one for each side.
-    fn play(script: Script, seed: u64, names: [&str; 2]) -> Played {
+    fn play(script: Script, seed: u64, names: [&str; 2], mapper: Option<&Mapper>) -> Played {
         let top = tempfile::tempdir_in("/dev/shm").unwrap();
         let (load, _batches) = Load::new(1, seed, Clock::start(), Extras::default());
         let mount = Mount { node: 0, life: LifeId(0), dir: top.path().into() };
@@ -213,21 +241,37 @@ mod tests {
         };
         let [ours, theirs] = names.map(|name| prepare(&mount.root().join(name)));
         let (mut one, mut other) = (Client::attach(&load, &mount)?, Client::attach(&load, &mount)?);
-        script(&mut Probe { sides: [(&mut one, ours), (&mut other, theirs)], story: Vec::new() })
+        script(&mut Probe { sides: [(&mut one, ours), (&mut other, theirs)], mapper, story: Vec::new() })
     }
 
     #[test]
     fn every_script_passes_on_a_local_file_system() {
         for (_, script) in FINE_PRINT.into_iter().chain(CORNERS) {
-            (0..50).for_each(|seed| play(script, seed, ["a", "a"]).unwrap());
+            (0..50).for_each(|seed| play(script, seed, ["a", "a"], None).unwrap());
         }
     }
 
     #[test]
     fn every_script_catches_nodes_that_never_hear_of_each_other() {
         for (promise, script) in FINE_PRINT.into_iter().chain(CORNERS) {
-            let catches = |seed: &u64| matches!(play(script, *seed, ["a", "b"]), Err(Halt::Wrong(_)));
+            let catches = |seed: &u64| matches!(play(script, *seed, ["a", "b"], None), Err(Halt::Wrong(_)));
             assert!((0..50).filter(catches).count() > 25, "{}", promise.text());
         }
+    }
+
+    #[test]
+    fn every_race_passes_on_a_local_file_system_and_catches_nodes_that_never_hear_of_each_other() {
+        let play_all = || {
+            // The mapper would keep other tests' files open.
+            crate::sys::leave_shared_descriptors().unwrap();
+            let mapper = Some(&Mapper::new().unwrap());
+            for (promise, script) in RACES {
+                (0..10).for_each(|seed| play(script, seed, ["a", "a"], mapper).unwrap());
+                let catches =
+                    |seed: &u64| matches!(play(script, *seed, ["a", "b"], mapper), Err(Halt::Wrong(_)));
+                assert!((0..10).filter(catches).count() > 5, "{}", promise.text());
+            }
+        };
+        std::thread::spawn(play_all).join().unwrap();
     }
 }

@@ -71,3 +71,23 @@ pub fn capabilities(probe: &mut Probe) -> Played {
     }
     Ok(())
 }
+
+/// The file goes to the stranger and back, and he tries a `chmod` at once, from a thread whose name is not UTF-8.
+pub fn present_owner(probe: &mut Probe) -> Played {
+    let files = probe.open_both()?;
+    for turn in 0..2 * TURNS {
+        let ((giver, side), owner) = (probe.draw_sides(), [STRANGER, 0][turn % 2]);
+        probe.call(side, "fstat", |_| fstat(&files[side]))?;
+        let chown = |dir: &File| chownat(dir, FILE, Some(Uid::from_raw(owner)), None, AtFlags::empty());
+        probe.call(giver, &format!("chown {owner}"), chown)?;
+        let outcome = probe.race("chmod, as a stranger", &[side], |racer| {
+            rustix::thread::set_name(c"job\xff").expect("a thread may have any name");
+            racer.call("chmod", |_| match sys::as_user(STRANGER, || fchmod(&files[side], Mode::RWXU)) {
+                Err(Errno::PERM) => Ok(false),
+                changed => changed.map(|()| true),
+            })
+        })?;
+        probe.judge(outcome == [owner == STRANGER], || format!("whether it was allowed: {outcome:?}"))?;
+    }
+    Ok(())
+}

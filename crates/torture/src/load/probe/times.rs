@@ -4,12 +4,14 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use rand::Rng;
 use rustix::fs::{AtFlags, Gid, Mode, Stat, Timespec, Timestamps, fchmod, fchown, fstat, futimens, linkat};
 
+use super::race::Racer;
 use super::{FILE, Played, Probe, TURNS};
-use crate::load::posix::{read_once, stat_at};
+use crate::load::posix::{read_once, stat_at, times};
 
 /// A modification time that no clock gives any more.
 const LONG_AGO: Timespec = Timespec { tv_sec: 1_000_000, tv_nsec: 123_456_789 };
@@ -69,4 +71,29 @@ pub fn play(probe: &mut Probe) -> Played {
         probe.expect(second, "stat", Ok(seen), |dir| stat_at(dir, FILE).map(Seen::from))?;
     }
     Ok(())
+}
+
+/// One side keeps setting the mtime, while three threads of the other ask for it.
+pub fn race(probe: &mut Probe) -> Played {
+    const VERSIONS: u32 = 4 * TURNS as u32;
+    let (files, (setter, looker)) = (probe.open_both()?, probe.draw_sides());
+    probe.call(setter, "set the mtime to 1", |_| futimens(&files[setter], &times(1)))?;
+    let confirmed = AtomicU32::new(1);
+    let raise = |racer: &mut Racer, version| {
+        racer.call("futimens", |_| futimens(&files[setter], &times(version)))?;
+        confirmed.store(version, SeqCst);
+        Ok(())
+    };
+    let find_wrong = |dir: &File, is_by_name: bool| {
+        let oldest = confirmed.load(SeqCst);
+        let seen = if is_by_name { stat_at(dir, FILE)? } else { fstat(&files[looker])? }.st_mtime;
+        let is_right = (oldest.into()..=i64::from(confirmed.load(SeqCst)) + 1).contains(&seen);
+        Ok((!is_right).then(|| format!("an mtime of {seen}, after {oldest} was set")))
+    };
+    let work = |racer: &mut Racer| match racer.index {
+        0 => (2..=VERSIONS).try_for_each(|version| raise(racer, version)),
+        index => racer.watch(|| confirmed.load(SeqCst) == VERSIONS, |dir| find_wrong(dir, index == 1)),
+    };
+    probe.race("raise the mtime, stat, stat, stat", &[setter, looker, looker, looker], work)?;
+    probe.expect(looker, "fstat", Ok(VERSIONS.into()), |_| fstat(&files[looker]).map(|is| is.st_mtime))
 }
