@@ -11,6 +11,8 @@ mod call;
 mod client;
 mod config;
 mod content;
+mod counters;
+mod figures;
 mod file;
 mod footprint;
 mod handover;
@@ -35,6 +37,7 @@ mod user;
 pub mod workload;
 
 pub use config::{Config, Part};
+pub use figures::{Figure, Unit};
 pub use record::Record;
 pub use report::Report;
 pub use run::{Progress, run};

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Effect};
+use crate::counters::Counters;
 use crate::footprint::Contact;
 use crate::histogram::Histogram;
 
@@ -46,6 +47,7 @@ pub struct Record {
     pub(crate) samples: Vec<Sample>,
     pub(crate) outages: Vec<Outage>,
     pub(crate) notes: Vec<(f64, String)>,
+    pub(crate) counters: Counters,
     pub(crate) counts: Counts,
     /// The first few wrong answers and errors, in words.
     pub(crate) examples: Vec<String>,
@@ -169,6 +171,7 @@ impl Record {
             ..outage
         }));
         self.notes.extend(part.notes.into_iter().map(|(at, text)| (at + late_s, text)));
+        self.counters.merge(&part.counters);
         self.counts.merge(&part.counts);
         self.examples.extend(part.examples);
     }

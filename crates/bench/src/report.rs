@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use crate::aftermath::{Fault, faults};
 use crate::call::Call;
+use crate::counters::Costs;
 use crate::footprint::Contact;
 use crate::histogram::Histogram;
 use crate::node::UNPLANNED;
@@ -28,6 +29,8 @@ pub struct Report {
     pub(crate) operations: Waits,
     pub(crate) mutations: Waits,
     pub(crate) calls: Vec<CallWaits>,
+    /// Only for Allmend, and only if no node went down and lost its counters.
+    pub(crate) costs: Option<Costs>,
     pub(crate) tasks: Vec<(String, Waits)>,
     pub(crate) calls_on_down_nodes: Waits,
     /// Of any call, reads and writes included.
@@ -125,6 +128,7 @@ impl Report {
                 .filter(|(_, h)| h.count() > 0)
                 .map(call_waits)
                 .collect(),
+            costs: record.counters.costs(operations.count).filter(|_| record.outages.is_empty()),
             operations,
             mutations: sum(Call::is_mutation),
             calls_on_down_nodes: (&record.unhealthy).into(),

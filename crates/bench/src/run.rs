@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::busy::BusyCores;
 use crate::client::{Client, Worker};
 use crate::config::Config;
+use crate::counters::Reading;
 use crate::load::{Crew, Load};
 use crate::marks::{Event, Marks};
 use crate::node::{Node, unix_seconds};
@@ -218,6 +219,7 @@ impl<W: Workload> Run<'_, W> {
 
         self.watch(start, || false)?;
         let (cpu_before, finite) = (cores.others_cpu_time(), is_finite(&*self.workload, layout));
+        let counters_before = Reading::start(&config.mounts);
         let over = || finite && crew.is_done();
         for second in 0..=config.duration.as_secs() {
             self.watch(start + Duration::from_secs(second), over)?;
@@ -235,6 +237,7 @@ impl<W: Workload> Run<'_, W> {
         let stuck = || site.nodes.iter().map(|node| node.steps_running() as u64).sum::<u64>();
         let settled = || crew.is_done() || (end.elapsed() > PROGRESS_INTERVAL && stuck() == 0);
         self.watch(end + HUNG, settled)?;
+        let counters = Reading::start(&config.mounts).finish().zip(counters_before.finish());
         site.recorder.count(|counts| {
             counts.hung_calls += stuck();
             counts.steps_behind += crew.steps_behind();
@@ -252,6 +255,7 @@ impl<W: Workload> Run<'_, W> {
             },
             target_rate: config.rate,
             start_unix_s,
+            counters: counters.map(|(after, before)| after.since(&before)).unwrap_or_default(),
             ..site.recorder.timings(length)
         })
     }

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use crate::aftermath::Class;
 use crate::call::Effect;
+use crate::counters::Costs;
 use crate::footprint::{Contact, LATELY_S};
 use crate::pool::THREADS_MAX;
 use crate::record::Conditions;
@@ -145,6 +146,10 @@ impl Report {
                 ", {:.0}% of the raw disk's rate",
                 100.0 * (self.written_mib_s + self.read_mib_s) / raw
             )?;
+        }
+        if let Some(Costs { fuse_calls, messages, disk_reads, disk_writes }) = self.costs {
+            write!(f, "\nan operation  {fuse_calls:.2} FUSE calls, {messages:.2} messages, ")?;
+            write!(f, "{disk_reads:.2} disk reads, {disk_writes:.2} disk writes")?;
         }
         let cores = counts.driver_cpu_ms as f64 / 1e3 / self.seconds;
         writeln!(

@@ -23,7 +23,7 @@ Exits with 1 if an answer was wrong, or a call failed or hung on a healthy node.
 
 /// Measure a shared file system under load, checking every answer.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, args_override_self = true)]
 pub struct Args {
     /// One directory for each node, all showing the same files. With --merge, record files.
     #[arg(value_name = "DIR", required = true)]

@@ -8,6 +8,7 @@ mod fsck;
 mod grow;
 mod inspect;
 mod manual;
+mod measure;
 mod mkfs;
 mod mount;
 mod mount_helper;
@@ -48,6 +49,7 @@ enum Command {
     Grow(grow::Args),
     Inspect(inspect::Args),
     Manual(manual::Args),
+    Measure(Box<measure::Args>),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
     Status(status::Args),
@@ -66,6 +68,7 @@ impl Command {
             Command::Grow(args) => grow::run(args),
             Command::Inspect(args) => inspect::run(args),
             Command::Manual(args) => manual::run(args),
+            Command::Measure(args) => measure::run(*args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
             Command::Status(args) => status::run(args),

@@ -26,4 +26,6 @@ pub use faults::Fault;
 pub use options::Options;
 pub use promise::Promise;
 pub use report::Report;
+pub use rig::{Process, clear_mounts};
 pub use run::{recheck, run};
+pub use wait::until;

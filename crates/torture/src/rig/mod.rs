@@ -27,9 +27,9 @@ use crate::promise::Promise;
 use crate::timeline::{Clock, Condition, LifeId, Micros, Remark, Seconds, Spell, Timeline};
 use crate::wait::until;
 use network::Network;
-pub use node::Threat;
-use node::{Node, clear_mounts};
-use process::Process;
+use node::Node;
+pub use node::{Threat, clear_mounts};
+pub use process::Process;
 
 /// How long the rig waits for anything that is promised within 30 s. The checker holds it to the 30.
 pub const PATIENCE: Duration = Duration::from_secs(45);

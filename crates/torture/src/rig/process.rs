@@ -14,6 +14,7 @@ use crate::wait::until;
 /// How many of a log's last lines explain an exit.
 const LAST_LINES: usize = 4;
 
+/// A child that is killed when this is dropped.
 pub struct Process {
     child: Child,
     log: PathBuf,
@@ -51,6 +52,12 @@ impl Process {
         self.child.try_wait().expect("a child can be waited for")
     }
 
+    /// Its process id.
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// The end of its log.
     pub fn last_words(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
