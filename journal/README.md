@@ -28,6 +28,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](moving-directories.md): a move locks its own ancestors, and not the whole tree.
 - [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
+- [long-turns](long-turns.md): no call of a user holds the event loop, or takes memory without bound.
 
 ## Files and space
 

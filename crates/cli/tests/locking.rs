@@ -185,3 +185,31 @@ fn a_paused_holder_loses_its_lock_only_by_being_fenced_and_then_can_do_nothing()
     drop(heir);
     farm.finish();
 }
+
+/// The nodes themselves are the judges: each panics if its event loop is held for a quarter of a second.
+#[test]
+fn a_storm_of_locks_and_waiters_does_not_hold_up_a_node() {
+    const LOCKS: i64 = 60_000;
+    const WAITERS_ON_EACH_NODE: usize = 3_000;
+    let farm = Farm::new(0);
+    for node in 0..2 {
+        farm.spawn(node, |command| _ = command.env("ALLMEND_TURN_MAX_MS", "250")).wait_until_mounted();
+    }
+    let (holder, waiting) = (open(&farm, 0), [open(&farm, 0), open(&farm, 1)]);
+    (1..=LOCKS).for_each(|number| _ = fcntl(&holder, F_OFD_SETLK, F_WRLCK, 2 * number, 1).unwrap());
+    let waits = |node| farm.node(node).stats().pointer("/fuse/calls/setlkw").and_then(|count| count.as_u64());
+    std::thread::scope(|scope| {
+        for file in waiting.iter().flat_map(|file| [file; WAITERS_ON_EACH_NODE]) {
+            let wait = || fcntl(file, F_OFD_SETLKW, F_RDLCK, 2 * LOCKS, 1).unwrap();
+            std::thread::Builder::new().stack_size(64 << 10).spawn_scoped(scope, wait).unwrap();
+        }
+        wait_until("all to wait", || [0, 1].map(waits) == [Some(WAITERS_ON_EACH_NODE as u64); 2]);
+        for round in 0..100 {
+            fcntl(&holder, F_OFD_SETLK, [F_WRLCK, F_UNLCK][round % 2], 0, 1).unwrap();
+            assert!(!farm.path(0, format!("absent{round}")).try_exists().unwrap());
+        }
+        drop(holder);
+    });
+    drop(waiting);
+    farm.finish();
+}

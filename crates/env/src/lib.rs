@@ -12,12 +12,14 @@ pub mod net;
 pub mod sim;
 mod task;
 mod time;
+mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
 pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
+pub use turns::Pace;
 
 /// A random number: unguessable in a real process, drawn from the seed in the simulator.
 pub fn random() -> u64 {

@@ -100,7 +100,10 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
         .build_local(tokio::runtime::LocalOptions::default())
         .expect("the event loop needs three file descriptors; raise `ulimit -n`");
     #[cfg(feature = "faults")]
-    runtime.block_on(async { crate::faults::table::watch() });
+    runtime.block_on(async {
+        crate::faults::table::watch();
+        crate::turns::forbid_long_turns();
+    });
     runtime.block_on(future)
 }
 

@@ -33,6 +33,12 @@ pub enum Error {
     PastEnd,
     #[error("no such attribute")]
     NoAttribute,
+    #[error("the names of the attributes are too long to list")]
+    TooManyAttributes,
+    #[error("this user holds too many locks on this node")]
+    TooManyLocks,
+    #[error("the call was interrupted")]
+    Interrupted,
     #[error("the volume is full")]
     NoSpace,
     /// A transaction was refused, and its call makes room and starts again. No caller sees this.
@@ -80,6 +86,9 @@ impl Error {
             Self::PastEnd => libc::ENXIO,
             Self::NoAttribute => libc::ENODATA,
             Self::NoSpace | Self::Crowded(_) => libc::ENOSPC,
+            Self::TooManyAttributes => libc::E2BIG,
+            Self::TooManyLocks => libc::ENOLCK,
+            Self::Interrupted => libc::EINTR,
             Self::Stale => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
         }

@@ -5,7 +5,8 @@
 //! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
 //! which leaves two things to do here: adopting its ledger, and settling the names that it had in doubt.
 //!
-//! A call's future must be polled to its end. An answer that may be cached is returned in the turn in which
+//! A call's future must be polled to its end, which an [`Interrupt`] hastens.
+//! An answer that may be cached is returned in the turn in which
 //! it was fixed, so no recall comes between. One that had to wait after that carries no validity.
 
 mod acl;
@@ -17,6 +18,7 @@ mod geometry;
 mod grow;
 mod handoff;
 mod inode;
+mod interrupt;
 mod keys;
 mod mkfs;
 mod mount;
@@ -42,13 +44,14 @@ use allmend_locks::Locks;
 use hashlink::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-pub use advisory::{Claim, Locker};
+pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
 pub use data::Handle;
 pub use error::{Error, Lack, Result, VolumeError};
 pub use grow::order_growth;
+pub use interrupt::Interrupt;
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;

@@ -5,6 +5,7 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
+use allmend_env::Pace;
 use allmend_format::node::{Child, Node, item_bytes};
 use allmend_format::{Block, Damage};
 use futures::future::join_all;
@@ -27,6 +28,8 @@ pub(crate) struct Tree<'a> {
     pub root: Block,
     /// An edit's copies, which stand in for the nodes at their addresses.
     pub changed: Vec<Block>,
+    /// A user decides how large a tree is, and all of it may be cached.
+    pace: Pace,
 }
 
 /// The way to a leaf.
@@ -49,7 +52,7 @@ impl Path {
 
 impl<'a> Tree<'a> {
     pub fn new(fs: &'a Fs, root: Block) -> Self {
-        Self { fs, root, changed: Vec::new() }
+        Self { fs, root, changed: Vec::new(), pace: Pace::default() }
     }
 
     pub fn of(fs: &'a Fs, inode: &'a Shared) -> Self {
@@ -111,6 +114,7 @@ impl<'a> Tree<'a> {
     }
 
     async fn child(&self, parent: &Block, index: usize) -> Result<Block> {
+        self.pace.step().await;
         let (branch, owner) = (parent.node(), parent.owner());
         let pointer = branch.child(index);
         let changed = self.changed.iter().find(|node| node.addr() == pointer.addr()).cloned();

@@ -18,6 +18,9 @@ use crate::{AllRights, Error, Fs, Result, Rights, SetXattr, acl, peers};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
+/// Linux passes on no longer a list of names than this (`XATTR_LIST_MAX`).
+const LIST_BYTES_MAX: usize = 64 << 10;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetXattr<'a>(Cow<'a, [u8]>);
 
@@ -47,8 +50,18 @@ impl Fs {
     /// The names of the attributes of `file`.
     pub async fn listxattr(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
         let locked = self.shared(file).await?;
-        let places = Tree::of(self, &locked).xattr_places(XATTRS).await?;
-        Ok(places.into_iter().map(|(_, name)| name).collect())
+        let (mut names, mut bytes) = (Vec::new(), 0);
+        let collect = |key: u64, name: &[u8]| {
+            if key.is_multiple_of(XATTR_PLACE_KEYS) {
+                bytes += name.len() + 1;
+                names.push(name.to_vec());
+            }
+            Ok(if bytes > LIST_BYTES_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        };
+        match Tree::of(self, &locked).scan(XATTRS, collect).await? {
+            Some(()) => Err(Error::TooManyAttributes),
+            None => Ok(names),
+        }
     }
 
     /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.

@@ -17,6 +17,9 @@ use super::{Node, Process, Signal};
 
 const PREFIX: &str = "allmend-test-";
 
+/// A node that keeps its event loop busy for longer, and so would lose its lease, panics.
+const TURN_MAX_MS: &str = "500";
+
 /// Every node ever started, with its index.
 type Incarnations = Mutex<Vec<(usize, Arc<Node>)>>;
 
@@ -179,6 +182,7 @@ impl Farm {
         fs::write(&table, failpoints).unwrap();
         let url = self.url().replace(DISK_ADDRESS, &network::disk_path(index));
         let mut command = allmend(["mount", &url, "--name", name]);
+        command.env("ALLMEND_TURN_MAX_MS", TURN_MAX_MS);
         if self.network.is_some() {
             command.args(["--listen", &format!("{}:0", network::address(index))]);
         }

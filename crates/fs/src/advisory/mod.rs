@@ -10,6 +10,9 @@
 //!
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
 
+mod intervals;
+mod queue;
+mod quota;
 mod table;
 
 use std::cell::{Cell, RefCell};
@@ -22,8 +25,10 @@ use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
 
+use self::queue::Queue;
+pub use self::quota::LOCKS_PER_USER_MAX;
+use self::quota::Quota;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
 use crate::peers::{OBSTACLE, OBSTACLE_GONE};
@@ -37,14 +42,14 @@ const WATCH_MAX: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Advisory {
     files: RefCell<FxHashMap<FileId, Locked>>,
+    quota: RefCell<Quota>,
     last_ticket: Cell<Ticket>,
 }
 
 /// One file on which this node holds locks.
 struct Locked {
     table: Table,
-    /// Signalled whenever the table changes.
-    changed: Rc<Notify>,
+    waiters: Rc<Queue>,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
 }
@@ -59,7 +64,7 @@ pub(crate) struct Locking {
 impl Drop for Locking {
     fn drop(&mut self) {
         if let Some(fs) = self.fs.upgrade() {
-            fs.advisory.change(self.file, |table| table.close(self.ticket));
+            fs.advisory.change(self.file, |table, quota| table.close(self.ticket, quota));
         }
     }
 }
@@ -69,14 +74,16 @@ struct Obstacle(Claim, Option<NodeId>);
 
 impl Advisory {
     /// Changes the table of `file`, and wakes those who wait on it. An empty table is dropped with its pin.
-    fn change(&self, file: FileId, change: impl FnOnce(&mut Table)) {
+    /// `None` if the file has no table.
+    fn change<T>(&self, file: FileId, change: impl FnOnce(&mut Table, &mut Quota) -> T) -> Option<T> {
         let mut files = self.files.borrow_mut();
-        let Some(locked) = files.get_mut(&file) else { return };
-        change(&mut locked.table);
-        locked.changed.notify_waiters();
+        let locked = files.get_mut(&file)?;
+        let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
+        locked.waiters.note_change();
         if locked.table.is_empty() {
             files.remove(&file);
         }
+        Some(outcome)
     }
 
     fn covers(&self, file: FileId, wanted: &Claim) -> bool {
@@ -90,8 +97,8 @@ impl Advisory {
     /// Waits until nothing on this node is in the way of `wanted`.
     async fn cleared(&self, file: FileId, wanted: &Claim, origin: Origin) {
         while self.obstacle(file, wanted, origin).is_some() {
-            let changed = self.files.borrow()[&file].changed.clone();
-            changed.notified().await;
+            let waiters = self.files.borrow()[&file].waiters.clone();
+            waiters.next_change().await;
         }
     }
 }
@@ -123,9 +130,10 @@ impl Fs {
         Ok(survey.err().map(|Obstacle(held, _)| held))
     }
 
-    /// Ends the locks of `locker` on these bytes, through whichever handle they were taken.
-    pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) {
-        self.advisory.change(handle.file(), |table| table.cut(locker, &bytes));
+    /// Ends the locks of `locker` on these bytes, through whichever handle they were taken. It fails only if
+    /// it would split a lock of a user who has [`LOCKS_PER_USER_MAX`], so never for the whole file.
+    pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) -> Result<()> {
+        self.advisory.change(handle.file(), |table, quota| table.cut(locker, &bytes, quota)).unwrap_or(Ok(()))
     }
 
     /// Whether any program on this node holds a lock on `file`.
@@ -143,20 +151,21 @@ impl Fs {
         if !self.advisory.covers(file, claim) {
             if let Locker::Flock(_) = claim.locker {
                 // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
-                self.unlock(handle, claim.locker, Claim::WHOLE_FILE);
+                self.unlock(handle, claim.locker, Claim::WHOLE_FILE)?;
             }
             let turn = match self.survey(file, claim).await? {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
-            let new = || Locked { table: Table::default(), changed: Rc::default(), _turn: turn.pin() };
+            let new = || Locked { table: Table::default(), waiters: Rc::default(), _turn: turn.pin() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         }
         let locking = handle.locking.get_or_init(|| {
             self.advisory.last_ticket.update(|ticket| ticket + 1);
             Locking { fs: self.this.clone(), file, ticket: self.advisory.last_ticket.get() }
         });
-        self.advisory.change(file, |table| table.add(claim.clone(), locking.ticket));
+        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket, quota);
+        self.advisory.change(file, add).expect("nothing has been awaited since the table was seen")?;
         Ok(None)
     }
 

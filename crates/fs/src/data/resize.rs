@@ -10,14 +10,14 @@ use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Allocate, Error, Fs, Handle, Result};
+use crate::{Allocate, Error, Fs, Handle, Result, interrupt};
 
 /// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
 const STEP_BLOCKS: u64 = 32 * 1024;
 
 impl Fs {
-    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. A crash or a full
-    /// volume may leave a part of the range done; the size changes only at the end.
+    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. A crash, an interrupt or
+    /// a full volume may leave a part of the range done; the size changes only at the end.
     pub async fn allocate(
         &self,
         handle: &Handle,
@@ -45,6 +45,9 @@ impl Fs {
                 self.stock_runs_for(end).await?;
             }
             from = self.with_space(step).await?;
+            if from.is_some() {
+                interrupt::between_steps().await?;
+            }
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Error, Fs, Result};
+use crate::{Error, Fs, Result, interrupt};
 
 /// How many blocks of zeros are written at a time.
 const ZEROS_BLOCKS: u64 = 1024;
@@ -65,6 +65,7 @@ impl Fs {
         let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS * BLOCK) as usize]);
         for mapping in unwritten {
             for done in (0..mapping.extent.blocks).step_by(ZEROS_BLOCKS as usize) {
+                interrupt::check()?;
                 let len = ZEROS_BLOCKS.min(mapping.extent.blocks - done) * BLOCK;
                 let piece = ((mapping.extent.start + done).offset(), zeros.slice(..len as usize));
                 self.write_data(locked, &[piece]).await?;

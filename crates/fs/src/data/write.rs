@@ -12,7 +12,7 @@ use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Error, Fs, Handle, Result, WriteAt};
+use crate::{Error, Fs, Handle, Result, WriteAt, interrupt};
 
 /// A writer writes its file back once that file has buffered this much.
 const FILE_BLOCKS_MAX: u64 = 1024;
@@ -76,6 +76,8 @@ impl Fs {
         loop {
             let locked = self.exclusive(file).await?;
             locked.expect_regular()?;
+            // The lock may have taken long to come, and a killed job must not write over its successor.
+            interrupt::check()?;
             if !locked.fields().has(Flag::Trimming) {
                 return Ok(locked);
             }
@@ -85,6 +87,7 @@ impl Fs {
             Box::pin(self.commit([edit])).await?;
             drop(locked);
             self.room_to_free().await?;
+            interrupt::between_steps().await?;
         }
     }
 

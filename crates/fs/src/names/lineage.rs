@@ -5,7 +5,7 @@
 //! they meet, since what is moved cannot lie above that. Moves in different parts of the tree therefore
 //! share nothing, and one between two siblings needs no further lock.
 
-use allmend_env::reached;
+use allmend_env::{Pace, reached};
 use allmend_format::{Damage, FileId};
 use allmend_locks::{Guard, Mode};
 use rustc_hash::FxHashMap;
@@ -33,7 +33,9 @@ impl Fs {
         let mut lines = dirs.map(|dir| vec![dir]);
         let mut sides = FxHashMap::from_iter([(dirs[0], 0), (dirs[1], 1)]);
         let top = |line: &[FileId]| line[line.len() - 1];
+        let pace = Pace::default();
         loop {
+            pace.step().await;
             let [left, right] = lines.each_ref().map(|line| (top(line) == self.root(), line.len()));
             let side = usize::from(right < left);
             let dir = top(&lines[side]);

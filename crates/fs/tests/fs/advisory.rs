@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use allmend_cluster::Cluster;
 use allmend_env::{now, random, sim, sleep, timeout};
-use allmend_fs::{Claim, Error, FileId, Fs, Locker, Mode};
+use allmend_fs::{Claim, Error, FileId, Fs, LOCKS_PER_USER_MAX, Locker, Mode};
 
 use crate::rig::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn range(owner: u64, mode: Mode, bytes: Range<u64>) -> Claim {
-    Claim { locker: Locker::Fcntl(owner), mode, bytes, pid: 77 }
+    Claim { locker: Locker::Fcntl(owner), mode, bytes, pid: 77, uid: 7000 }
 }
 
 fn flock(owner: u64, mode: Mode) -> Claim {
-    Claim { locker: Locker::Flock(owner), mode, bytes: Claim::WHOLE_FILE, pid: 77 }
+    Claim { locker: Locker::Flock(owner), mode, bytes: Claim::WHOLE_FILE, pid: 77, uid: 7000 }
 }
 
 async fn two_nodes(rig: &Rig) -> (Node, Node, FileId) {
@@ -73,7 +73,7 @@ fn a_node_that_is_alone_with_a_file_sends_nothing_to_lock_it() {
             fs.lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap();
             let began = now();
             for owner in 0..100 {
-                fs.unlock(&ours, Locker::Flock(1), Claim::WHOLE_FILE);
+                fs.unlock(&ours, Locker::Flock(1), Claim::WHOLE_FILE).unwrap();
                 assert!(fs.try_lock(&ours, &range(owner, Mode::Shared, 0..1)).await.unwrap());
                 assert!(fs.try_lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap());
             }
@@ -93,7 +93,7 @@ fn a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere() {
         let greedy = one.run(async move |fs| {
             for _ in 0..20 {
                 sleep(20 * MILLISECOND).await;
-                fs.unlock(&handle, Locker::Flock(1), Claim::WHOLE_FILE);
+                fs.unlock(&handle, Locker::Flock(1), Claim::WHOLE_FILE).unwrap();
                 fs.lock(&handle, &flock(1, Mode::Exclusive)).await.unwrap();
             }
             assert!(seen.get());
@@ -177,7 +177,7 @@ async fn lock_at_random(
         sleep((random() % 80) as u32 * MILLISECOND).await;
         truth.held.borrow_mut().retain(|held| held.1 != program);
         if random().is_multiple_of(2) {
-            fs.unlock(&handle, claim.locker, Claim::WHOLE_FILE);
+            fs.unlock(&handle, claim.locker, Claim::WHOLE_FILE).unwrap();
         }
     }
     Ok(())
@@ -239,4 +239,25 @@ fn no_two_hold_a_lock_at_once_while_nodes_are_killed_paused_and_cut_off() {
         });
     }
     assert!(taken_over.get() > 0, "no victim ever held a lock");
+}
+
+#[test]
+fn a_user_can_hold_only_so_many_locks_and_takes_none_from_another() {
+    on_volume(256 * MIB, async |rig| {
+        let work = async |fs: &Fs| {
+            let [ours, more] = [create(fs, fs.root(), "a").await, create(fs, fs.root(), "b").await];
+            let (ours, more) = (ours.unwrap(), more.unwrap());
+            for start in (0..).step_by(4).take(LOCKS_PER_USER_MAX) {
+                assert!(fs.try_lock(&ours, &range(1, Mode::Shared, start..start + 3)).await.unwrap());
+            }
+            let another = range(2, Mode::Shared, 0..1);
+            assert!(matches!(fs.try_lock(&more, &another).await, Err(Error::TooManyLocks)));
+            assert!(matches!(fs.unlock(&ours, Locker::Fcntl(1), 1..2), Err(Error::TooManyLocks)));
+            assert!(fs.try_lock(&ours, &range(1, Mode::Exclusive, 0..3)).await.unwrap());
+            assert!(fs.try_lock(&more, &Claim { uid: 7001, ..range(3, Mode::Shared, 0..1) }).await.unwrap());
+            drop(ours);
+            assert!(fs.try_lock(&more, &another).await.unwrap());
+        };
+        rig.mount().await.run(work).await;
+    });
 }

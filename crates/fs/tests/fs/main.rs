@@ -14,6 +14,7 @@ mod ledger;
 mod losses;
 mod names;
 mod rig;
+mod runaways;
 mod seams;
 mod space;
 mod upgrades;

@@ -61,12 +61,12 @@ impl Calls {
             libc::F_RDLCK => Mode::Shared,
             libc::F_WRLCK => Mode::Exclusive,
             libc::F_UNLCK if opcode != Opcode::Getlk => {
-                self.fs.unlock(&open.handle, locker, bytes);
+                self.fs.unlock(&open.handle, locker, bytes).map_err(errno)?;
                 return Ok(Reply::Empty);
             }
             _ => return Err(Errno::INVAL),
         };
-        let claim = Claim { locker, mode, bytes, pid: lock.pid };
+        let claim = Claim { locker, mode, bytes, pid: lock.pid, uid: request.header.uid };
         match opcode {
             Opcode::Getlk => {
                 let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;

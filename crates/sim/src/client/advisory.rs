@@ -57,8 +57,13 @@ impl Client {
             true => (Locker::Flock(began), Claim::WHOLE_FILE),
             false => (Locker::Fcntl(began), start..start + between(1..=3)),
         };
-        let claim =
-            Claim { locker, mode: pick(&[Mode::Shared, Mode::Exclusive, Mode::Exclusive]), bytes, pid: 1 };
+        let claim = Claim {
+            locker,
+            mode: pick(&[Mode::Shared, Mode::Exclusive, Mode::Exclusive]),
+            bytes,
+            pid: 1,
+            uid: 0,
+        };
         let request = Rc::new(LockRequest {
             mount: self.mount.clone(),
             file,
@@ -90,7 +95,7 @@ impl Client {
             sleep(dice::up_to_ms(&[2, 20, 20, 700])).await;
             let is_sound = !(request.was_overridden.get() && self.mount.has_lease());
             assert!(is_sound, "conflicting locks: {claim:?} was lost by a node that went on");
-            fs.unlock(handle, locker, claim.bytes);
+            fs.unlock(handle, locker, claim.bytes).expect("no client nears its quota");
         }
         request.is_held.set(false);
         request.ended.set(Some(farm.history.now().tick));
