@@ -48,7 +48,7 @@ struct Raw {
 }
 
 impl Raw {
-    /// Of the sector with zeros in the checksum's place. Every version of the format has it so.
+    /// Of the sector with zeros in the checksum's place.
     fn checksum(&self) -> U32 {
         let mut sector = self.as_bytes().to_vec();
         sector[SECTOR_BYTES - size_of::<U32>()..].fill(0);
@@ -134,13 +134,12 @@ impl Superblock {
         if raw.magic != MAGIC {
             return Err(SuperblockError::NotAllmend);
         }
-        if raw.checksum != raw.checksum() {
-            return Err(SuperblockError::Damaged);
-        }
         match raw.version.get() {
+            // A later format may have its checksum elsewhere.
+            new if new > VERSION => return Err(SuperblockError::Version(new)),
+            _ if raw.checksum != raw.checksum() => return Err(SuperblockError::Damaged),
             VERSION => raw.features.check_readable()?,
-            old @ ..VERSION => return Err(SuperblockError::Obsolete(old)),
-            new => return Err(SuperblockError::Version(new)),
+            old => return Err(SuperblockError::Obsolete(old)),
         }
         let superblock = Self {
             volume: raw.volume,
@@ -253,7 +252,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_is_damage_and_not_a_feature() {
-        for bit in MAGIC.len() * 8..SECTOR_BYTES * 8 {
+        for bit in std::mem::offset_of!(Raw, volume) * 8..SECTOR_BYTES * 8 {
             let mut bytes = written_as(|_| {});
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Superblock::decode(&bytes), Err(SuperblockError::Damaged));

@@ -28,23 +28,21 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
                 (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
-        Err(error @ (SuperblockError::NotAllmend | SuperblockError::Damaged)) => {
-            match read(disk, BlockAddr(end.saturating_sub(1))).await? {
-                Ok(superblock) if superblock.blocks == end => {
-                    if end < blocks && !is_genuine(disk, &superblock).await? {
-                        return Err(Error::UnprovenCopy);
-                    }
-                    if end < blocks && has_grown_past(disk, &superblock).await? {
-                        return Err(Error::OutdatedCopy);
-                    }
-                    let doubtful = error != SuperblockError::Damaged;
-                    Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
+        Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
+        Err(error) => match read(disk, BlockAddr(end.saturating_sub(1))).await? {
+            Ok(superblock) if superblock.blocks == end => {
+                if end < blocks && !is_genuine(disk, &superblock).await? {
+                    return Err(Error::UnprovenCopy);
                 }
-                _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
-                _ => Err(error.into()),
+                if end < blocks && has_grown_past(disk, &superblock).await? {
+                    return Err(Error::OutdatedCopy);
+                }
+                let doubtful = error != SuperblockError::Damaged;
+                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
             }
-        }
-        Err(error) => Err(error.into()),
+            _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
+            _ => Err(error.into()),
+        },
     }
 }
 
