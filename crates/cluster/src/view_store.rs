@@ -140,8 +140,20 @@ impl ViewStore {
         Ok(())
     }
 
-    /// Reads the view afresh.
+    /// Reads the view afresh. The head is enough if it lists every change since the copy held here.
     pub async fn refresh(&self) -> Result<()> {
+        let sent = now();
+        let decode = |sectors: &[Sector]| Head::decode(&sectors[0], self.superblock.volume, 0);
+        let head = read_decoded(&self.disk, self.superblock.view_area().start, 1, Reading::Durable, decode);
+        match head.await?.and_then(|head| self.roster().under(head)) {
+            Some(roster) => self.install(roster),
+            None => return self.refresh_with_pages().await,
+        }
+        self.current_at.update(|at| at.max(sent));
+        Ok(())
+    }
+
+    async fn refresh_with_pages(&self) -> Result<()> {
         let sent = now();
         let (roster, pages) = read(&self.disk, &self.superblock, Reading::Durable).await?;
         if roster.head.number >= self.number() {
@@ -246,6 +258,8 @@ impl ViewStore {
         let done = swaps.iter().all(|swap| *swap == Swap::Done);
         if done && self.number() == base.head.number {
             self.pages.replace(new);
+        } else if !done {
+            self.refresh_with_pages().await?;
         }
         Ok(done)
     }

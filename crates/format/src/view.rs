@@ -154,6 +154,15 @@ impl Roster {
         (entries.len() == superblock.slots_max.into()).then_some(Self { head, entries })
     }
 
+    /// The view that `head` defines, unless some changes since this view are only in the pages.
+    pub fn under(&self, head: Head) -> Option<Self> {
+        let mut entries = (head.folded <= self.head.number).then(|| self.entries.clone())?;
+        for (slot, entry) in &head.changes {
+            *entries.get_mut(usize::from(slot.0))? = *entry;
+        }
+        Some(Self { head, entries })
+    }
+
     /// The pages as they are once brought up to this view.
     pub fn pages(&self, superblock: &Superblock) -> Vec<Sector> {
         let page = |(index, entries): (u16, &[Entry])| {

@@ -9,6 +9,7 @@
 //! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
 
 mod cache;
+mod census;
 #[doc(hidden)]
 pub mod fuzz;
 mod guard;

@@ -135,12 +135,14 @@ pub(crate) enum Call {
     Seal(Partition, Epoch),
     /// Keep this table.
     Install(Partition, Epoch, Keepers, Bytes),
-    /// Accept no more grants from before that epoch, and send a table of what you hold.
-    Report(Partition, Epoch),
+    /// For each partition: accept no more grants from before that epoch, and send a table of what you hold.
+    Report(Vec<(Partition, Epoch)>),
     /// Who but the caller may have this key pinned?
     Pins(Key),
     /// Do you have this key pinned?
     HasPin(Key),
+    /// Have every member report on this partition, and send the whole table.
+    Census(Partition, Epoch),
 }
 
 /// The answer to a [`Call`].
@@ -151,6 +153,7 @@ pub(crate) enum Reply {
     Table(Bytes),
     Pins(Epoch, Vec<NodeId>),
     HasPin(bool),
+    Tables(Vec<Bytes>),
 }
 
 impl Message {
@@ -182,6 +185,7 @@ impl Call {
             Self::Seal(..) => "seal",
             Self::Install(..) => "install",
             Self::Report(..) => "report",
+            Self::Census(..) => "census",
             Self::Pins(_) | Self::HasPin(_) => "pins",
         }
     }

@@ -9,9 +9,11 @@ use allmend_cluster::{Channel, Cluster, Stopped};
 use allmend_env::{failpoint, now, sleep, spawn, yield_now};
 use allmend_format::NodeId;
 use futures::FutureExt;
+use futures::future::{Either, Ready, ready};
 use tokio::sync::Notify;
 
 use crate::cache::Job;
+use crate::census::{self, Census};
 use crate::message::{self, Call, Reply};
 use crate::placement::Placement;
 use crate::state::State;
@@ -29,6 +31,7 @@ const CHORE_DELAY: Duration = Duration::from_secs(1);
 /// The state machines, and what wakes the tasks that serve them.
 pub(crate) struct Node {
     pub cluster: Cluster,
+    pub census: Census,
     holder: Weak<dyn Holder>,
     state: RefCell<State>,
     /// Rung when there is something to send, surrender or take over.
@@ -69,8 +72,8 @@ impl Bell {
 impl Node {
     pub(crate) fn start(cluster: Cluster, config: Config, holder: Weak<dyn Holder>) -> Rc<Self> {
         let state = RefCell::new(State::new(cluster.me(), cluster.superblock().partitions(), config));
-        let (work, ticks, chores, progress) = Default::default();
-        let node = Rc::new(Self { cluster, holder, state, work, ticks, chores, progress });
+        let (census, work, ticks, chores, progress) = Default::default();
+        let node = Rc::new(Self { cluster, census, holder, state, work, ticks, chores, progress });
         node.catch_up();
 
         let weak = Rc::downgrade(&node);
@@ -81,17 +84,17 @@ impl Node {
         });
         let weak = Rc::downgrade(&node);
         node.cluster.serve(CALLS, move |from, call| {
-            let reply = weak
-                .upgrade()
-                .zip(postcard::from_bytes(&call).ok())
-                .map(|(node, call)| node.answer(from, call));
-            std::future::ready(message::encode(&reply.unwrap_or(Reply::Unable))).boxed_local()
+            let call = weak.upgrade().zip(postcard::from_bytes(&call).ok());
+            let reply =
+                call.map_or(Either::Left(ready(Reply::Unable)), |(node, call)| node.answer(from, call));
+            reply.map(|reply| message::encode(&reply)).boxed_local()
         });
 
         node.run(node.clone().follow_views());
         node.run(node.clone().work());
         node.run(node.clone().tick());
         node.run(node.clone().tidy());
+        node.run(census::collect(node.clone()));
         node
     }
 
@@ -151,15 +154,21 @@ impl Node {
     /// Makes a call, which may be to this node. `None` once the other node is fenced or gone.
     pub(crate) async fn call(&self, to: NodeId, call: Call) -> Option<Reply> {
         if to == self.cluster.me() {
-            return Some(self.answer(to, call));
+            return Some(self.answer(to, call).await);
         }
         self.with(|state| state.post.stats.count_message(call.kind()));
         let reply = self.cluster.call(to, CALLS, message::encode(&call)).await.ok()?;
         Some(postcard::from_bytes(&reply).unwrap_or(Reply::Unable))
     }
 
-    fn answer(&self, from: NodeId, call: Call) -> Reply {
-        self.with_newest_view(|state| state.answer(from, call))
+    /// Acts on a call at once. Only the answer to a census has to be waited for.
+    fn answer(&self, from: NodeId, call: Call) -> Either<Ready<Reply>, impl Future<Output = Reply> + use<>> {
+        match call {
+            Call::Census(partition, epoch) if !self.placement().keepers(partition).is_empty() => {
+                Either::Right(self.census.request(partition, epoch))
+            }
+            call => Either::Left(ready(self.with_newest_view(|state| state.answer(from, call)))),
+        }
     }
 
     /// Runs a task until it ends or the node stops.

@@ -64,11 +64,16 @@ impl State {
             Call::Install(partition, epoch, keepers, table) => {
                 keeper.install(post, Plan { partition, epoch, keepers }, &table).map(|()| Reply::Installed)
             }
-            Call::Report(partition, epoch) => {
-                // If it was the disk's record that was lost, the old keepers are still at work.
-                keeper.seal_before(post, partition, epoch);
-                cache.report(post, partition, epoch).map(Reply::Table)
+            Call::Report(wanted) => {
+                let report = |(partition, epoch)| {
+                    // If it was the disk's record that was lost, the old keepers are still at work.
+                    keeper.seal_before(post, partition, epoch);
+                    cache.report(post, partition, epoch)
+                };
+                wanted.into_iter().map(report).collect::<Option<_>>().map(Reply::Tables)
             }
+            // This one takes time, so `node` answers it.
+            Call::Census(..) => None,
             Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
             Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
         };
@@ -99,7 +104,7 @@ mod tests {
         // In a view that this node skips, another begins a rebuild and gets no further than the report.
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
-        state.answer(NODES[1], Call::Report(Partition(0), Epoch(2)));
+        state.answer(NODES[1], Call::Report(vec![(Partition(0), Epoch(2))]));
         state.answer(NODES[0], Call::Install(partition, epoch, keepers, Default::default()));
         state.keeper.recorded(&mut state.post, partition, epoch);
         assert!(state.keeper.plan(&state.post, partition).is_none());

@@ -5,7 +5,6 @@
 //! anything before their write has succeeded. So the epochs that ever grant form one line, and each starts
 //! from a sealed copy of the one before. Any step may be cut short or repeated.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
+use crate::census;
 use crate::keeper::{Awaited, Plan};
 use crate::message::{Call, Epoch, Reply};
 use crate::node::Node;
@@ -96,7 +96,7 @@ impl Takeover<'_> {
             Some(table) => table,
             // The old keepers also drop their copies when somebody else has succeeded them.
             None if self.read_sector().await? != sector => return Err(Failure::Overtaken),
-            None => self.rebuild().await?,
+            None => census::rebuild(self.node, partition, epoch).await.ok_or(Failure::Refused)?,
         };
 
         failpoint("locks.takeover.after_seal").await;
@@ -144,43 +144,6 @@ impl Takeover<'_> {
                     reached("all keepers of a partition were dead");
                     return None;
                 }
-            }
-        }
-    }
-
-    /// Asks every member what it holds. A dead one cannot say, so this waits until it has left the view.
-    async fn rebuild(&self) -> Result<Bytes, Failure> {
-        let mut table = Vec::new();
-        let (mut asked, mut missing) = (BTreeSet::new(), BTreeSet::new());
-        let mut reports = FuturesUnordered::new();
-        let mut view_number = None;
-        loop {
-            let placement = self.node.placement();
-            if view_number.replace(placement.view_number) != view_number {
-                for member in placement.members().filter(|member| asked.insert(*member)) {
-                    missing.insert(member);
-                    let call = Call::Report(self.plan.partition, self.plan.epoch);
-                    reports.push(async move { (member, self.node.call(member, call).await) });
-                }
-                missing.retain(|member| placement.is_member(*member));
-            }
-            if missing.is_empty() {
-                self.node.with(|state| state.post.stats.rebuilds += 1);
-                return Ok(table.into());
-            }
-            self.awaiting(Awaited::All(missing.iter().copied().collect()));
-            let (member, reply) = tokio::select! {
-                biased;
-                Some(report) = reports.next() => report,
-                () = self.node.view_after(placement.view_number) => continue,
-            };
-            match reply {
-                Some(Reply::Table(rows)) => {
-                    table.extend_from_slice(&rows);
-                    missing.remove(&member);
-                }
-                Some(_) => return Err(Failure::Refused),
-                None => reached("a rebuild waited for a replay"),
             }
         }
     }
