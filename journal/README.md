@@ -53,6 +53,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [kernel-races](kernel-races.md): a reply takes effect only when its caller runs, and not always then.
 - [fuse-codec](fuse-codec.md): why no FUSE library would do.
 - [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
+- [who-may-log-in](who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
 - [disk-speed](disk-speed.md): a thread for each connection, and striped files.
 
 ## Testing and measuring

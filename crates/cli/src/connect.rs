@@ -1,6 +1,7 @@
 //! The arguments that say which disk to use and how to log in to it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
 
 use allmend_format::{SECTOR_BYTES, Superblock};
@@ -31,12 +32,18 @@ impl DiskArgs {
         let usual = Options::default();
         let initiator_name = self.initiator_name.clone().unwrap_or(usual.initiator_name);
         let command_timeout = self.disk_command_timeout.unwrap_or(usual.command_timeout);
-        Ok(Options { initiator_name, chap, source: None, command_timeout })
+        Ok(Options { initiator_name, chap, source: None, command_timeout, ..usual })
     }
 
     /// Opens a new session.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
         Ok(allmend_iscsi::connect(&self.url, self.options()?).await?)
+    }
+
+    /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
+    pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
+        let options = Options { on_open_disk: Some(warn_of_open_disk), ..self.options()? };
+        Ok(allmend_iscsi::connect(&self.url, options).await?)
     }
 
     /// Opens a new session, and reads the superblock of the volume on the disk.
@@ -45,6 +52,16 @@ impl DiskArgs {
         let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await?)?;
         Ok((disk, superblock))
     }
+}
+
+fn warn_of_open_disk() {
+    static WARNED: Once = Once::new();
+    WARNED.call_once(|| {
+        tracing::warn!(
+            "the disk lets anyone log in without a secret, so every user of this machine can read and change \
+             every file, and fence every node; have the disk demand CHAP, and give --chap-file"
+        );
+    });
 }
 
 /// The secret in the file that `--chap-file` names, if it names one.

@@ -104,6 +104,9 @@ struct Serve {
     /// Admit only initiators that know the secret in this file, which holds one line: USER:SECRET.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
+    /// Admit only programs on this machine that you or root run.
+    #[arg(long)]
+    private: bool,
     /// The set of faults to start from.
     #[arg(long, default_value = "tearing")]
     preset: Preset,
@@ -200,6 +203,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         size_bytes: args.size,
         listen: args.listen,
         chap: read_chap(args.chap_file.as_deref())?,
+        private: args.private,
         faults: args.preset.with(args.fault)?,
         seed: args.seed,
     })?;

@@ -7,6 +7,7 @@ mod fence;
 mod fsck;
 mod grow;
 mod inspect;
+mod leaving;
 mod manual;
 mod measure;
 mod mkfs;

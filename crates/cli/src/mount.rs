@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use allmend_env::net::Listener;
+use allmend_format::Protocols;
 use allmend_fs::{Config, Fs};
 use allmend_fuse::{Ending, Session};
 use allmend_monitor::Reporter;
@@ -16,8 +17,8 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
-use crate::process::{quit_signal, raise_file_limit};
-use crate::size;
+use crate::process::{QuitSignals, quit_signal, raise_file_limit};
+use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -26,7 +27,7 @@ Examples:
 
 It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
 stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
-call until it is mounted again.
+call until it is mounted again. While the disk is away a node cannot leave; a second SIGTERM ends it.
 The node's counters: getfattr --only-values -n user.allmend.stats /mnt/farm";
 
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -75,6 +76,9 @@ pub struct Args {
     /// For tests: make no checkpoint until the journal is full.
     #[arg(long, hide = true)]
     put_off_checkpoints: bool,
+    /// For tests: pass for a release that speaks these versions of the protocol.
+    #[arg(long, hide = true, default_value_t)]
+    protocols: Protocols,
     /// For measurements: delay every message to a peer by this many microseconds.
     #[arg(long, hide = true, default_value_t = 0)]
     peer_latency_us: u64,
@@ -126,6 +130,7 @@ impl Args {
     async fn serve(&self) -> Result<()> {
         let (url, dir) = (&self.disk.url, self.dir.display());
         let mut quit = std::pin::pin!(quit_signal()?);
+        let signals = QuitSignals::new()?;
         let metrics = match self.metrics {
             Some(address) => Some(Listener::bind(address).await.with_context(|| {
                 format!("cannot serve metrics at {address}; give --metrics another address")
@@ -133,7 +138,7 @@ impl Args {
             None => None,
         };
         let join = async {
-            let disk = self.disk.connect().await?;
+            let disk = self.disk.connect_and_warn().await?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {
@@ -165,7 +170,14 @@ impl Args {
         if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
             tracing::warn!("cannot tell $NOTIFY_SOCKET that the mount is ready: {error}");
         }
-        match session.serve(quit).await {
+        let ending = tokio::select! {
+            biased;
+            ending = session.serve(quit) => ending,
+            () = leaving::abandoned(fs.cluster(), signals) => {
+                bail!("ended without leaving; every call on {dir} fails until it is mounted again")
+            }
+        };
+        match ending {
             Ending::Left => tracing::info!("unmounted {dir} and left the cluster"),
             Ending::LostPages => bail!(
                 "unmounted {dir}, but some stores to mapped files are lost; next time stop the programs first"
@@ -179,6 +191,7 @@ impl Args {
         let mut config = Config { cache_bytes: self.cache_size as _, ..Config::default() };
         let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         config.cluster.name = self.name.clone().unwrap_or_else(host);
+        config.cluster.protocols = self.protocols;
         config.cluster.listen = self.listen;
         let timing = &mut config.cluster.timing;
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);

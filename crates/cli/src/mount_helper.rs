@@ -4,6 +4,7 @@
 //! systemd, that the mount is ready. A remount changes only the kernel's flags, and the node never hears of it.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -206,7 +207,7 @@ fn in_own_scope(node: &Command, dir: &Path) -> Option<Command> {
 fn start(mut command: Command, log: &Path) -> Result<()> {
     let open = || {
         log.parent().map_or(Ok(()), fs::create_dir_all)?;
-        File::options().create(true).append(true).open(log)
+        File::options().create(true).append(true).mode(0o600).open(log)
     };
     let output =
         open().with_context(|| format!("cannot write {}; give another with -o log=", log.display()))?;

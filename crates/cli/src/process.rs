@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// The variable that holds the log's filter.
 pub const LOG_FILTER: &str = "ALLMEND_LOG";
@@ -18,14 +18,27 @@ pub fn raise_file_limit() {
 
 /// Ready at the first SIGTERM or SIGINT from now on.
 pub fn quit_signal() -> Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
+    let mut signals = QuitSignals::new()?;
+    Ok(async move { signals.next().await })
+}
+
+/// Every SIGTERM and SIGINT from now on.
+pub struct QuitSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl QuitSignals {
+    pub fn new() -> Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    pub async fn next(&mut self) {
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
         }
-    })
+    }
 }
 
 /// Like `println!`, but a reader that has seen enough, such as `head`, changes no exit code.

@@ -19,7 +19,8 @@ const RECOVERIES_SHOWN: usize = 10;
 /// that a mount of it ends. Logs name a node as SLOT.GENERATION.
 ///
 /// With --json the output is one object: volume, view, reserved, keys, exclusive, and slots, a list with
-/// slot, state, generation, name, address, key, recoverer, recoveries and last_recovery for every slot.
+/// slot, state, generation, name, address, protocols, key, recoverer, recoveries and last_recovery for
+/// every slot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   allmend status iscsi://127.0.0.1:3260
@@ -61,7 +62,7 @@ fn describe(status: &Status) -> Vec<String> {
 fn slots_table(slots: &[SlotStatus]) -> Vec<String> {
     let was_ever_used = |slot: &&SlotStatus| slot.state != SlotState::Free || slot.generation > 1;
     table(
-        ["SLOT", "NAME", "STATE", "GENERATION", "ADDRESS", "RECOVERIES"],
+        ["SLOT", "NAME", "STATE", "GENERATION", "ADDRESS", "RECOVERIES", "PROTOCOLS"],
         slots.iter().filter(was_ever_used).map(|slot| {
             let recoverer = slot.recoverer.as_ref().map_or(String::new(), |by| format!(" (by {by})"));
             [
@@ -71,6 +72,7 @@ fn slots_table(slots: &[SlotStatus]) -> Vec<String> {
                 slot.generation.to_string(),
                 slot.address.map_or("-".to_owned(), |address| address.to_string()),
                 slot.recoveries.to_string(),
+                slot.protocols.map_or("-".to_owned(), |protocols| protocols.to_string()),
             ]
         }),
     )

@@ -3,7 +3,9 @@
 //! It only runs the other subcommands, each as a process of its own. Under the directory:
 //! `disk/` holds the data, `mnt/N` are the mounts, and `log/` and `pid/` have a file for each process.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
@@ -12,10 +14,11 @@ use std::time::Duration;
 use allmend_env::{now, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
-use allmend_iscsi::Url;
+use allmend_iscsi::{Options, Url};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::connect::read_chap;
 use crate::process::{LOG_FILTER, quit_signal};
 use crate::{mkfs, size};
 
@@ -50,17 +53,22 @@ pub struct Args {
     /// The size of each journal of a new volume. [default: 256M, or less on a small disk]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     journal_size: Option<u64>,
-    /// Where the disk listens.
+    /// Where the disk listens. On a loopback address it admits only you and root; on any other, anyone who
+    /// can reach it and knows the secret, if there is one.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
-    listen: String,
+    listen: SocketAddr,
+    /// Have the disk demand the secret in this file, which holds one line: USER:SECRET.
+    #[arg(long, value_name = "FILE")]
+    chap_file: Option<PathBuf>,
     /// More options for every `allmend mount`.
     #[arg(last = true, value_name = "MOUNT OPTIONS")]
     mount_options: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    for part in ["mnt", "log", "pid"].map(|part| args.dir.join(part)) {
-        fs::create_dir_all(&part)
+    for (name, mode) in [("mnt", 0o755), ("log", 0o755), ("pid", 0o755), ("disk", 0o700)] {
+        let part = args.dir.join(name);
+        (DirBuilder::new().recursive(true).mode(mode).create(&part))
             .with_context(|| format!("cannot make {}; choose another --dir", part.display()))?;
     }
     let dir = fs::canonicalize(&args.dir)?;
@@ -101,7 +109,7 @@ impl Farm {
             self.nodes.push(Process::start(
                 &self.dir,
                 &name,
-                command.arg(mount).args(&self.args.mount_options),
+                command.arg(mount).args(self.chap_option()).args(&self.args.mount_options),
             )?);
         }
         for node in &mut self.nodes {
@@ -119,10 +127,19 @@ impl Farm {
         self.dir.join(format!("mnt/{index}"))
     }
 
+    fn chap_option(&self) -> impl Iterator<Item = &Path> {
+        self.args.chap_file.iter().flat_map(|file| [Path::new("--chap-file"), file])
+    }
+
     async fn start_disk(&mut self) -> Result<Url> {
         let data = self.dir.join("disk");
-        let mut command = allmend(["disk", "serve", "--listen", &self.args.listen, "--dir"])?;
-        command.arg(&data);
+        let mut command = allmend(["disk", "serve", "--listen", &self.args.listen.to_string(), "--dir"])?;
+        command.arg(&data).args(self.chap_option());
+        if self.args.listen.ip().is_loopback() {
+            command.arg("--private");
+        } else if self.args.chap_file.is_none() {
+            eprintln!("Warning: the disk lets anyone log in who can reach it; give --chap-file to close it.");
+        }
         let is_new = !fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some());
         if let Some(size) = self.args.size.or(is_new.then_some(DEFAULT_SIZE_BYTES)) {
             command.args(["--size", &size.to_string()]);
@@ -134,7 +151,8 @@ impl Farm {
     }
 
     async fn format_if_blank(&self, url: &Url) -> Result<()> {
-        let disk = allmend_iscsi::connect(url, Default::default()).await?;
+        let chap = read_chap(self.args.chap_file.as_deref())?;
+        let disk = allmend_iscsi::connect(url, Options { chap, ..Options::default() }).await?;
         let Args { nodes, slots, journal_size, .. } = self.args;
         let slots = match allmend_fs::read_superblock(&disk).await {
             Err(VolumeError::Superblock(SuperblockError::NotAllmend)) => {
@@ -211,7 +229,7 @@ impl Process {
         let (log, pid_file) = (dir.join(format!("log/{name}.log")), dir.join("pid").join(name));
         // The last run's log may be the only account of why it ended.
         let _ = fs::rename(&log, log.with_extension("log.old"));
-        let output = File::create(&log)?;
+        let output = File::options().write(true).create(true).truncate(true).mode(0o600).open(&log)?;
         // In a group of its own, or Ctrl-C would stop the disk before the nodes have left.
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).process_group(0);
         end_with_us(command);

@@ -34,6 +34,7 @@ fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
     let mkfs = ["mkfs", &url, "--force", "--slots", "6", "--journal-size", "4M"];
     let wrong = farm.dir().join("wrong-secret");
     fs::write(&wrong, "farm:not-the-right-secret").unwrap();
+    fs::set_permissions(&wrong, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
     farm.run(mkfs).expect_refusal("CHAP");
     farm.run(mkfs.iter().chain(&["--chap-file", wrong.to_str().unwrap()])).expect_refusal("CHAP");
     farm.must(mkfs.iter().chain(&["--chap-file", &chap]));

@@ -62,7 +62,8 @@ impl Cluster {
             // The others may see it in the view long before it hears so from the disk. It must answer them
             // meanwhile, or it would be given no more time than a node that is paused.
             let peers = Peers::start(me.clone(), id, config.protocols, listener, address.ip());
-            join::check_protocols(&me, config.protocols).await?;
+            // Its claim is written by now. So of two that join at once, at least one sees the other.
+            join::check_protocols(&me, config.protocols, &me.controls().await?).await?;
             join::enter_view(&me, id).await?;
             Ok((id, peers))
         };

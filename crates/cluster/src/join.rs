@@ -35,12 +35,14 @@ pub(crate) async fn take_slot(
 
 /// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
 /// would take each other for cut off, and the older might be the one to be fenced.
-///
-/// This node's own claim is written by now. So of two that join at once, at least one sees the other.
-pub(crate) async fn check_protocols(me: &Registrant, ours: Protocols) -> Result<()> {
-    for (slot, control) in me.controls().await? {
-        let node = control.node_in(slot);
-        let Some(tenant) = control.tenant.filter(|tenant| !tenant.fenced) else { continue };
+pub(crate) async fn check_protocols(
+    me: &Registrant,
+    ours: Protocols,
+    controls: &[(Slot, Control)],
+) -> Result<()> {
+    for (slot, control) in controls {
+        let node = control.node_in(*slot);
+        let Some(tenant) = control.tenant.as_ref().filter(|tenant| !tenant.fenced) else { continue };
         if ours.agree(tenant.protocols).is_none()
             && find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await?.is_none()
         {
@@ -101,6 +103,8 @@ impl Claim<'_> {
     /// Claims the slot that this name had, or else a free one, or else that of a dead node.
     async fn find_slot(&self) -> Result<NodeId> {
         let mut controls = self.only_open(self.me.agreed_controls().await?);
+        // A node that cannot stay must not claim a slot even briefly, or it would turn away others that join.
+        check_protocols(self.me, self.protocols, &controls).await?;
         if !self.me.name.is_empty() {
             let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
             if let Some(node) = self.take_from_the_dead(own()).await? {

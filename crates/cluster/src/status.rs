@@ -6,7 +6,7 @@ use allmend_device::Disk;
 use allmend_device::Error::Medium;
 use allmend_format::slot::{Control, Recovery};
 use allmend_format::view::{Roster, State};
-use allmend_format::{NodeId, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{NodeId, Protocols, SECTOR_BYTES, Slot, Superblock};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -44,6 +44,8 @@ pub struct SlotStatus {
     pub name: String,
     /// Where the tenant listens.
     pub address: Option<SocketAddr>,
+    /// The versions of the protocol that the tenant speaks.
+    pub protocols: Option<Protocols>,
     /// The tenant's reservation key.
     pub key: Option<String>,
     /// Who holds the slot lock.
@@ -148,6 +150,7 @@ fn describe(slot: Slot, control: Option<Control>, roster: &Roster, is_beating: b
         generation,
         name,
         address: tenant.as_ref().map(|tenant| tenant.address),
+        protocols: tenant.as_ref().map(|tenant| tenant.protocols),
         key: tenant.as_ref().map(|tenant| tenant.key.to_string()),
         recoverer: recoverer
             .map(|it| it.node.map_or_else(|| format!("key {}", it.key), |node| format!("node {node}"))),

@@ -86,7 +86,7 @@ pub(crate) async fn serve(
         }
     };
     let mut inbox = Inbox::default();
-    let login = login::admit(target.chap.as_ref(), &mut inbox, &mut reader, &mut writer);
+    let login = login::admit(&target, &mut inbox, &mut reader, &mut writer);
     let admitted = match timeout(LOGIN_TIMEOUT, login).await {
         Ok(Ok(admitted)) => admitted,
         Ok(Err(error)) => return complain(error),

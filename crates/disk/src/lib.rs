@@ -14,6 +14,7 @@
 
 mod answers;
 pub mod bench;
+mod caller;
 mod connection;
 pub mod control;
 mod counters;

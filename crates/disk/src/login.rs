@@ -2,7 +2,6 @@
 
 use std::io;
 
-use allmend_iscsi::Chap;
 use allmend_iscsi::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
 use allmend_iscsi::wire::pdu::{Header, Pdu, flag, opcode, stage};
 use allmend_iscsi::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
@@ -13,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::TARGET_NAME;
 use crate::connection::QUEUE_DEPTH;
 use crate::reservations::Port;
+use crate::target::Target;
 
 const NAME_BYTES_MAX: usize = 223;
 
@@ -40,7 +40,7 @@ enum Authentication {
 }
 
 struct Login<'a> {
-    chap: Option<&'a Chap>,
+    target: &'a Target,
     authentication: Authentication,
     /// Who is logging in, known from the first request on. The inner `None` is a discovery session.
     identity: Option<Option<Port>>,
@@ -51,14 +51,14 @@ struct Login<'a> {
 
 /// Takes a new connection through its login.
 pub(crate) async fn admit(
-    chap: Option<&Chap>,
+    target: &Target,
     inbox: &mut Inbox,
     reader: &mut (impl AsyncRead + Unpin),
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Admitted> {
-    let authentication = if chap.is_some() { Authentication::Required } else { Authentication::Done };
+    let authentication = if target.chap.is_some() { Authentication::Required } else { Authentication::Done };
     let mut login =
-        Login { chap, authentication, identity: None, limits: Limits::default(), declared_limit: false };
+        Login { target, authentication, identity: None, limits: Limits::default(), declared_limit: false };
     let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
     loop {
         let Pdu { header: request, data } = inbox.receive(reader).await?;
@@ -118,6 +118,9 @@ impl Login<'_> {
         if self.identity.is_none() {
             self.identity = Some(identify(&keys, request.isid())?);
             answer.push("TargetPortalGroupTag", 1);
+            if self.target.is_private {
+                answer.push("TargetAlias", chap::PRIVATE_ALIAS);
+            }
         }
         if present == stage::SECURITY {
             self.authenticate(&keys, &mut answer)?;
@@ -135,7 +138,7 @@ impl Login<'_> {
 
     fn authenticate(&mut self, keys: &Keys, answer: &mut Keys) -> Result<(), Refusal> {
         let offers = |key, value| keys.get(key).is_some_and(|list| list.split(',').any(|item| item == value));
-        self.authentication = match (&self.authentication, self.chap) {
+        self.authentication = match (&self.authentication, &self.target.chap) {
             (Authentication::Done, _) if keys.get("AuthMethod").is_none() => return Ok(()),
             (Authentication::Done, None) if offers("AuthMethod", "None") => {
                 answer.push("AuthMethod", "None");

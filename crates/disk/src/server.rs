@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use allmend_iscsi::{Chap, Url};
 use rustix::net::{Shutdown, sockopt};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use tokio::sync::watch;
 
 use crate::connection::{self, Addresses};
 use crate::store::FileStore;
 use crate::target::Target;
-use crate::{Faults, Report, control};
+use crate::{Faults, Report, caller, control};
 
 const CONNECTIONS_MAX: u64 = 8192;
 /// The descriptors to allow for each connection: its socket, those of its event loop, and one to spare for
@@ -41,6 +41,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// The secret that initiators must know.
     pub chap: Option<Chap>,
+    /// Admit only programs on this machine that root or this user runs.
+    pub private: bool,
     /// The faults to begin with.
     pub faults: Faults,
     /// Decides where they strike.
@@ -55,6 +57,7 @@ impl Settings {
             size_bytes: Some(size_bytes),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             chap: None,
+            private: false,
             faults: Faults::default(),
             seed: 0,
         }
@@ -79,12 +82,14 @@ struct Listeners {
 impl Server {
     /// Opens or makes the disk, and returns once it accepts connections.
     pub fn start(settings: Settings) -> io::Result<Server> {
-        let Settings { dir, size_bytes, listen, chap, faults, seed } = settings;
+        let Settings { dir, size_bytes, listen, chap, private, faults, seed } = settings;
         let connections_max = CONNECTIONS_MAX.min(raise_descriptor_limit() / DESCRIPTORS_EACH);
         let store = FileStore::open(&dir, size_bytes).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display()))
         })?;
-        let target = Arc::new(Target::new(Arc::new(store), chap, faults, seed)?);
+        let mut target = Target::new(Arc::new(store), chap, faults, seed)?;
+        target.is_private = private;
+        let target = Arc::new(target);
         let portal = TcpListener::bind(listen).map_err(|error| {
             io::Error::new(
                 error.kind(),
@@ -182,6 +187,11 @@ fn admit(
     stop: &watch::Sender<()>,
     connections_max: u64,
 ) -> io::Result<()> {
+    let is_trusted = |uid| uid == 0 || uid == geteuid().as_raw();
+    if target.is_private && !caller::user(peer, stream.local_addr()?).is_some_and(is_trusted) {
+        // An error would be logged and would pause the acceptor, and a stranger can call without end.
+        return Ok(());
+    }
     if stop.receiver_count() as u64 / 2 >= connections_max {
         return Err(io::Error::other(format!("{connections_max} are open already; see `ulimit -Hn`")));
     }

@@ -26,6 +26,8 @@ const PORTS_MAX: usize = 16384;
 pub(crate) struct Target {
     pub medium: Medium,
     pub chap: Option<Chap>,
+    /// Whether only root and the user who runs the disk get as far as a login.
+    pub is_private: bool,
     pub protocol_errors: AtomicU64,
     /// Held through a whole change of reservations, its sync included; `ports` never is.
     changing: Mutex<()>,
@@ -54,6 +56,7 @@ impl Target {
         Ok(Target {
             medium: Medium::new(store),
             chap,
+            is_private: false,
             protocol_errors: AtomicU64::new(0),
             changing: Mutex::default(),
             ports: Mutex::new(Ports {

@@ -32,6 +32,8 @@ pub struct Options {
     pub initiator_name: String,
     /// The secret, if the target asks for one.
     pub chap: Option<Chap>,
+    /// Called at each login that the target would have granted to anyone.
+    pub on_open_disk: Option<fn()>,
     /// The local address to connect from.
     pub source: Option<IpAddr>,
     /// The longest that the disk, while it works, takes to finish or abort a command. Whoever has no
@@ -42,7 +44,13 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Options {
         let initiator_name = format!("{FRESH_NAME_PREFIX}{:016x}", allmend_env::random());
-        Options { initiator_name, chap: None, source: None, command_timeout: Duration::from_secs(5) }
+        Options {
+            initiator_name,
+            chap: None,
+            on_open_disk: None,
+            source: None,
+            command_timeout: Duration::from_secs(5),
+        }
     }
 }
 

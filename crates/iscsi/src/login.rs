@@ -79,6 +79,7 @@ impl Portal {
 
     async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
         let (mut present, mut keys) = (stage::SECURITY, self.introduction());
+        let mut is_open = keys.get("SessionType") == Some("Normal");
         for _ in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
@@ -89,6 +90,8 @@ impl Portal {
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
             }
+            is_open &=
+                answer.get("CHAP_C").is_none() && answer.get("TargetAlias") != Some(chap::PRIVATE_ALIAS);
             link.limits.learn(&answer);
             if ["HeaderDigest", "DataDigest"].iter().any(|key| answer.get(key).is_some_and(|v| v != "None")) {
                 return Err(io::Error::other("the target insists on digests; let it accept None"));
@@ -96,6 +99,9 @@ impl Portal {
             if !header.has(flag::FINAL) {
                 keys = self.authenticate(&answer)?;
             } else if header.stages().1 == stage::FULL_FEATURE {
+                if let Some(warn) = self.options.on_open_disk.filter(|_| is_open) {
+                    warn();
+                }
                 return Ok(Outcome::LoggedIn);
             } else {
                 (present, keys) = (stage::OPERATIONAL, self.proposal());
@@ -148,12 +154,15 @@ impl Portal {
 
 /// Adds advice to a hang-up during authentication. That is how LIO refuses a login that offers no secret.
 fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
-    if error.kind() != io::ErrorKind::UnexpectedEof || login_stage != stage::SECURITY {
+    if !matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
+        || login_stage != stage::SECURITY
+    {
         return error;
     }
     io::Error::new(
         error.kind(),
-        "the target hung up during the login; if it wants a CHAP secret, check --chap-file",
+        "the target hung up during the login; if it wants a CHAP secret, check --chap-file, \
+         and if it is another user's private disk, use sudo",
     )
 }
 

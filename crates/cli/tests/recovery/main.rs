@@ -8,6 +8,7 @@ mod common;
 
 mod book;
 mod rig;
+mod upgrades;
 mod worker;
 
 mod full_journal;

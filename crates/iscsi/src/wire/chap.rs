@@ -1,5 +1,7 @@
 //! CHAP (RFC 1994) with MD5, the one login method that every array has.
 
+use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fmt, io};
 
@@ -7,6 +9,9 @@ use md5::{Digest, Md5};
 
 /// The number by which `CHAP_A` names MD5.
 pub const MD5: &str = "5";
+
+/// The `TargetAlias` by which the stand-in disk says that it needs no secret, as it admits only its owner.
+pub const PRIVATE_ALIAS: &str = "Allmend private disk";
 
 /// A user's name and secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -18,9 +23,14 @@ pub struct Chap {
 }
 
 impl Chap {
-    /// Reads a file that holds one line, `USER:SECRET`.
+    /// Reads a file that holds one line, `USER:SECRET`, and that only its owner can use.
     pub fn from_file(path: &Path) -> io::Result<Chap> {
-        let text = std::fs::read_to_string(path)?;
+        let file = File::open(path)?;
+        // With an ACL, the group's bits are the most that any of its entries grants.
+        if file.metadata()?.permissions().mode() & 0o066 != 0 {
+            return Err(io::Error::other("other users can read or change it, so `chmod 600` it"));
+        }
+        let text = io::read_to_string(file)?;
         match text.trim_end_matches(['\r', '\n']).split_once(':') {
             Some((user, secret)) if !user.is_empty() && secret.len() >= 12 => {
                 Ok(Chap { user: user.to_owned(), secret: secret.into() })
