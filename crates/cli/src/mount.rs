@@ -49,6 +49,9 @@ pub struct Args {
     /// The most memory to keep metadata in. File data is cached by the kernel.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
     cache_size: u64,
+    /// How much free space all nodes together give back to a thin disk in a second, or 0 for none.
+    #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "1G")]
+    unmap_rate: u64,
     /// Serve Prometheus at http://ADDR/metrics, to anyone who can reach it.
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
@@ -193,6 +196,7 @@ impl Args {
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.protocols = self.protocols;
         config.cluster.listen = self.listen;
+        config.unmapping.bytes_per_second = self.unmap_rate;
         let timing = &mut config.cluster.timing;
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);

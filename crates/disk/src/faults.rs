@@ -39,7 +39,9 @@ pub struct Faults {
     pub stall_ms: u32,
     /// Where reads and writes are slow.
     pub slow_ranges: Vec<SlowRange>,
-    /// Where they fail every time.
+    /// Added to every UNMAP.
+    pub unmap_delay_ms: u32,
+    /// Where reads and writes fail every time.
     pub bad_ranges: Vec<BadRange>,
     /// Reads that fail.
     pub read_error_rate: f64,
@@ -92,6 +94,7 @@ impl Default for Faults {
             stall_every_ms: 0,
             stall_ms: 0,
             slow_ranges: Vec::new(),
+            unmap_delay_ms: 0,
             bad_ranges: Vec::new(),
             read_error_rate: 0.0,
             write_error_rate: 0.0,

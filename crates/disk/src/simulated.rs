@@ -128,6 +128,11 @@ impl SimDisk {
         total
     }
 
+    /// How much storage lies behind it: what was written, and not unmapped since.
+    pub fn mapped_bytes(&self) -> u64 {
+        self.0.store.mapped_bytes()
+    }
+
     /// How many sectors its crashes have lost from the cache.
     pub fn lost_sectors(&self) -> u64 {
         self.0.life.borrow().lost_sectors

@@ -15,7 +15,7 @@ use crate::block::{BODY_BYTES, view, view_mut};
 pub const BITMAP_BLOCKS: u64 = BODY_BYTES as u64 * 8;
 
 /// The most bitmaps that a group can have.
-pub const BITMAPS_MAX: usize = BODY_BYTES / size_of::<U16>();
+pub const BITMAPS_MAX: usize = BODY_BYTES / (size_of::<U16>() + size_of::<u8>());
 
 /// The body of a group's header.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -23,9 +23,16 @@ pub const BITMAPS_MAX: usize = BODY_BYTES / size_of::<U16>();
 pub struct GroupHeader {
     /// How many bits are set in each bitmap.
     pub taken: [U16; BITMAPS_MAX],
+    /// For each bitmap, zero if a thin disk has been told of all its free blocks.
+    pub unmap_marks: [u8; BITMAPS_MAX],
 }
 
 impl GroupHeader {
+    /// Notes that blocks have been returned to bitmap number `index`. The mark changes even if it was set.
+    pub fn mark_for_unmap(&mut self, index: usize) {
+        self.unmap_marks[index] = self.unmap_marks[index] % u8::MAX + 1;
+    }
+
     /// How many blocks have left the group.
     pub fn taken_blocks(&self) -> u64 {
         self.taken.iter().map(|taken| u64::from(taken.get())).sum()

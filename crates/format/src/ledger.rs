@@ -35,7 +35,8 @@ pub struct Summary {
     pub further_pages: U32,
     /// How many cells are filled, over all pages.
     pub entries: U32,
-    reserved: [u8; 8],
+    /// The version that this page had when a thin disk was last told that the slot's journal is free.
+    unmapped_at: U64,
 }
 
 /// What a filled cell says.
@@ -78,6 +79,17 @@ impl Cell {
 }
 
 impl Block {
+    /// Whether the ledger of this first page has not changed since the slot's journal was unmapped.
+    pub fn has_unmapped_journal(&self) -> bool {
+        self.ledger().summary.unmapped_at == self.version()
+    }
+
+    /// Gives this first page its next version, which says that the slot's journal is unmapped.
+    pub fn set_unmapped_journal(&mut self) {
+        self.set_version(self.version().wrapping_add(1));
+        self.ledger_mut().summary.unmapped_at = self.version().into();
+    }
+
     /// The body of a ledger's page.
     pub fn ledger(&self) -> &LedgerPage {
         view(self.body())

@@ -29,6 +29,8 @@ pub enum Lock {
     Advisory(BlockAddr),
     /// The superblock, and whatever lies beyond the volume that it describes. It is held alone.
     Growth,
+    /// The turn to give space back to a thin disk (see `space::unmap`). Its holder waits for no other lock.
+    Unmapping,
 }
 
 impl fmt::Display for Lock {
@@ -40,6 +42,7 @@ impl fmt::Display for Lock {
             Self::File(file) => write!(f, "file inode {file}"),
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Growth => write!(f, "growing the volume"),
+            Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }
@@ -53,7 +56,7 @@ impl Lock {
             Self::File(file) => Some(file.into()),
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) => None,
+            Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
         }
     }
 
@@ -71,6 +74,7 @@ impl Lock {
             6 => Self::Group(GroupId(key.id as u32)),
             7 => Self::Advisory(BlockAddr(key.id)),
             8 => Self::Growth,
+            9 => Self::Unmapping,
             _ => return None,
         })
     }
@@ -93,6 +97,7 @@ impl Lock {
             Self::Group(group) => plain(6, group.0.into()),
             Self::Advisory(inode) => plain(7, inode.0),
             Self::Growth => plain(8, 0),
+            Self::Unmapping => plain(9, 0),
         }
     }
 }

@@ -56,6 +56,7 @@ pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
 pub use rights::{AllRights, Rights};
+pub use space::Unmapping;
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

@@ -15,7 +15,7 @@ use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{RwLock, RwLockReadGuard};
 
-use crate::space::{Ledger, Pool};
+use crate::space::{Ledger, Pool, Unmapping};
 use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
@@ -30,11 +30,18 @@ pub struct Config {
     pub journal: allmend_journal::Config,
     /// The most memory for cached inodes, tree nodes and their locks.
     pub cache_bytes: usize,
+    /// When free space goes back to a thin disk.
+    pub unmapping: Unmapping,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { cluster: Default::default(), journal: Default::default(), cache_bytes: 512 << 20 }
+        Self {
+            cluster: Default::default(),
+            journal: Default::default(),
+            cache_bytes: 512 << 20,
+            unmapping: Default::default(),
+        }
     }
 }
 
@@ -71,7 +78,7 @@ impl Fs {
         fs.life.tasks.borrow_mut().push(watchdog);
         let started = tokio::select! {
             biased;
-            started = fs.start() => started,
+            started = fs.start(config.unmapping) => started,
             // A dead node's journal cannot be replayed, so its locks will never come back. To wait for them
             // would also keep out `fsck`, which could repair the journal.
             error = fs.cluster.recovery_stuck() => {
@@ -129,7 +136,7 @@ impl Fs {
     }
 
     /// Reads this slot's ledger, and starts to answer other nodes and to work in the background.
-    async fn start(self: &Rc<Self>) -> Result<()> {
+    async fn start(self: &Rc<Self>, unmapping: Unmapping) -> Result<()> {
         self.serve_growth();
         self.serve_totals();
         self.serve_directories();
@@ -145,6 +152,7 @@ impl Fs {
             env::spawn(self.clone().sweep_orphans()),
             env::spawn(self.clone().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().unmap_free_space(unmapping)),
         ]);
         Ok(())
     }

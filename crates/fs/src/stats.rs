@@ -11,6 +11,8 @@ pub(crate) struct Counters {
     pub transactions: Cell<u64>,
     /// Transactions that moved space between the pool and a group.
     pub trades: Cell<u64>,
+    /// What this node has told a thin disk that it may have back.
+    pub unmapped_bytes: Cell<u64>,
     /// Times that the groups had too little for the calls here, and rounds of calling in that this node led.
     pub call_ins: Cell<u64>,
     pub call_in_rounds: Cell<u64>,

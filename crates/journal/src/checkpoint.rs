@@ -15,8 +15,13 @@ use crate::state::{Phase, Shared, State, alarm};
 impl Shared {
     /// Whether the ring could still take the open commit if a transaction of the largest size were added to
     /// it.
-    pub(crate) fn ring_has_room(&self, state: &State) -> bool {
+    fn ring_has_room(&self, state: &State) -> bool {
         state.open - state.tail + state.batch.bytes_after_next_max() as u64 <= self.ring.capacity_bytes()
+    }
+
+    /// Whether a transaction, or a release, may be added to the open commit.
+    pub(crate) fn may_add(&self, state: &State) -> bool {
+        self.ring_has_room(state) && !state.batch.is_full() && !state.would_meet_unmap()
     }
 
     pub(crate) fn memory_has_room(&self, state: &State) -> bool {

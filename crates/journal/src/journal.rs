@@ -2,7 +2,7 @@
 //!
 //! Transactions survive a crash whole and in order: what a replay finds is everything up to some [`Lsn`].
 //! The caller holds, exclusively, the lock of every block that it changes, and gives no such lock up, even
-//! in part, before [`Journal::release`] has returned. Every call may be cancelled.
+//! in part, before [`Journal::release`] has returned. Calls may be cancelled.
 
 use std::rc::Rc;
 
@@ -88,7 +88,7 @@ impl Journal {
     pub async fn room(&self) -> Result<Room> {
         let shared = self.shared();
         let settled = |state: &mut State| {
-            let fits = shared.ring_has_room(state) && shared.memory_has_room(state) && !state.batch.is_full();
+            let fits = shared.may_add(state) && shared.memory_has_room(state);
             fits || state.phase != Phase::Open
         };
         if !settled(&mut shared.state.borrow_mut()) {
@@ -184,6 +184,22 @@ impl Journal {
     /// Whether a replay could write a block of `owner`.
     pub fn holds(&self, owner: Owner) -> bool {
         self.state().dirty.holdings.contains_key(&owner)
+    }
+
+    /// Notes that the disk had nothing of the ring mapped when the journal was opened.
+    pub fn set_began_unmapped(&self) {
+        self.shared().state.borrow_mut().spent.mapped_from = self.shared().ring.capacity_bytes();
+    }
+
+    /// Whether [`Journal::unmap_spent`] has anything to do.
+    pub fn has_spent(&self) -> bool {
+        self.shared().spent_bytes(&self.state()) > 0
+    }
+
+    /// Lets a thin disk have back some of the ring that holds no commit, and says how many bytes.
+    /// If it is cancelled, the journal can only be closed.
+    pub async fn unmap_spent(&self) -> Result<u64> {
+        self.shared().unmap_spent().await
     }
 
     /// Refuses further transactions, writes everything home and leaves nothing to replay.

@@ -33,6 +33,7 @@ mod ring;
 mod salvage;
 mod scan;
 mod state;
+mod unmap;
 
 pub use config::Config;
 pub use error::{Error, Result};

@@ -35,7 +35,7 @@ impl Shared {
             return Ok(());
         };
         failpoint("journal.release.before_record").await;
-        self.until(&self.made_room, |state| self.ring_has_room(state) && !state.batch.is_full()).await?;
+        self.until(&self.made_room, |state| self.may_add(state)).await?;
         let Some(logged_before) = self.log_release(owner, before) else { return Ok(()) };
         self.commit(logged_before).await?;
         failpoint("journal.release.after_record").await;

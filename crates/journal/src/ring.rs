@@ -118,6 +118,12 @@ impl Ring {
         (bytes, read)
     }
 
+    /// Like [`Ring::read`], but it unmaps.
+    pub fn unmap(&self, position: u64, bytes: usize) -> (usize, impl Future<Output = Result<()>>) {
+        let bytes = self.before_wrap(position, bytes);
+        (bytes, async move { Ok(self.disk.raw().unmap(self.offset(position), bytes as u64).await?) })
+    }
+
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
         let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use crate::commit::Batch;
 use crate::dirty::Dirty;
 use crate::ring::Ring;
+use crate::unmap::Spent;
 use crate::{Config, Error, Lsn, Result};
 
 /// What a journal has done since it was opened, and how full it is.
@@ -62,6 +63,7 @@ pub(crate) struct State {
     pub open: u64,
     pub batch: Batch,
     pub dirty: Dirty,
+    pub spent: Spent,
     /// The last transaction that was appended.
     pub last_lsn: Lsn,
     /// The last transaction in a commit that has been sent.

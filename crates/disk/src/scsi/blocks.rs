@@ -160,7 +160,7 @@ impl Task {
         if ranges.len() as u64 > UNMAP_RANGES_MAX || sectors > UNMAP_SECTORS_MAX.into() {
             return Err(Sense::INVALID_PARAMETER.into());
         }
-        self.hold(self.delay(&(0..0))).await?;
+        self.hold(self.delay(&(0..0)) + Duration::from_millis(self.faults.unmap_delay_ms.into())).await?;
         for piece in ranges.iter().flat_map(|range| pieces(range.clone(), CHUNK_BYTES)) {
             self.session.nexus.land(self.ticket, || self.medium().unmap(piece.clone()))?;
             self.tally().unmapped_bytes.add(piece.end - piece.start);

@@ -28,6 +28,10 @@ impl MemoryStore {
         }
     }
 
+    pub fn mapped_bytes(&self) -> u64 {
+        held(self.pages.lock()).len() as u64 * PAGE_BYTES
+    }
+
     pub fn enlarge(&self, capacity_bytes: u64) {
         self.capacity_bytes.fetch_max(capacity_bytes, Ordering::Relaxed);
     }

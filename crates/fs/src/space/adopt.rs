@@ -48,8 +48,7 @@ impl Fs {
     pub(super) async fn adopt_all(&self) -> Result<bool> {
         let mut all = true;
         for (slot, head) in self.read_ledger_heads().await? {
-            let is_owned = self.members().iter().any(|node| node.slot == slot);
-            if !is_owned && head.is_none_or(|head| head.ledger().summary.entries != 0) {
+            if !self.is_owned(slot) && head.is_none_or(|head| head.ledger().summary.entries != 0) {
                 match self.adopt(slot).await {
                     Err(Error::Corrupt { .. }) => {}
                     adopted => all &= adopted?,
@@ -57,6 +56,10 @@ impl Fs {
             }
         }
         Ok(all)
+    }
+
+    pub(super) fn is_owned(&self, slot: Slot) -> bool {
+        self.members().iter().any(|node| node.slot == slot)
     }
 
     /// The first page of each slot's ledger, read from the disk without a lock. It is `None` if it does not
@@ -133,6 +136,9 @@ impl Fs {
                 Entry::Space(extent) => self.pool.add(extent),
                 Entry::Orphan(file) => self.orphans.schedule(file, Duration::ZERO),
             }
+        }
+        if ledger.head().is_some_and(Block::has_unmapped_journal) {
+            self.journal.set_began_unmapped();
         }
         self.ledger.replace(ledger);
         self.pool.stirred.notify_one();

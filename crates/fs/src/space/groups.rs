@@ -166,14 +166,34 @@ impl Fs {
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
 
-    /// How many blocks are free in each of `groups`, read without a lock. `None` stands for a header that
-    /// does not verify. It is probably being written, so the group is still worth a look under its lock.
+    /// Every group that has a mark for `unmap`, or may have.
+    pub(super) async fn groups_to_unmap(&self) -> Result<Vec<GroupId>> {
+        let mut found = Vec::new();
+        for batch in batches(0..self.superblock.open_groups) {
+            let has_mark = |_, header: &Block| header.group().unmap_marks.iter().any(|mark| *mark != 0);
+            let headers = self.look_at_headers(batch, has_mark).await?.into_iter();
+            found.extend(headers.filter(|(_, has_mark)| *has_mark != Some(false)).map(|(id, _)| id));
+        }
+        Ok(found)
+    }
+
+    /// How many blocks are free in each of `groups`.
     async fn read_headers(&self, groups: Range<u32>) -> Result<Vec<(GroupId, Option<u64>)>> {
+        self.look_at_headers(groups, |id, header| self.free_in(id, header)).await
+    }
+
+    /// What `look` sees in each of `groups`, read without a lock. `None` stands for a header that does not
+    /// verify. It is probably being written, so the group is still worth a look under its lock.
+    async fn look_at_headers<T>(
+        &self,
+        groups: Range<u32>,
+        look: impl Fn(GroupId, &Block) -> T,
+    ) -> Result<Vec<(GroupId, Option<T>)>> {
         let start = self.superblock.group_header(GroupId(groups.start));
         let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
         let headers = groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)).map(|(id, bytes)| {
             let header = Block::verify(bytes, self.superblock.seal_key, self.superblock.group_header(id));
-            (id, header.ok().map(|header| self.free_in(id, &header)))
+            (id, header.ok().map(|header| look(id, &header)))
         });
         Ok(headers.collect())
     }
@@ -182,7 +202,7 @@ impl Fs {
         self.superblock.group_space(id).blocks.saturating_sub(header.group().taken_blocks())
     }
 
-    async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
+    pub(super) async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
         let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
         let header = self.read_block(self.superblock.group_header(id), BlockKind::Group, id.into()).await;
         Ok(self.or_skip(id, header)?.map(|header| Group { id, header, _guard: guard }))
@@ -190,7 +210,7 @@ impl Fs {
 
     /// Turns the error of a corrupt group into `None`, and remembers the group. The damage has been logged,
     /// and the other groups still serve.
-    fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
+    pub(super) fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
         if let Err(Error::Corrupt { .. }) = result {
             self.pool.damaged_groups.borrow_mut().insert(id);
             return Ok(None);
@@ -199,7 +219,7 @@ impl Fs {
     }
 
     /// Writes the group's header to its home, where other nodes look for room, and unlocks the group.
-    async fn close_group(&self, group: Group) -> Result<()> {
+    pub(super) async fn close_group(&self, group: Group) -> Result<()> {
         Ok(self.journal.release(group.id.into()).await?)
     }
 

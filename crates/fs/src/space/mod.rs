@@ -4,13 +4,15 @@
 //! node frees them. Neither takes a lock, so no call ever waits for space while it holds an inode,
 //! and freeing can never be stuck behind those who starve. The pool is durable in the slot's
 //! *ledger*, beside the slot's *orphans*. In the background a node trades with the *groups* to keep
-//! its pool near a target size, and *adopts* the ledgers of slots that nobody owns.
+//! its pool near a target size, and *adopts* the ledgers of slots that nobody owns. What stays free
+//! goes back to a thin disk (`unmap`).
 
 mod adopt;
 mod call_in;
 mod extent_set;
 mod groups;
 mod ledger;
+mod mapped;
 mod orphan;
 mod pool;
 mod ration;
@@ -19,10 +21,12 @@ mod runs;
 mod shortage;
 mod tend;
 mod trade;
+mod unmap;
 mod usage;
 mod waiters;
 
 pub(crate) use ledger::Ledger;
 pub(crate) use orphan::Orphans;
 pub(crate) use pool::{Claim, Pool, Reservation};
+pub use unmap::Unmapping;
 pub(crate) use usage::Census;

@@ -14,6 +14,7 @@ use allmend_format::{BlockAddr, Extent, GroupId, Owner};
 use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
+use super::mapped::{Mapped, Places};
 use super::runs::Runs;
 use super::waiters::Waiters;
 use crate::{Error, Result};
@@ -44,6 +45,7 @@ pub(crate) struct Pool {
     /// Where the search for a group with room starts.
     pub(super) home_group: Cell<GroupId>,
     pub(super) runs: Runs,
+    pub(super) mapped: RefCell<Mapped>,
     /// Signalled when the pool may need tending.
     pub(super) stirred: Notify,
     pub(super) waiters: Waiters,
@@ -74,6 +76,7 @@ impl Pool {
             damaged_groups: RefCell::default(),
             home_group: Cell::new(home_group),
             runs,
+            mapped: RefCell::default(),
             stirred: Notify::new(),
             waiters: Waiters::default(),
         })
@@ -105,7 +108,18 @@ impl Pool {
     }
 
     pub(super) fn add(&self, extent: Extent) {
+        self.mapped.borrow_mut().note_extent(extent);
+        self.add_unmapped(extent);
+    }
+
+    /// Adds blocks that a thin disk has been told are free.
+    pub(super) fn add_unmapped(&self, extent: Extent) {
         self.available.borrow_mut().insert(extent, |_| {});
+    }
+
+    /// See [`Mapped::age`].
+    pub(super) fn age_mapped(&self) -> Places {
+        self.mapped.borrow_mut().age(&self.available.borrow())
     }
 
     /// Holds back `extent`, which the transaction being appended frees.

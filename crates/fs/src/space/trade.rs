@@ -62,7 +62,10 @@ impl Fs {
             bitmap.set_bits(bits(space, extent), true);
             group.header.group_mut().taken[index] += extent.blocks as u16;
             ledger.add(extent);
-            self.pool.add(extent);
+            match group.header.group().unmap_marks[index] {
+                0 => self.pool.add_unmapped(extent),
+                _ => self.pool.add(extent),
+            }
         }
         tracing::trace!("borrowed {blocks} blocks from group {}", group.id.0);
         let mut changes = vec![rewritten(&mut group.header), rewritten(&mut bitmap)];
@@ -95,6 +98,7 @@ impl Fs {
                 bitmaps.insert(index, bitmap);
             }
             *taken -= extent.blocks as u16;
+            header.group_mut().mark_for_unmap(index);
             claims.push(claim);
         }
         if claims.is_empty() {
@@ -111,6 +115,7 @@ impl Fs {
         claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
         tracing::trace!("gave {blocks} blocks back to group {}", group.id.0);
         group.header = header;
+        self.pool.mapped.borrow_mut().note_group(group.id);
         let mut changes: Vec<_> = bitmaps.values_mut().chain([&mut group.header]).map(rewritten).collect();
         ledger.drain_changes(&mut changes);
         self.journal.append(room, changes);
@@ -118,7 +123,7 @@ impl Fs {
         Ok(blocks)
     }
 
-    async fn read_bitmap(&self, group: &Group, index: usize) -> Result<Block> {
+    pub(super) async fn read_bitmap(&self, group: &Group, index: usize) -> Result<Block> {
         let (addr, owner) = (self.superblock.bitmap(group.id, index), group.id.into());
         let taken = u64::from(group.header.group().taken[index].get());
         if taken == 0 {
@@ -153,7 +158,7 @@ fn bits(space: Extent, extent: Extent) -> Range<u64> {
 }
 
 /// Gives `block` its next version, and returns the change that writes it.
-fn rewritten(block: &mut Block) -> Change {
+pub(super) fn rewritten(block: &mut Block) -> Change {
     block.set_version(block.version().wrapping_add(1));
     Change::Write(block.clone())
 }

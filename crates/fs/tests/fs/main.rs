@@ -17,4 +17,5 @@ mod rig;
 mod runaways;
 mod seams;
 mod space;
+mod thin;
 mod upgrades;

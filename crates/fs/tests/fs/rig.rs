@@ -71,13 +71,15 @@ pub async fn connect(disk: &SimDisk) -> Disk {
 
 impl Rig {
     pub async fn mount(&self) -> Node {
+        self.mount_with(Config::default()).await
+    }
+
+    pub async fn mount_with(&self, config: Config) -> Node {
         let number = allmend_env::random() as u16;
         let host =
             Host::new(format!("node{number}"), Ipv4Addr::from_bits(0x0a01_0000 | u32::from(number)).into());
         let disk = self.disk.clone();
-        let fs = host
-            .spawn(async move { Fs::mount(connect(&disk).await, Config::default()).await.unwrap() })
-            .await;
+        let fs = host.spawn(async move { Fs::mount(connect(&disk).await, config).await.unwrap() }).await;
         self.nodes.borrow_mut().push(Node { host, fs: fs.clone() });
         Node { host, fs }
     }

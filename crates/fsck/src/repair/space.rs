@@ -60,6 +60,9 @@ pub(super) async fn write_groups(volume: &Volume, taken: &[Extent], writer: &mut
     let rewrite = async |group: Group| {
         let blank = |kind, addr| Block::new(kind, superblock.volume, addr, group.id.into());
         let mut header = blank(BlockKind::Group, superblock.group_header(group.id));
+        if let Ok(old) = &group.header {
+            header.group_mut().unmap_marks = old.group().unmap_marks;
+        }
         for (index, old) in &group.bitmaps {
             let space = superblock.bitmap_space(group.id, *index);
             let mut bitmap = blank(BlockKind::Bitmap, superblock.bitmap(group.id, *index));
@@ -68,6 +71,8 @@ pub(super) async fn write_groups(volume: &Volume, taken: &[Extent], writer: &mut
                 header.group_mut().taken[*index] += extent.blocks as u16;
             }
             write_if_changed(writer, bitmap, old).await?;
+            // Leaks and pools have become free, and a thin disk has not been told.
+            header.group_mut().unmap_marks[*index] = 1;
         }
         write_if_changed(writer, header, &group.header).await
     };

@@ -294,6 +294,18 @@ fn a_salvage_is_certain_only_of_chains_that_reach_past_the_loss_whole() {
 }
 
 #[test]
+fn a_commit_waits_for_an_unmap_that_could_land_on_it() {
+    case(Config::put_off_checkpoints(), async |case| {
+        case.rig.target.set_faults(Faults { unmap_delay_ms: 500, ..Faults::default() });
+        let block = case.block(0);
+        let (unmapped, ()) = futures::future::join(case.journal.unmap_spent(), case.commit(&block)).await;
+        assert_eq!(unmapped, Ok(case.journal.stats().capacity_bytes));
+        case.fence_and_replay().await.unwrap();
+        case.rig.check_home(&case.disk, &block).await;
+    });
+}
+
+#[test]
 fn a_damaged_head_does_not_hinder_a_replay() {
     case(Config::default(), async |case| {
         let (rig, block) = (&case.rig, case.block(0));

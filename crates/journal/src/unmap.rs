@@ -1,0 +1,52 @@
+//! Letting a thin disk have back the part of the ring that lies behind the tail.
+//!
+//! While a range is being unmapped, the ring has no room for a commit that could reach it.
+
+use crate::Result;
+use crate::state::{Shared, State};
+
+/// Less is not worth a command.
+const BYTES_MIN: u64 = 128 << 10;
+/// A commit may have to wait for one command.
+const BYTES_MAX: u64 = 32 << 20;
+
+/// What the disk may have mapped of the free part of the ring. The positions are those of the next lap.
+#[derive(Default)]
+pub(crate) struct Spent {
+    /// Nothing from the open commit to here is mapped.
+    pub mapped_from: u64,
+    /// Whether a command is under way from `mapped_from` on. If its caller is cancelled, that stays so.
+    is_unmapping: bool,
+}
+
+impl State {
+    /// Whether an UNMAP that is under way could land on the open commit, if that grew by a transaction.
+    pub fn would_meet_unmap(&self) -> bool {
+        let end = self.open + self.batch.bytes_after_next_max() as u64;
+        self.spent.is_unmapping && end > self.spent.mapped_from
+    }
+}
+
+impl Shared {
+    /// How many bytes the next UNMAP would cover.
+    pub(crate) fn spent_bytes(&self, state: &State) -> u64 {
+        let bytes =
+            (state.tail + self.ring.capacity_bytes()).saturating_sub(state.spent.mapped_from.max(state.open));
+        let is_ready = bytes >= BYTES_MIN && state.batch.is_empty() && !state.spent.is_unmapping;
+        if is_ready { bytes.min(BYTES_MAX) } else { 0 }
+    }
+
+    pub(crate) async fn unmap_spent(&self) -> Result<u64> {
+        let (from, bytes) = {
+            let state = &mut *self.state.borrow_mut();
+            let bytes @ 1.. = self.spent_bytes(state) else { return Ok(0) };
+            state.spent = Spent { mapped_from: state.spent.mapped_from.max(state.open), is_unmapping: true };
+            (state.spent.mapped_from, bytes)
+        };
+        let (bytes, unmap) = self.ring.unmap(from, bytes as usize);
+        let outcome = unmap.await;
+        self.state.borrow_mut().spent = Spent { mapped_from: from + bytes as u64, is_unmapping: false };
+        self.made_room.notify_waiters();
+        outcome.map(|()| bytes as u64)
+    }
+}
