@@ -42,7 +42,10 @@ pub(crate) fn corrupt_a_session(input: &[u8]) {
 }
 
 async fn use_everything(url: &Url) {
-    let Ok(disk) = allmend_iscsi::connect(url, Options::default()).await else { return };
+    // Digests would keep the spoilt bytes from the code behind them.
+    let Ok(disk) = allmend_iscsi::connect(url, Options { digests: false, ..Options::default() }).await else {
+        return;
+    };
     let _ = disk.capabilities().await;
     let _ = disk.register(7).await;
     let _ = disk.reserve().await;

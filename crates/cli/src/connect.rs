@@ -11,7 +11,7 @@ use anyhow::Context;
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
 pub struct DiskArgs {
-    /// The disk: iscsi://HOST:PORT[/TARGET/LUN].
+    /// The disk: iscsi://HOST:PORT[/TARGET/LUN]. Give several portals as HOST:PORT,HOST:PORT.
     pub url: Url,
     /// A file with the disk's CHAP secret, as USER:SECRET.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
@@ -20,7 +20,11 @@ pub struct DiskArgs {
     /// own, which Linux's LIO needs if it is to fence.
     #[arg(long, value_name = "IQN", env = "ALLMEND_INITIATOR_NAME")]
     initiator_name: Option<String>,
-    /// The longest that the disk takes to finish or abort a command. Too short is unsafe. [default: 5s]
+    /// Do not have the connections to the disk checked by CRC32C.
+    #[arg(long, env = "ALLMEND_NO_DIGESTS")]
+    no_digests: bool,
+    /// The longest that the disk takes to finish or abort a command, even in a failover. It is needed only if
+    /// the disk refuses a LOGICAL UNIT RESET, and too short is then unsafe. [default: 3m]
     #[arg(long, value_name = "TIME", env = "ALLMEND_DISK_COMMAND_TIMEOUT", value_parser = humantime::parse_duration)]
     disk_command_timeout: Option<Duration>,
 }
@@ -32,7 +36,14 @@ impl DiskArgs {
         let usual = Options::default();
         let initiator_name = self.initiator_name.clone().unwrap_or(usual.initiator_name);
         let command_timeout = self.disk_command_timeout.unwrap_or(usual.command_timeout);
-        Ok(Options { initiator_name, chap, source: None, command_timeout, ..usual })
+        Ok(Options {
+            initiator_name,
+            chap,
+            source: None,
+            digests: !self.no_digests,
+            command_timeout,
+            ..usual
+        })
     }
 
     /// Opens a new session.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use allmend_disk::bench::{self, Load};
 use allmend_disk::control::Control;
-use allmend_disk::{Faults, Report, Server, Settings};
+use allmend_disk::{ControllerState, Faults, Report, Server, Settings};
 use allmend_iscsi::{Options, Url};
 use anyhow::{Context, ensure};
 use clap::{Subcommand, ValueEnum};
@@ -52,6 +52,23 @@ enum Action {
         /// For how long; 0s ends a stall.
         #[arg(value_parser = humantime::parse_duration)]
         duration: Duration,
+        /// Let each initiator go earlier, by some share of this.
+        #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+        spread: Duration,
+    },
+    /// Kill, hang or bring back one controller of a running disk.
+    #[command(after_help = "Example:\n  allmend disk controller --dir /var/tmp/disk 0 dead")]
+    Controller {
+        #[command(flatten)]
+        served: Served,
+        /// Which one: the first --listen is 0.
+        number: usize,
+        /// One of optimized, non-optimized, standby, transitioning, hung and dead.
+        #[arg(value_parser = |text: &str| serde_json::from_value::<ControllerState>(text.into()))]
+        state: ControllerState,
+        /// Also have it forget the registrations that were made through it.
+        #[arg(long)]
+        lose_registrations: bool,
     },
     /// Break every connection to a running disk.
     #[command(after_help = "Example:\n  allmend disk disconnect --dir /var/tmp/disk")]
@@ -98,9 +115,9 @@ struct Serve {
     /// The size of a new disk, such as 200T. A disk that is smaller is enlarged, for good.
     #[arg(long, value_parser = crate::size::parse)]
     size: Option<u64>,
-    /// Where to listen. Port 0 picks a free one.
+    /// Where to listen. Port 0 picks a free one. May be repeated: each address is a controller.
     #[arg(long, default_value = "127.0.0.1:3260")]
-    listen: SocketAddr,
+    listen: Vec<SocketAddr>,
     /// Admit only initiators that know the secret in this file, which holds one line: USER:SECRET.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
@@ -187,7 +204,12 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
             let faults = control.change_faults(Map::from_iter(changes))?;
             writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&faults)?)?;
         }
-        Action::Stall { served, duration } => Control::new(served.dir).stall(duration)?,
+        Action::Stall { served, duration, spread } => {
+            Control::new(served.dir).stall_unevenly(duration, spread)?
+        }
+        Action::Controller { served, number, state, lose_registrations } => {
+            Control::new(served.dir).set_controller(number, state, lose_registrations)?;
+        }
         Action::Disconnect(served) => Control::new(served.dir).disconnect()?,
         Action::Flip { served, offset, bit } => Control::new(served.dir).flip(offset, bit)?,
         Action::Stats { served, json } => print_stats(&Control::new(served.dir).report()?, json)?,
@@ -224,8 +246,9 @@ fn print_stats(report: &Report, json: bool) -> anyhow::Result<()> {
     )?;
     for initiator in report.initiators.iter().filter(|initiator| initiator.connected || initiator.key != 0) {
         let (from, key, counters) = (&initiator.address, initiator.key, &initiator.counters);
+        let has_other_path = report.initiators.iter().any(|other| other.registered && other.key == key);
         let state = match (initiator.connected, initiator.registered) {
-            (_, false) if counters.preempted > 0 => "fenced",
+            (_, false) if counters.preempted > 0 && !has_other_path => "fenced",
             (true, true) => "registered",
             (true, false) => "connected",
             (false, true) => "disconnected",

@@ -18,9 +18,11 @@ const RECOVERIES_SHOWN: usize = 10;
 /// stopped, and nobody has acted yet), fenced, recovering or damaged. Its generation rises each time
 /// that a mount of it ends. Logs name a node as SLOT.GENERATION.
 ///
-/// With --json the output is one object: volume, view, reserved, keys, exclusive, and slots, a list with
-/// slot, state, generation, name, address, protocols, key, recoverer, recoveries and last_recovery for
-/// every slot.
+/// PATHS counts the paths on which the node is registered with the disk.
+///
+/// With --json the output is one object: volume, view, reserved, keys, registrations, paths, exclusive, and
+/// slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
+/// last_recovery for every slot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   allmend status iscsi://127.0.0.1:3260
@@ -43,10 +45,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn describe(status: &Status) -> Vec<String> {
-    let Status { volume, view, keys, slots, .. } = status;
+    let Status { volume, view, keys, registrations, slots, .. } = status;
     let taken = slots.iter().filter(|slot| slot.state != SlotState::Free).count();
-    let mut lines =
-        vec![format!("volume {volume}: {taken} of {} slots taken, view {view}, {keys} keys", slots.len())];
+    let mut lines = vec![format!(
+        "volume {volume}: {taken} of {} slots taken, view {view}, {keys} keys in {registrations} registrations",
+        slots.len()
+    )];
     if !status.reserved {
         lines.push("The disk has lost its reservation. Stop every node and run `allmend fsck`.".to_owned());
     }
@@ -55,6 +59,9 @@ fn describe(status: &Status) -> Vec<String> {
     }
 
     lines.extend(slots_table(slots));
+    let paths =
+        status.paths.iter().map(|path| [path.portal.clone(), format!("{:?}", path.state).to_lowercase()]);
+    lines.extend(table(["PORTAL", "FROM HERE"], paths));
     lines.extend(recoveries_table(slots));
     lines
 }
@@ -62,7 +69,7 @@ fn describe(status: &Status) -> Vec<String> {
 fn slots_table(slots: &[SlotStatus]) -> Vec<String> {
     let was_ever_used = |slot: &&SlotStatus| slot.state != SlotState::Free || slot.generation > 1;
     table(
-        ["SLOT", "NAME", "STATE", "GENERATION", "ADDRESS", "RECOVERIES", "PROTOCOLS"],
+        ["SLOT", "NAME", "STATE", "GENERATION", "ADDRESS", "RECOVERIES", "PATHS", "PROTOCOLS"],
         slots.iter().filter(was_ever_used).map(|slot| {
             let recoverer = slot.recoverer.as_ref().map_or(String::new(), |by| format!(" (by {by})"));
             [
@@ -72,6 +79,7 @@ fn slots_table(slots: &[SlotStatus]) -> Vec<String> {
                 slot.generation.to_string(),
                 slot.address.map_or("-".to_owned(), |address| address.to_string()),
                 slot.recoveries.to_string(),
+                slot.paths.to_string(),
                 slot.protocols.map_or("-".to_owned(), |protocols| protocols.to_string()),
             ]
         }),

@@ -46,7 +46,7 @@ fn acknowledged_writes_and_the_fence_survive_kill_9() {
             assert!(faults.output().unwrap().status.success());
             survivor.write(100 << 40, vec![round; 3 << 20].into()).await.unwrap();
             drop(serving);
-            (serving, _) = serve(Command::new(ALLMEND), &dir, &format!("{}:{}", url.host, url.port));
+            (serving, _) = serve(Command::new(ALLMEND), &dir, &url.addresses[0].to_string());
             assert_eq!(victim.write(100 << 40, vec![0; 512].into()).await, Err(Error::Fenced));
             assert!(survivor.read(100 << 40, 3 << 20).await.unwrap() == vec![round; 3 << 20]);
         }

@@ -35,6 +35,9 @@ pub struct Timing {
     /// Nodes that beat but cannot reach each other keep trying for this long, and a little longer
     /// in a large cluster, before the smaller side is fenced.
     pub partition_after: Duration,
+    /// A node that answers its peers is given this long to get the disk back, if the disk has several
+    /// controllers. It must outlast the array's slowest failover.
+    pub failover: Duration,
     /// For measurements: how much later than it could every message to a peer arrives.
     pub added_latency: Duration,
 }
@@ -84,6 +87,7 @@ impl Default for Timing {
             suspect_after: Duration::from_millis(250),
             fence_after: Duration::from_secs(3),
             partition_after: Duration::from_secs(2),
+            failover: Duration::from_secs(90),
             added_latency: Duration::ZERO,
         }
     }

@@ -11,10 +11,10 @@ use allmend_format::view::Roster;
 use allmend_format::{NodeId, Slot, Superblock};
 use futures::future::{join_all, try_join_all};
 
-use crate::fence::{fence, fence_key};
+use crate::fence::{fence, fence_all_but, fence_key};
 use crate::mend::{Mended, mend};
 use crate::recovery::recover;
-use crate::registrant::{Registrant, Running, our_keys, register_key, withdraw};
+use crate::registrant::{Registrant, Running, register_key, withdraw};
 use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, Timing, mkfs, slots};
 
@@ -90,9 +90,6 @@ impl Exclusive {
     pub async fn release(self) -> Result<()> {
         let me = &self.me;
         me.views.edit(|roster| _ = roster.head.exclusive.take_if(|key| *key == me.key)).await?;
-        if me.views.roster().head.sentinel == me.key {
-            return Ok(());
-        }
         me.unregister().await
     }
 }
@@ -130,9 +127,7 @@ async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
         Ok(taken.map(|(slot, control)| control.node_in(slot)).collect())
     };
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
-    let spared = [me.key, me.views.roster().head.sentinel];
-    let others = our_keys(&me.disk).await?.into_iter().filter(|key| !spared.contains(key));
-    try_join_all(others.map(|key| fence_key(me, key, async || Ok(false)))).await?;
+    fence_all_but(&me.disk, &[me.key, me.views.roster().head.sentinel]).await?;
     Ok((tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect(), was_lost))
 }
 
@@ -160,7 +155,7 @@ pub(crate) async fn clear_if_abandoned(me: &Registrant) -> Result<()> {
         }
         tracing::warn!("an `fsck` or `mkfs` died while it had the volume; fencing it");
         reached("an abandoned exclusive hold was cleared");
-        fence_key(me, key, async || Ok(me.views.roster().head.exclusive != Some(key))).await?;
+        fence_key(&me.disk, key).await?;
         me.views.edit(|roster| _ = roster.head.exclusive.take_if(|holder| *holder == key)).await?;
     }
     Ok(())

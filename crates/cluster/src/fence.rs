@@ -1,28 +1,31 @@
 //! Fencing: making sure that a node's writes have ended for good.
 //!
-//! Only a PREEMPT AND ABORT that returns GOOD proves it. That a key is missing from the list does
-//! not, because the disk may still be draining the commands sent under it. So the fencer who gets
-//! GOOD writes that into the victim's slot, and the others go by the record. If none comes, the
-//! winner has died too, and they wait out the longest that a command can take.
+//! That a key is missing from the list does not prove it: the disk may still be draining the commands sent
+//! under it, and in a failover that can take a minute. There are two proofs, and no timeout is one of them.
+//!
+//! The usual one is the GOOD status of PREEMPT AND ABORT. It counts only for a sole fencer, since two may each
+//! take some of the victim's paths. So a fencer first leaves a note in the victim's slot. Afterwards it records
+//! the fence there, and the others go by that record.
+//!
+//! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk.
 
 use std::time::Duration;
 
 use allmend_device::{Disk, Preempt};
-use allmend_env::{Bug, failpoint, planted, reached, sleep};
-use allmend_format::slot::{Control, ReservationKey};
+use allmend_env::{Bug, failpoint, now, planted, random, reached, sleep};
+use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::State;
 use allmend_format::{NodeId, Slot, Superblock};
+use futures::future::try_join_all;
 
-use crate::registrant::Registrant;
+use crate::registrant::{Registrant, our_keys};
 use crate::slots::{self, Reading};
 use crate::{Error, Result, Timing};
 
 /// How soon a fencer that came second looks again for the first one's record. Each pause doubles the last.
 const RECORD_POLL: Duration = Duration::from_millis(10);
-/// The pause must grow, since one node may be waiting for the records of a whole farm. If its connection is
-/// breaking, each command can cost it another reconnection, which holds the watch clock. Eager polling
-/// would then keep the wait from ever ending.
-const RECORD_POLL_MAX: Duration = Duration::from_millis(400);
+/// How long it waits for that record before it fences the victim itself.
+const RECORD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Proof that an incarnation will never write again. No journal is replayed without one.
 #[derive(Clone, Debug)]
@@ -50,58 +53,92 @@ impl Fenced {
 
 /// Fences `node` and records that in its slot. `None` if the incarnation is already over.
 pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced>> {
-    let control = me.control(node.slot, Reading::Durable).await?;
-    let Some(tenant) = control.tenant_if(node) else { return Ok(None) };
-    if !tenant.fenced {
-        let is_recorded = async || {
-            let control = me.control(node.slot, Reading::Hint).await?;
-            Ok(control.tenant_if(node).is_none_or(|tenant| tenant.fenced))
+    let sole = Fencers::One(random());
+    let note = |tenant: &mut Tenant| {
+        if !tenant.fenced && tenant.fencers == Fencers::None {
+            tenant.fencers = sole;
+        }
+    };
+    let Some(mut tenant) = edit_tenant(me, node, note).await? else { return Ok(None) };
+    let key = tenant.key;
+    if !tenant.fenced && tenant.fencers != sole {
+        reached("another fencer was first");
+        await_record(me, node).await?;
+        let contest = |tenant: &mut Tenant| {
+            if !tenant.fenced {
+                reached("a fence was never recorded");
+                tenant.fencers = Fencers::Several;
+            }
         };
-        fence_key(me, tenant.key, is_recorded).await?;
-        failpoint("cluster.fence.before_record").await;
-        let record = |control: &mut Control| match &mut control.tenant {
-            Some(tenant) if control.generation == node.generation => tenant.fenced = true,
-            _ => {}
-        };
-        me.edit_control(node.slot, record).await?;
+        let Some(contested) = edit_tenant(me, node, contest).await? else { return Ok(None) };
+        tenant = contested;
     }
-    Ok(Some(Fenced { node, key: tenant.key }))
+    if !tenant.fenced {
+        let is_proved = shut_out(&me.disk, key).await?;
+        me.count(|stats| stats.fences += u64::from(is_proved));
+        failpoint("cluster.fence.before_record").await;
+        let record = |tenant: &mut Tenant| tenant.fenced |= is_proved && tenant.fencers == sole;
+        if edit_tenant(me, node, record).await?.is_some_and(|tenant| !tenant.fenced) {
+            reached("a fence was proved by a reset");
+            me.disk.drain().await?;
+            edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
+        }
+    }
+    Ok(Some(Fenced { node, key }))
 }
 
-/// Returns once no write under `key` can land any more. `is_recorded` tells whether another fencer
-/// has left word on the disk that it had the proof.
-pub(crate) async fn fence_key(
-    me: &Registrant,
-    key: ReservationKey,
-    is_recorded: impl AsyncFn() -> Result<bool>,
-) -> Result<()> {
-    if planted(Bug::NoFencing) {
-        return Ok(());
+/// Changes what the slot says of `node`, and gives what is then durable. `None` if the incarnation is over.
+async fn edit_tenant(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)) -> Result<Option<Tenant>> {
+    let change = |control: &mut Control| match &mut control.tenant {
+        Some(tenant) if control.generation == node.generation => change(tenant),
+        _ => {}
+    };
+    Ok(me.edit_control(node.slot, change).await?.tenant_if(node).cloned())
+}
+
+/// Gives the first fencer of `node` a while to finish.
+async fn await_record(me: &Registrant, node: NodeId) -> Result<()> {
+    let (began, mut pause) = (now(), RECORD_POLL);
+    while began.elapsed() < RECORD_PATIENCE
+        && me.control(node.slot, Reading::Hint).await?.tenant_if(node).is_some_and(|tenant| !tenant.fenced)
+    {
+        sleep(pause).await;
+        pause *= 2;
+    }
+    Ok(())
+}
+
+/// Removes `key` from all its paths. True if the disk's answers show that its writes have ended.
+async fn shut_out(disk: &Disk, key: ReservationKey) -> Result<bool> {
+    if planted(Bug::NoFencing) || disk.preempt_and_abort(key.0).await? == Preempt::Done {
+        return Ok(true);
     }
     loop {
-        if me.disk.preempt_and_abort(key.0).await? == Preempt::Done {
-            me.count(|stats| stats.fences += 1);
-            return Ok(());
-        }
-        let keys = me.disk.read_keys().await?;
-        if !keys.contains(&me.key.0) {
+        let keys = disk.read_keys().await?;
+        if !disk.registered_key().is_some_and(|own| keys.contains(&own)) {
             reached("a fencer found itself fenced");
             return Err(allmend_device::Error::Fenced.into());
         }
         if !keys.contains(&key.0) {
-            break;
+            return Ok(false);
         }
         sleep(RECORD_POLL).await;
+        let _ = disk.preempt_and_abort(key.0).await?;
     }
-    reached("another fencer was first");
-    let (missed, mut pause) = (me.clock.now(), RECORD_POLL);
-    while !is_recorded().await? {
-        if me.clock.since(missed) >= me.disk.command_timeout() {
-            reached("a fence was never recorded");
-            break;
-        }
-        sleep(pause).await;
-        pause = (pause * 2).min(RECORD_POLL_MAX);
+}
+
+/// Returns once no write can land any more under `key`, whose owner has no slot.
+pub(crate) async fn fence_key(disk: &Disk, key: ReservationKey) -> Result<()> {
+    shut_out(disk, key).await?;
+    Ok(disk.drain().await?)
+}
+
+/// The same, for all of Allmend's keys but the `spared`.
+pub(crate) async fn fence_all_but(disk: &Disk, spared: &[ReservationKey]) -> Result<()> {
+    let keys = our_keys(disk).await?.into_iter().filter(|key| !spared.contains(key));
+    let were_proved = try_join_all(keys.map(|key| shut_out(disk, key))).await?;
+    if !were_proved.is_empty() {
+        disk.drain().await?;
     }
     Ok(())
 }

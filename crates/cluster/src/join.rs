@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use allmend_env::{failpoint, random, reached, sleep};
-use allmend_format::slot::{Control, Tenant, Writer};
+use allmend_format::slot::{Control, Fencers, Tenant, Writer};
 use allmend_format::view::State;
 use allmend_format::{NodeId, Protocols, Slot};
 
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
-use crate::{Error, Replay, Result, exclusive, mkfs};
+use crate::{Error, Replay, Result, exclusive};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
 pub(crate) async fn take_slot(
@@ -27,7 +27,7 @@ pub(crate) async fn take_slot(
 ) -> Result<NodeId> {
     exclusive::clear_if_abandoned(me).await?;
     me.disk.rely_on_reservation();
-    if !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await? {
+    if !me.disk.is_reserved().await? {
         return Err(Error::NoReservation);
     }
     Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await
@@ -212,8 +212,14 @@ impl Claim<'_> {
         let claim = |control: &mut Control| {
             if control.tenant.is_none() {
                 control.name.clone_from(&me.name);
-                control.tenant =
-                    Some(Tenant { key: me.key, address, protocols, fenced: false, recoverer: None });
+                control.tenant = Some(Tenant {
+                    key: me.key,
+                    address,
+                    protocols,
+                    fenced: false,
+                    recoverer: None,
+                    fencers: Fencers::None,
+                });
             }
         };
         let control = me.edit_control(slot, claim).await?;

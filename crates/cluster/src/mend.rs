@@ -6,14 +6,14 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
-use allmend_device::{Disk, Preempt};
+use allmend_device::Disk;
 use allmend_env::{sleep, wall_clock};
-use allmend_format::slot::{Control, ReservationKey, Tenant};
+use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
 use allmend_format::{InSector, Protocols, Slot, Superblock};
 use bytes::Bytes;
 
-use crate::registrant::our_keys;
+use crate::fence::fence_all_but;
 use crate::slots::{self, Reading};
 use crate::{Error, Result, Timing, mkfs, view_store};
 
@@ -102,14 +102,7 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
         return Err(Error::Mounted("a node that still writes its heartbeat".to_owned()));
     }
     mkfs::reserve(disk).await?;
-    let mut is_drained = true;
-    for key in our_keys(disk).await?.into_iter().filter(|key| *key != own_key) {
-        is_drained &= disk.preempt_and_abort(key.0).await? == Preempt::Done;
-    }
-    if !is_drained {
-        sleep(disk.command_timeout()).await;
-    }
-    Ok(())
+    fence_all_but(disk, &[own_key]).await
 }
 
 /// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.
@@ -121,6 +114,7 @@ fn control_for(entry: Entry) -> Control {
         protocols: Protocols::SPOKEN,
         fenced: true,
         recoverer: None,
+        fencers: Fencers::None,
     };
     let tenant = (entry.state != State::Absent).then_some(tenant);
     Control { generation: entry.generation.max(1), tenant, ..Control::default() }

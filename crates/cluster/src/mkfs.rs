@@ -1,13 +1,15 @@
 //! The cluster's part in making a volume: empty slots, an empty view, and the reservation.
 //!
 //! The reservation lets only registered keys write, and lasts while any key is registered. One
-//! key, the sentinel, is never removed, so a fenced node stays fenced after the last unmount.
+//! key, the sentinel, is never removed, so a fenced node stays fenced after the last unmount. If the
+//! array loses that key, the next process to leave gives its own instead.
 
 use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 
+use crate::fence::fence_all_but;
 use crate::registrant::{our_keys, register_key, withdraw};
 use crate::{Error, Result, Timing, view_store};
 
@@ -54,10 +56,7 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     if let Err(error) = reserve(disk).await {
         return Err(withdraw(disk, error).await);
     }
-    for key in our_keys(disk).await?.into_iter().filter(|key| *key != sentinel) {
-        // A conflict means that the key went by itself, or that our next write will be refused.
-        let _ = disk.preempt_and_abort(key.0).await?;
-    }
+    fence_all_but(disk, &[sentinel]).await?;
 
     // Generation 0 is left for files that no node made.
     let control = Control { generation: 1, ..Control::default() };

@@ -4,12 +4,14 @@
 //! once. When its key is gone it stops, and all the tasks that it started end with it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::Disk;
-use allmend_env::{Instant, failpoint, now, random, sleep_until};
+use allmend_env::{Instant, failpoint, now, random, reached, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
+use allmend_format::view::Roster;
 use allmend_format::{NodeId, Superblock};
 use tokio::sync::{Mutex, watch};
 
@@ -33,9 +35,10 @@ pub(crate) async fn withdraw(disk: &Disk, error: Error) -> Error {
     disk.unregister().await.map_or_else(Error::from, |()| error)
 }
 
-/// The registered keys that Allmend drew.
+/// The registered keys that Allmend drew, each once.
 pub(crate) async fn our_keys(disk: &Disk) -> Result<Vec<ReservationKey>> {
-    Ok(disk.read_keys().await?.into_iter().filter(|key| key >> 56 == KEY_TAG).map(ReservationKey).collect())
+    let ours = disk.read_keys().await?.into_iter().filter(|key| key >> 56 == KEY_TAG);
+    Ok(BTreeSet::from_iter(ours).into_iter().map(ReservationKey).collect())
 }
 
 /// One registration with the disk, and all that rests on it.
@@ -109,11 +112,22 @@ impl Registrant {
         Ok(Running(me))
     }
 
-    /// Gives up the key, and stops. The caller has no write in flight.
+    /// Gives up the key, unless it is needed as the sentinel, and stops. The caller has no write in flight.
     pub async fn unregister(&self) -> Result<()> {
+        let sentinel = self.views.roster().head.sentinel;
+        if !our_keys(&self.disk).await?.contains(&sentinel) && self.disk.is_reserved().await? {
+            reached("a lost sentinel was replaced");
+            let replace = |roster: &mut Roster| {
+                if roster.head.sentinel == sentinel {
+                    roster.head.sentinel = self.key;
+                }
+            };
+            self.views.edit(replace).await?;
+        }
         // A heartbeat that was refused after this would be taken for a sign of having been fenced.
         let _beats = self.beats.lock().await;
-        let result = self.disk.unregister().await;
+        let is_sentinel = self.views.roster().head.sentinel == self.key;
+        let result = if is_sentinel { Ok(()) } else { self.disk.unregister().await };
         self.stop(Stopped::Left);
         Ok(result?)
     }

@@ -8,12 +8,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use allmend_env::{Instant, net, now, timeout};
+use allmend_format::NodeId;
 use allmend_format::slot::{ReservationKey, Writer};
 
 use crate::heartbeat::Pulse;
 use crate::registrant::Registrant;
 use crate::slots::Reading;
-use crate::{Result, Timing};
+use crate::{Result, Timing, Visit};
 
 /// How often a heartbeat must change to show life. Once is not enough: a dead node's last write may land
 /// late.
@@ -77,10 +78,12 @@ pub(crate) enum Port {
 
 impl Port {
     /// For how long the heartbeat must stand still before the node is fenced.
-    pub fn patience(self, timing: &Timing) -> Duration {
+    pub fn patience(self, me: &Registrant) -> Duration {
+        let timing = &me.timing;
         match self {
             Self::Refuses => Timing::LEASE,
             Self::Silent => timing.fence_after,
+            Self::Answers if me.disk.can_fail_over() => timing.failover,
             Self::Answers => timing.fence_after * 2,
         }
     }
@@ -95,7 +98,7 @@ pub(crate) async fn find_dead(
     writer: Writer,
     own_address: Option<SocketAddr>,
 ) -> Result<Option<Silence>> {
-    let (mut silence, mut beats) = (Silence::new(me), 0);
+    let (mut silence, mut beats, mut answered) = (Silence::new(me), 0, None);
     while beats < BEATS_OF_THE_LIVING {
         let began = me.clock.now();
         match me.pulse(writer).await? {
@@ -110,11 +113,19 @@ pub(crate) async fn find_dead(
             let Some(tenant) = control.tenant_if(node).filter(|tenant| !tenant.fenced) else {
                 return Ok(Some(silence));
             };
-            if silence.length() >= Port::Refuses.patience(&me.timing) {
-                port = knock(me, tenant.address, own_address).await;
+            if silence.length() >= Port::Refuses.patience(me) {
+                port = knock(me, node, tenant.address, own_address).await;
+            }
+            // One late answer must not cost a node all the patience that a failover needs.
+            match port {
+                Port::Answers => answered = Some(me.clock.now()),
+                Port::Silent if answered.is_some_and(|at| me.clock.since(at) < me.timing.fence_after) => {
+                    port = Port::Answers;
+                }
+                _ => {}
             }
         }
-        if silence.length() >= port.patience(&me.timing) {
+        if silence.length() >= port.patience(me) {
             return Ok(Some(silence));
         }
         me.next_tick().await;
@@ -122,12 +133,17 @@ pub(crate) async fn find_dead(
     Ok(None)
 }
 
-/// Tries to connect to `address`, only to see whether anything listens there.
-async fn knock(me: &Registrant, address: SocketAddr, own_address: Option<SocketAddr>) -> Port {
+/// Calls `node` at `address`, only to see whether it is there.
+async fn knock(me: &Registrant, node: NodeId, address: SocketAddr, own_address: Option<SocketAddr>) -> Port {
     if own_address == Some(address) {
         return Port::Refuses;
     }
-    match timeout(me.timing.beat, net::connect(address, own_address.map(|own| own.ip()))).await {
+    let call = async {
+        let stream = net::connect(address, own_address.map(|own| own.ip())).await?;
+        Visit::begin(stream, &me.superblock, node).await
+    };
+    match timeout(me.timing.beat, call).await {
+        Ok(Ok(_)) => Port::Answers,
         Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
         _ => Port::Silent,
     }

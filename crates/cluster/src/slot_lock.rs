@@ -63,7 +63,7 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
             reached("a recoverer was replaced");
             match holder.node {
                 Some(node) => _ = fence(me, node).await?,
-                None => fence_key(me, holder.key, async || Ok(!holds(me, dead, holder).await?)).await?,
+                None => fence_key(&me.disk, holder.key).await?,
             }
             failpoint("cluster.recover.before_takeover").await;
             displaced = Some(holder);

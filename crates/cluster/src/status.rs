@@ -1,9 +1,10 @@
 //! What the disk says of the slots and their tenants. It only reads, and needs no mount.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use allmend_device::Disk;
 use allmend_device::Error::Medium;
+use allmend_device::{Disk, PathStatus};
 use allmend_format::slot::{Control, Recovery};
 use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, Protocols, SECTOR_BYTES, Slot, Superblock};
@@ -12,7 +13,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 
 use crate::slots::{self, Reading};
-use crate::{Result, Timing, mkfs, view_store};
+use crate::{Result, Timing, view_store};
 
 /// The state of a volume's cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -25,6 +26,10 @@ pub struct Status {
     pub reserved: bool,
     /// How many keys are registered: one for each node, and the sentinel.
     pub keys: usize,
+    /// How many registrations those take in the array's table: one for each path of each.
+    pub registrations: usize,
+    /// The ways to the disk from the machine that asks.
+    pub paths: Vec<PathStatus>,
     /// Whether `fsck` or `mkfs` has the volume to itself.
     pub exclusive: bool,
     /// Every slot, in order.
@@ -48,6 +53,8 @@ pub struct SlotStatus {
     pub protocols: Option<Protocols>,
     /// The tenant's reservation key.
     pub key: Option<String>,
+    /// On how many paths that key is registered.
+    pub paths: usize,
     /// Who holds the slot lock.
     pub recoverer: Option<String>,
     /// How many of its incarnations ended in a recovery.
@@ -104,14 +111,17 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         controls = slots::read_all(disk, superblock).await?;
     }
     let (roster, _) = view_store::read(disk, superblock, Reading::Hint).await?;
-    let describe = |((slot, control), beats)| describe(slot, control, &roster, beats);
+    let keys = disk.read_keys().await?;
+    let describe = |((slot, control), beats)| describe(slot, control, &roster, &keys, beats);
     // The volume may have grown since the caller read its superblock.
     let exists = |it: &SlotStatus| it.slot.0 < superblock.open_slots || it.state != SlotState::Free;
     Ok(Status {
         volume: superblock.volume.to_string(),
         view: roster.head.number,
-        reserved: mkfs::is_reserved(disk, roster.head.sentinel).await?,
-        keys: disk.read_keys().await?.len(),
+        reserved: disk.is_reserved().await?,
+        keys: BTreeSet::from_iter(&keys).len(),
+        registrations: keys.len(),
+        paths: disk.stats().paths,
         exclusive: roster.head.exclusive.is_some(),
         slots: controls.into_iter().zip(is_beating).map(describe).filter(exists).collect(),
     })
@@ -129,7 +139,13 @@ async fn heartbeats(disk: &Disk, superblock: &Superblock) -> Result<Bytes> {
     }
 }
 
-fn describe(slot: Slot, control: Option<Control>, roster: &Roster, is_beating: bool) -> SlotStatus {
+fn describe(
+    slot: Slot,
+    control: Option<Control>,
+    roster: &Roster,
+    keys: &[u64],
+    is_beating: bool,
+) -> SlotStatus {
     let is_damaged = control.is_none();
     let Control { generation, name, tenant, recoveries, last_recovery } = control.unwrap_or_default();
     let state = match (&tenant, roster.state(NodeId { slot, generation })) {
@@ -152,6 +168,7 @@ fn describe(slot: Slot, control: Option<Control>, roster: &Roster, is_beating: b
         address: tenant.as_ref().map(|tenant| tenant.address),
         protocols: tenant.as_ref().map(|tenant| tenant.protocols),
         key: tenant.as_ref().map(|tenant| tenant.key.to_string()),
+        paths: keys.iter().filter(|key| tenant.as_ref().is_some_and(|it| it.key.0 == **key)).count(),
         recoverer: recoverer
             .map(|it| it.node.map_or_else(|| format!("key {}", it.key), |node| format!("node {node}"))),
         recoveries,

@@ -223,7 +223,7 @@ impl Watch {
         let Node { me, peers, .. } = &*self.node;
         let silence = &self.cases[&ward].silence;
         let is_dead = match me.views.roster().state(ward) {
-            Some(State::Suspect) => silence.length() >= peers.port(ward).patience(&me.timing),
+            Some(State::Suspect) => silence.length() >= peers.port(ward).patience(me),
             Some(State::Evicted | State::Expired) => true,
             _ => false,
         };

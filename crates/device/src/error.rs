@@ -23,7 +23,7 @@ pub enum Error {
     #[error("invalid request to the disk: {0}")]
     Invalid(String),
     /// The text does not say where a disk is.
-    #[error("`{0}` is not a disk's URL; write iscsi://HOST:PORT[/TARGET/LUN]")]
+    #[error("`{0}` is not a disk's URL; write iscsi://HOST:PORT[,HOST:PORT][/TARGET/LUN]")]
     NotAUrl(String),
     /// The disk's answer makes no sense.
     #[error("the disk broke the protocol: {0}")]

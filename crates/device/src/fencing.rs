@@ -1,7 +1,5 @@
 //! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 
 use crate::Result;
@@ -10,10 +8,11 @@ use crate::Result;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum Preempt {
-    /// The key is gone, and none of its writes can still land.
+    /// The key is gone for good. None of its writes can still land, unless somebody else has been preempting
+    /// it too: the two may each have taken some of its paths.
     Done,
-    /// The victim's key or our own was already gone, perhaps through a reissued command's first attempt.
-    /// This proves nothing about the victim's writes; [`Fencing::read_keys`] tells which key it was.
+    /// The victim's key is gone for good, or else our own is; [`Fencing::read_keys`] tells which. This proves
+    /// nothing about the writes that the disk had accepted from the victim.
     Conflict,
 }
 
@@ -35,6 +34,8 @@ pub struct Capabilities {
 /// While the reservation stands, only registered keys may write. A handle gets one key, once: when that has
 /// been preempted, its writes fail with [`Error::Fenced`](crate::Error::Fenced) for good.
 ///
+/// Bits 57 to 60 of a key are the device's own. They are ignored, and read as zeros.
+///
 /// These commands are always urgent, since recovery waits on them.
 #[async_trait(?Send)]
 pub trait Fencing {
@@ -47,14 +48,15 @@ pub trait Fencing {
     /// Gives up our key for good.
     async fn unregister(&self) -> Result<()>;
 
-    /// Every registered key.
+    /// The key of each registration. A node has one for each of its paths.
     async fn read_keys(&self) -> Result<Vec<u64>>;
 
-    /// Fences whoever is registered under `victim_key`.
+    /// Fences whoever is registered under `victim_key`, on all its paths.
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt>;
 
-    /// The longest that the disk, while it works, takes to finish or abort a command.
-    fn command_timeout(&self) -> Duration;
+    /// Returns once every write that the disk had accepted before this call has landed or never will. It
+    /// disturbs all nodes for a moment, so keep it for a fence that has no other proof.
+    async fn drain(&self) -> Result<()>;
 
     /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
     async fn reserve(&self) -> Result<()>;

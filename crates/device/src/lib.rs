@@ -22,7 +22,7 @@ use bytes::Bytes;
 
 pub use error::{Error, Result};
 pub use fencing::{Capabilities, Fencing, Preempt};
-pub use stats::Stats;
+pub use stats::{PathState, PathStatus, Stats};
 
 /// The unit of every offset and length, and the most that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;
@@ -77,6 +77,9 @@ pub trait Device: Fencing {
 
     /// Asks the disk for its size again, in case it has been enlarged.
     async fn refresh_capacity(&self) -> Result<()>;
+
+    /// Whether the disk has several controllers. A failover may hold one node's commands long after another's.
+    fn can_fail_over(&self) -> bool;
 
     /// The address from which this node reaches the disk. Unless told otherwise, it meets its peers there.
     fn local_ip(&self) -> IpAddr;

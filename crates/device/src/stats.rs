@@ -21,6 +21,39 @@ pub struct Stats {
     pub compare_and_writes: u64,
     /// Commands sent again, after a lost connection or an answer that was not final.
     pub retries: u64,
-    /// Logins after the first.
+    /// Logins after a path's first.
     pub reconnects: u64,
+    /// Times that a lost path was fenced from another, so that its writes could be sent again.
+    pub failovers: u64,
+    /// Times that the disk was reset, for lack of other proof that a fenced path's writes had ended.
+    pub resets: u64,
+    /// The ways to the disk, as they are now.
+    pub paths: Vec<PathStatus>,
+}
+
+/// One way to the disk.
+#[derive(Clone, Debug, Serialize)]
+pub struct PathStatus {
+    /// Where it leads.
+    pub portal: String,
+    /// Whether it is used, or why not.
+    pub state: PathState,
+    /// The commands that have been sent on it.
+    pub commands: u64,
+}
+
+/// Whether a path is used, or why not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PathState {
+    /// It carries commands.
+    Active,
+    /// It is ready, but the array prefers another.
+    Standby,
+    /// The array says that it cannot serve just now.
+    Unavailable,
+    /// It is logged in, and may not write yet.
+    Unregistered,
+    /// It is not logged in.
+    Down,
 }

@@ -26,6 +26,7 @@ impl Answers {
     pub fn after_login(Pdu { header, data }: Pdu, limits: Limits) -> Answers {
         let mut outbox = Outbox::default();
         outbox.push(header, data);
+        outbox.digests = limits.digests;
         let stat_sn = header.stat_sn().wrapping_add(1);
         Answers { outbox, limits, stat_sn, exp_cmd_sn: header.exp_cmd_sn(), max_cmd_sn: header.max_cmd_sn() }
     }

@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::answers::Answers;
+use crate::controller::{self, Controller};
 use crate::scsi::{Outcome, Session, Task};
 use crate::target::Target;
 use crate::{TARGET_NAME, login};
@@ -41,6 +42,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Both ends of a connection.
 #[derive(Clone, Copy)]
 pub(crate) struct Addresses {
+    pub controller: usize,
     pub local: SocketAddr,
     pub peer: SocketAddr,
 }
@@ -59,7 +61,8 @@ struct Transfer {
 struct Connection {
     /// None in a discovery session.
     session: Option<Rc<Session>>,
-    portal: SocketAddr,
+    target: Arc<Target>,
+    addresses: Addresses,
     answers: Answers,
     /// The commands whose data is still coming, by task tag.
     transfers: FxHashMap<u32, Transfer>,
@@ -86,16 +89,22 @@ pub(crate) async fn serve(
         }
     };
     let mut inbox = Inbox::default();
-    let login = login::admit(&target, &mut inbox, &mut reader, &mut writer);
+    let login = async {
+        target.controllers[addresses.controller].runs().await?;
+        login::admit(&target, addresses.controller, &mut inbox, &mut reader, &mut writer).await
+    };
     let admitted = match timeout(LOGIN_TIMEOUT, login).await {
         Ok(Ok(admitted)) => admitted,
         Ok(Err(error)) => return complain(error),
         Err(_) => return complain(violation("it did not log in")),
     };
-    let (session, hung_up) = admitted.port.map(|port| Session::begin(&target, port, addresses.peer)).unzip();
+    let begin = |port| Session::begin(&target, port, addresses.peer);
+    let (session, hung_up) = admitted.port.clone().map(begin).unzip();
+    target.backend.drain(|port| Some(port) == admitted.port.as_ref()).await;
     let mut connection = Connection {
         session,
-        portal: addresses.local,
+        target: target.clone(),
+        addresses,
         answers: Answers::after_login(admitted.answer, admitted.limits),
         transfers: FxHashMap::default(),
         running: FuturesUnordered::new(),
@@ -132,12 +141,13 @@ impl Connection {
         writer: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
         loop {
+            self.target.controllers[self.addresses.controller].runs().await?;
             // First do all that needs no waiting, so that the answers leave together.
             while self.has_room() && !self.logged_out {
                 if let Some(Some(finished)) = self.running.next().now_or_never() {
                     self.finish(finished)?;
                 } else if let Some(pdu) =
-                    inbox.take().inspect_err(|oversized| self.answers.reject(oversized.0))?
+                    inbox.take().inspect_err(|refused| self.answers.reject(refused.0))?
                 {
                     let header = pdu.header;
                     self.receive(pdu).inspect_err(|_| self.answers.reject(header))?;
@@ -187,15 +197,17 @@ impl Connection {
         match (header.opcode(), &session) {
             (opcode::COMMAND, Some(session)) => return self.take_command(session, header, data),
             (opcode::TASK_REQUEST, Some(session)) => {
-                let response = self.manage_tasks(session, header);
-                self.answer(answer(opcode::TASK_RESPONSE).with_response(response), Bytes::new());
+                if let Some(response) = self.manage_tasks(session, header) {
+                    self.answer(answer(opcode::TASK_RESPONSE).with_response(response), Bytes::new());
+                }
             }
             (opcode::NOP_OUT, _) if header.task_tag() == NO_TAG => {}
             (opcode::NOP_OUT, _) => self.answer(answer(opcode::NOP_IN).with_transfer_tag(NO_TAG), data),
             (opcode::TEXT_REQUEST, _) => {
                 let mut keys = Keys::default();
                 if matches!(Keys::parse(&data).get("SendTargets"), Some("All" | "" | TARGET_NAME)) {
-                    keys.push("TargetName", TARGET_NAME).push("TargetAddress", format!("{},1", self.portal));
+                    keys.push("TargetName", TARGET_NAME);
+                    self.portals().for_each(|portal| _ = keys.push("TargetAddress", portal));
                 }
                 self.answer(answer(opcode::TEXT_RESPONSE).with_transfer_tag(NO_TAG), keys.encode());
             }
@@ -206,6 +218,16 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Each controller's address and tag. One that listens on all addresses is named by the one in use here.
+    fn portals(&self) -> impl Iterator<Item = String> {
+        self.target.controllers.iter().enumerate().map(|(index, &Controller { mut address, .. })| {
+            if address.ip().is_unspecified() {
+                address.set_ip(self.addresses.local.ip());
+            }
+            format!("{address},{}", controller::tag(index))
+        })
     }
 
     fn answer(&mut self, header: Header, data: Bytes) {
@@ -268,9 +290,13 @@ impl Connection {
     }
 
     fn start(&mut self, task: Task, command: Header, data: Bytes) {
+        self.launch(command, task.execute(data));
+    }
+
+    fn launch(&mut self, request: Header, work: impl Future<Output = Outcome> + 'static) {
         let (abort, registration) = AbortHandle::new_pair();
-        self.aborts.insert(command.task_tag(), abort);
-        let run = async move { (command, task.execute(data).await) };
+        self.aborts.insert(request.task_tag(), abort);
+        let run = async move { (request, work.await) };
         self.running.push(Abortable::new(run.boxed_local(), registration));
     }
 
@@ -285,12 +311,16 @@ impl Connection {
     }
 
     fn conclude(&mut self, command: Header, outcome: Outcome) {
+        if command.opcode() == opcode::TASK_REQUEST {
+            return self
+                .answer(Header::new(opcode::TASK_RESPONSE).with_task_tag(command.task_tag()), Bytes::new());
+        }
         self.answers.open_window(self.outstanding());
         self.answers.conclude(command, outcome);
     }
 
-    /// Carries out a task management function, and returns its response code.
-    fn manage_tasks(&mut self, session: &Session, request: Header) -> u8 {
+    /// Carries out a task management function, and returns its response code, unless that comes later.
+    fn manage_tasks(&mut self, session: &Rc<Session>, request: Header) -> Option<u8> {
         const ABORT_TASK: u8 = 1;
         const ABORT_TASK_SET: u8 = 2;
         const UNIT_RESET: u8 = 5;
@@ -303,17 +333,18 @@ impl Connection {
                 let tag = request.transfer_tag();
                 let was_running = self.aborts.remove(&tag).inspect(AbortHandle::abort).is_some();
                 if !was_running && self.transfers.remove(&tag).is_none() {
-                    return NO_SUCH_TASK;
+                    return Some(NO_SUCH_TASK);
                 }
             }
             ABORT_TASK_SET => self.abort_all(),
-            UNIT_RESET | WARM_RESET => {
+            UNIT_RESET | WARM_RESET if !self.target.faults().refuses_resets => {
                 self.abort_all();
-                session.target.reset();
+                self.launch(request, session.clone().reset_unit());
+                return None;
             }
-            _ => return UNSUPPORTED,
+            _ => return Some(UNSUPPORTED),
         }
-        COMPLETE
+        Some(COMPLETE)
     }
 
     fn abort_all(&mut self) {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::target::Target;
-use crate::{Faults, Report};
+use crate::{ControllerState, Faults, Report};
 
 const SOCKET: &str = "control.sock";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +31,14 @@ enum Request {
     },
     Stall {
         ms: u64,
+        #[serde(default)]
+        spread_ms: u64,
+    },
+    Controller {
+        number: usize,
+        state: ControllerState,
+        #[serde(default)]
+        lose_registrations: bool,
     },
     Disconnect,
     Flip {
@@ -68,7 +76,22 @@ impl Control {
 
     /// Holds every command for this long. Zero ends a stall.
     pub fn stall(&self, duration: Duration) -> io::Result<()> {
-        self.call(&Request::Stall { ms: duration.as_millis() as u64 })
+        self.stall_unevenly(duration, Duration::ZERO)
+    }
+
+    /// The same, but each initiator is let go earlier by some share of `spread`.
+    pub fn stall_unevenly(&self, duration: Duration, spread: Duration) -> io::Result<()> {
+        self.call(&Request::Stall { ms: duration.as_millis() as u64, spread_ms: spread.as_millis() as u64 })
+    }
+
+    /// Changes what a controller does. They are counted from 0.
+    pub fn set_controller(
+        &self,
+        number: usize,
+        state: ControllerState,
+        lose_registrations: bool,
+    ) -> io::Result<()> {
+        self.call(&Request::Controller { number, state, lose_registrations })
     }
 
     /// Breaks every initiator's connection.
@@ -135,7 +158,18 @@ fn obey(target: &Target, line: &str) -> io::Result<Value> {
             target.set_faults(target.faults().changed(set)?);
             return Ok(json!(target.faults()));
         }
-        Request::Stall { ms } => target.stall(Duration::from_millis(ms)),
+        Request::Stall { ms, spread_ms } => {
+            target.stall(Duration::from_millis(ms), Duration::from_millis(spread_ms))
+        }
+        Request::Controller { number, .. } if number >= target.controllers.len() => {
+            return Err(io::Error::other("there is no such controller; the first --listen is number 0"));
+        }
+        Request::Controller { number, state, lose_registrations } => {
+            target.set_controller(number, state);
+            if lose_registrations {
+                target.lose_registrations(number)?;
+            }
+        }
         Request::Disconnect => target.nexuses().iter().for_each(|nexus| nexus.hang_up()),
         Request::Flip { offset, bit } if offset < target.medium.store.capacity_bytes() && bit < 8 => {
             target.medium.flip(offset, bit)?;

@@ -69,6 +69,8 @@ counters! {
     admitted,
     /// Times that this initiator was preempted.
     preempted,
+    /// Resets of the whole unit that it asked for.
+    resets,
     /// Commands cut short by a preemption, a reset or a new login.
     aborted,
     /// Commands that failed because the host's own storage did.
@@ -104,6 +106,8 @@ pub struct Report {
     pub capacity_bytes: u64,
     /// How many sectors a crash would lose now.
     pub volatile_sectors: u64,
+    /// What each controller is doing.
+    pub controllers: Vec<crate::ControllerState>,
     /// Connections ended for breaking the protocol, or for not reading.
     pub protocol_errors: u64,
     /// The sum over all initiators.
@@ -112,13 +116,15 @@ pub struct Report {
     pub initiators: Vec<InitiatorReport>,
 }
 
-/// One initiator port: for a node, one mount.
+/// One initiator port: for a node, one path of one mount.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InitiatorReport {
     /// Its iSCSI name.
     pub name: String,
     /// Its half of the session's name.
     pub isid: u64,
+    /// The controller that it logs in to, counted from 0.
+    pub controller: usize,
     /// Where it last logged in from.
     pub address: String,
     /// Whether it is logged in.

@@ -21,6 +21,8 @@ pub struct Faults {
     pub torn_writes: bool,
     /// A write in flight when its connection ends may land up to this much later.
     pub late_writes_ms: u32,
+    /// A write that has begun cannot be aborted. It lands even after its key is gone, and the preemption waits.
+    pub unabortable_writes: bool,
     /// Turns the volatile cache on. A FUA write is readable for up to this long before it is durable.
     pub write_cache_us: u32,
     /// Reads that are made in two instalments, a moment apart.
@@ -51,6 +53,10 @@ pub struct Faults {
     pub flip_rate: f64,
     /// Commands that take effect, and then lose their connection instead of being answered.
     pub lost_answer_rate: f64,
+    /// A LOGICAL UNIT RESET is answered with "not supported".
+    pub refuses_resets: bool,
+    /// There is room for this many registrations.
+    pub registrations_max: u32,
 }
 
 /// A range in which every command is delayed.
@@ -85,6 +91,7 @@ impl Default for Faults {
         Faults {
             torn_writes: true,
             late_writes_ms: 0,
+            unabortable_writes: false,
             write_cache_us: 0,
             torn_read_rate: 0.0,
             latency_us: 0,
@@ -100,6 +107,8 @@ impl Default for Faults {
             write_error_rate: 0.0,
             flip_rate: 0.0,
             lost_answer_rate: 0.0,
+            refuses_resets: false,
+            registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }
     }
 }

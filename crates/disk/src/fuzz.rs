@@ -42,10 +42,11 @@ pub fn pdu(header: Header, data: &[u8]) -> Vec<u8> {
 pub fn target(input: &[u8]) -> Report {
     Sim::new(0).block_on(async {
         let store = Arc::new(MemoryStore::new(CAPACITY_BYTES, 0));
-        let target = Arc::new(Target::new(store, None, Faults::default(), 0).expect("the store is blank"));
         let address = SocketAddr::from(([10, 0, 0, 1], 1));
+        let target =
+            Arc::new(Target::new(store, &[address], None, Faults::default(), 0).expect("the store is blank"));
         for stream in [input.to_vec(), [&login(1), input].concat()] {
-            let addresses = Addresses { local: address, peer: address };
+            let addresses = Addresses { controller: 0, local: address, peer: address };
             connection::serve(target.clone(), addresses, &stream[..], tokio::io::sink()).await;
         }
         target.report()
@@ -65,9 +66,10 @@ pub fn initiator(input: &[u8]) -> bool {
         let disk = SimDisk::start(Host::new("disk", [10, 0, 0, 200].into()), CAPACITY_BYTES);
         let listener = Listener::bind((Host::current().ip(), 0).into()).await.expect("any port will do");
         let url = listener.local_addr().into();
-        allmend_env::spawn(relay(listener, (disk.host().ip(), disk.url().port).into(), garbles));
+        allmend_env::spawn(relay(listener, disk.address(), garbles));
         let work = async {
-            let disk = allmend_iscsi::connect(&url, Options::default()).await?;
+            // Digests would keep the garbles from the code behind them.
+            let disk = allmend_iscsi::connect(&url, Options { digests: false, ..Options::default() }).await?;
             disk.register(1).await?;
             disk.reserve().await?;
             disk.write(0, vec![1; 1024].into()).await?;

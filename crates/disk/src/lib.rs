@@ -6,6 +6,7 @@
 //! ```text
 //! server, simulated   a thread for each connection, or a task under the simulator
 //! login, connection   iSCSI: sessions, numbering, moving data
+//! controller, backend the ways in, and the writes that are past recall
 //! scsi                commands, and the faults that befall them
 //! nexus, reservations who may write, and the gate through which every write lands
 //! medium              atomic sectors and the volatile cache
@@ -13,10 +14,12 @@
 //! ```
 
 mod answers;
+mod backend;
 pub mod bench;
 mod caller;
 mod connection;
 pub mod control;
+mod controller;
 mod counters;
 mod faults;
 #[cfg(feature = "sim")]
@@ -32,6 +35,7 @@ pub mod simulated;
 mod store;
 mod target;
 
+pub use controller::ControllerState;
 pub use counters::{Counters, InitiatorReport, Report};
 pub use faults::{BadRange, Faults, SlowRange};
 pub use server::{Server, Settings};

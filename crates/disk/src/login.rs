@@ -9,10 +9,10 @@ use allmend_iscsi::wire::{chap, violation};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::TARGET_NAME;
 use crate::connection::QUEUE_DEPTH;
 use crate::reservations::Port;
 use crate::target::Target;
+use crate::{TARGET_NAME, controller};
 
 const NAME_BYTES_MAX: usize = 223;
 
@@ -41,6 +41,7 @@ enum Authentication {
 
 struct Login<'a> {
     target: &'a Target,
+    controller: usize,
     authentication: Authentication,
     /// Who is logging in, known from the first request on. The inner `None` is a discovery session.
     identity: Option<Option<Port>>,
@@ -52,13 +53,20 @@ struct Login<'a> {
 /// Takes a new connection through its login.
 pub(crate) async fn admit(
     target: &Target,
+    controller: usize,
     inbox: &mut Inbox,
     reader: &mut (impl AsyncRead + Unpin),
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Admitted> {
     let authentication = if target.chap.is_some() { Authentication::Required } else { Authentication::Done };
-    let mut login =
-        Login { target, authentication, identity: None, limits: Limits::default(), declared_limit: false };
+    let mut login = Login {
+        target,
+        controller,
+        authentication,
+        identity: None,
+        limits: Limits::default(),
+        declared_limit: false,
+    };
     let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
     loop {
         let Pdu { header: request, data } = inbox.receive(reader).await?;
@@ -75,6 +83,7 @@ pub(crate) async fn admit(
             Ok((keys, next)) => {
                 let header = header.with_stages(request.stages().0, next);
                 if next == Some(stage::FULL_FEATURE) {
+                    inbox.digests = login.limits.digests;
                     let answer = Pdu { header: header.with_tsih(1), data: keys.encode() };
                     return Ok(Admitted { port: login.identity.flatten(), limits: login.limits, answer });
                 }
@@ -116,8 +125,8 @@ impl Login<'_> {
         }
         let keys = Keys::parse(&std::mem::take(text));
         if self.identity.is_none() {
-            self.identity = Some(identify(&keys, request.isid())?);
-            answer.push("TargetPortalGroupTag", 1);
+            self.identity = Some(identify(&keys, request.isid(), self.controller)?);
+            answer.push("TargetPortalGroupTag", controller::tag(self.controller));
             if self.target.is_private {
                 answer.push("TargetAlias", chap::PRIVATE_ALIAS);
             }
@@ -177,10 +186,10 @@ impl Login<'_> {
             match key {
                 "InitiatorName" | "InitiatorAlias" | "TargetName" | "SessionType" | "AuthMethod" => continue,
                 "MaxRecvDataSegmentLength" | "CHAP_A" | "CHAP_N" | "CHAP_R" => continue,
-                "HeaderDigest" | "DataDigest" if value.split(',').any(|digest| digest == "None") => {
-                    answer.push(key, "None")
+                "HeaderDigest" | "DataDigest" => {
+                    let known = value.split(',').find(|digest| ["CRC32C", "None"].contains(digest));
+                    answer.push(key, known.unwrap_or("Reject"))
                 }
-                "HeaderDigest" | "DataDigest" => answer.push(key, "Reject"),
                 "InitialR2T" | "DataPDUInOrder" | "DataSequenceInOrder" => answer.push(key, "Yes"),
                 "ImmediateData" => answer.push(key, if self.limits.immediate_data { "Yes" } else { "No" }),
                 "IFMarker" | "OFMarker" => answer.push(key, "No"),
@@ -197,7 +206,7 @@ impl Login<'_> {
     }
 }
 
-fn identify(keys: &Keys, isid: u64) -> Result<Option<Port>, Refusal> {
+fn identify(keys: &Keys, isid: u64, controller: usize) -> Result<Option<Port>, Refusal> {
     const INCOMPLETE: Refusal = Refusal(0x0207, "a login that does not name both ends");
     let name = keys.get("InitiatorName").ok_or(INCOMPLETE)?;
     if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
@@ -209,5 +218,5 @@ fn identify(keys: &Keys, isid: u64) -> Result<Option<Port>, Refusal> {
     if keys.get("TargetName").ok_or(INCOMPLETE)? != TARGET_NAME {
         return Err(Refusal(0x0203, "a login to another target"));
     }
-    Ok(Some(Port { name: name.to_owned(), isid }))
+    Ok(Some(Port { name: name.to_owned(), isid, controller }))
 }

@@ -126,6 +126,11 @@ impl Nexus {
         self.attention.store(sense.code, SeqCst);
     }
 
+    /// Raises one that does not take the place of another.
+    pub fn raise_minor_attention(&self, sense: Sense) {
+        let _ = self.attention.compare_exchange(0, sense.code, SeqCst, SeqCst);
+    }
+
     pub fn take_attention(&self) -> Option<Sense> {
         let code = self.attention.swap(0, SeqCst);
         (code != 0).then_some(Sense { key: sense_key::UNIT_ATTENTION, code })
@@ -137,6 +142,7 @@ impl Nexus {
         InitiatorReport {
             name: self.port.name.clone(),
             isid: self.port.isid,
+            controller: self.port.controller,
             address: connection.as_ref().map(|connected| connected.peer.to_string()).unwrap_or_default(),
             connected: hang_up.is_some_and(|hang_up| !hang_up.is_closed()),
             key: self.key.load(SeqCst),

@@ -8,13 +8,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::scsi::Failure;
 
-const REGISTRATIONS_MAX: usize = 4096;
+pub(crate) const REGISTRATIONS_MAX: u32 = 4096;
 
-/// An initiator port: what a registration belongs to.
+/// An initiator port at one controller: what a registration belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "(String, u64)", into = "(String, u64)")]
 pub(crate) struct Port {
     pub name: String,
     pub isid: u64,
+    pub controller: usize,
+}
+
+/// In the saved record, the controller has the bits above the ISID's.
+const ISID_BITS: u32 = 48;
+
+impl From<Port> for (String, u64) {
+    fn from(port: Port) -> Self {
+        (port.name, (port.controller as u64) << ISID_BITS | port.isid)
+    }
+}
+
+impl From<(String, u64)> for Port {
+    fn from((name, both): (String, u64)) -> Port {
+        Port { name, isid: both % (1 << ISID_BITS), controller: (both >> ISID_BITS) as usize }
+    }
 }
 
 /// What the reservation leaves to a port.
@@ -123,11 +140,15 @@ impl Reservations {
             effects = self.end_reservation();
         }
         self.aptpl = change.aptpl;
-        if self.keys.len() > REGISTRATIONS_MAX {
-            Err(Sense::TOO_MANY_REGISTRATIONS.into())
-        } else {
-            Ok(effects)
-        }
+        Ok(effects)
+    }
+
+    /// Forgets the registrations at one controller, as no correct array would.
+    pub fn lose(&mut self, controller: usize) {
+        self.keys.retain(|port, _| port.controller != controller);
+        let keys = &self.keys;
+        self.reservation
+            .take_if(|it| it.holder.as_ref().map_or(keys.is_empty(), |port| !keys.contains_key(port)));
     }
 
     fn reserve(&mut self, port: &Port, kind: ReservationKind) -> Result<Effects, Failure> {

@@ -37,8 +37,8 @@ pub struct Settings {
     pub dir: PathBuf,
     /// The size of a new disk. An existing disk that is smaller is enlarged to it.
     pub size_bytes: Option<u64>,
-    /// Where to listen. Port 0 picks a free one.
-    pub listen: SocketAddr,
+    /// Where to listen. Each address is a controller. Port 0 picks a free one.
+    pub listen: Vec<SocketAddr>,
     /// The secret that initiators must know.
     pub chap: Option<Chap>,
     /// Admit only programs on this machine that root or this user runs.
@@ -55,7 +55,7 @@ impl Settings {
         Settings {
             dir: dir.into(),
             size_bytes: Some(size_bytes),
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            listen: vec![(Ipv4Addr::LOCALHOST, 0).into()],
             chap: None,
             private: false,
             faults: Faults::default(),
@@ -67,14 +67,13 @@ impl Settings {
 /// A running disk. Dropping it is a crash: connections break, and the volatile cache is lost.
 pub struct Server {
     target: Arc<Target>,
-    address: SocketAddr,
     listeners: Arc<Listeners>,
     stop: watch::Sender<()>,
     acceptors: Vec<JoinHandle<()>>,
 }
 
 struct Listeners {
-    portal: TcpListener,
+    portals: Vec<TcpListener>,
     control: UnixListener,
     closed: AtomicBool,
 }
@@ -87,46 +86,42 @@ impl Server {
         let store = FileStore::open(&dir, size_bytes).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display()))
         })?;
-        let mut target = Target::new(Arc::new(store), chap, faults, seed)?;
+        let portals = listen.into_iter().map(bind).collect::<io::Result<Vec<_>>>()?;
+        let addresses = portals.iter().map(TcpListener::local_addr).collect::<io::Result<Vec<_>>>()?;
+        let mut target = Target::new(Arc::new(store), &addresses, chap, faults, seed)?;
         target.is_private = private;
         let target = Arc::new(target);
-        let portal = TcpListener::bind(listen).map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("cannot listen on {listen}: {error}; choose another --listen"),
-            )
-        })?;
-        // After an outage the whole farm knocks at once.
-        rustix::net::listen(&portal, BACKLOG)?;
-        let address = portal.local_addr()?;
-        let listeners = Arc::new(Listeners { portal, control: control::listen(&dir)?, closed: false.into() });
+        let listeners =
+            Arc::new(Listeners { portals, control: control::listen(&dir)?, closed: false.into() });
         let stop = watch::Sender::new(());
-        let acceptors = vec![
-            spawn("disk-accept", {
-                let (target, listeners, stop) = (target.clone(), listeners.clone(), stop.clone());
-                move || listeners.each(|| admit(&target, listeners.portal.accept()?, &stop, connections_max))
-            })?,
-            spawn("disk-control", {
-                let (target, listeners) = (target.clone(), listeners.clone());
-                move || {
-                    listeners.each(|| {
-                        let (target, (stream, _)) = (Arc::downgrade(&target), listeners.control.accept()?);
-                        spawn("disk-control", move || control::serve(&target, &stream)).map(drop)
-                    })
-                }
-            })?,
-        ];
-        Ok(Server { target, address, listeners, stop, acceptors })
+        let mut acceptors = Vec::new();
+        for controller in 0..addresses.len() {
+            let (target, listeners, stop) = (target.clone(), listeners.clone(), stop.clone());
+            acceptors.push(spawn("disk-accept", move || {
+                let portal = &listeners.portals[controller];
+                listeners.each(|| admit(&target, controller, portal.accept()?, &stop, connections_max))
+            })?);
+        }
+        acceptors.push(spawn("disk-control", {
+            let (target, listeners) = (target.clone(), listeners.clone());
+            move || {
+                listeners.each(|| {
+                    let (target, (stream, _)) = (Arc::downgrade(&target), listeners.control.accept()?);
+                    spawn("disk-control", move || control::serve(&target, &stream)).map(drop)
+                })
+            }
+        })?);
+        Ok(Server { target, listeners, stop, acceptors })
     }
 
-    /// Where it listens.
+    /// Where its first controller listens.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.target.controllers[0].address
     }
 
     /// How to reach it.
     pub fn url(&self) -> Url {
-        self.address.into()
+        self.target.controllers.iter().map(|controller| controller.address).collect()
     }
 
     /// Replaces the faults, for commands that arrive from now on.
@@ -136,7 +131,7 @@ impl Server {
 
     /// Holds every command for this long. Zero ends a stall.
     pub fn stall(&self, duration: Duration) {
-        self.target.stall(duration);
+        self.target.stall(duration, Duration::ZERO);
     }
 
     /// Its counters.
@@ -153,7 +148,8 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.listeners.closed.store(true, SeqCst);
-        for listener in [self.listeners.portal.as_fd(), self.listeners.control.as_fd()] {
+        for listener in self.listeners.portals.iter().map(AsFd::as_fd).chain([self.listeners.control.as_fd()])
+        {
             // This wakes the thread that waits in `accept`.
             let _ = rustix::net::shutdown(listener, Shutdown::Both);
         }
@@ -176,6 +172,15 @@ impl Listeners {
     }
 }
 
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let portal = TcpListener::bind(address).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; choose another --listen"))
+    })?;
+    // After an outage the whole farm knocks at once.
+    rustix::net::listen(&portal, BACKLOG)?;
+    Ok(portal)
+}
+
 fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name(name.to_owned()).spawn(run)
 }
@@ -183,6 +188,7 @@ fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHand
 /// Gives a connection its thread. Each thread holds two receivers of `stop`, which is how they are counted.
 fn admit(
     target: &Arc<Target>,
+    controller: usize,
     (stream, peer): (TcpStream, SocketAddr),
     stop: &watch::Sender<()>,
     connections_max: u64,
@@ -201,7 +207,7 @@ fn admit(
     sockopt::set_socket_keepalive(&stream, true)?;
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
-    let addresses = Addresses { local: stream.local_addr()?, peer };
+    let addresses = Addresses { controller, local: stream.local_addr()?, peer };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (target, counted, mut stop) = (target.clone(), stop.subscribe(), stop.subscribe());
     // The wait for `stop` has a task of its own, since each poll of it takes a lock that all threads share.

@@ -16,7 +16,7 @@ use crate::medium::Depth;
 use crate::reservations::{Change, Port};
 use crate::store::{MemoryStore, Store};
 use crate::target::Target;
-use crate::{Counters, Faults, Report, SECTOR, TARGET_NAME};
+use crate::{ControllerState, Counters, Faults, Report, SECTOR, TARGET_NAME};
 
 const PORT: u16 = 3260;
 
@@ -26,6 +26,8 @@ pub struct SimDisk(Rc<Inner>);
 
 struct Inner {
     host: Host,
+    /// One for each controller.
+    portals: Vec<SocketAddr>,
     store: Arc<MemoryStore>,
     life: RefCell<Life>,
 }
@@ -40,17 +42,38 @@ struct Life {
 impl SimDisk {
     /// Serves a blank disk, with the default faults.
     pub fn start(host: Host, capacity_bytes: u64) -> SimDisk {
+        SimDisk::with_controllers(host, capacity_bytes, 1)
+    }
+
+    /// The same, through `count` controllers.
+    pub fn with_controllers(host: Host, capacity_bytes: u64, count: u16) -> SimDisk {
+        let portals: Vec<_> = (PORT..PORT + count).map(|port| SocketAddr::new(host.ip(), port)).collect();
         let store = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
-        let target = boot(host, &store, Faults::default());
+        let target = boot(host, &portals, &store, Faults::default());
         let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
-        let disk = SimDisk(Rc::new(Inner { host, store, life }));
+        let disk = SimDisk(Rc::new(Inner { host, portals, store, life }));
         disk.listen();
         disk
     }
 
     /// How to reach it.
     pub fn url(&self) -> Url {
-        Url { unit: Some((TARGET_NAME.to_owned(), 0)), ..SocketAddr::new(self.0.host.ip(), PORT).into() }
+        Url { unit: Some((TARGET_NAME.to_owned(), 0)), ..self.0.portals.iter().copied().collect() }
+    }
+
+    /// Where its first controller listens.
+    pub fn address(&self) -> SocketAddr {
+        self.0.portals[0]
+    }
+
+    /// Changes what a controller does, until the disk restarts. They are counted from 0.
+    pub fn set_controller(&self, number: usize, state: ControllerState) {
+        self.target().set_controller(number, state);
+    }
+
+    /// Has a controller forget its registrations, and the commands that it holds.
+    pub fn lose_registrations(&self, controller: usize) {
+        self.target().lose_registrations(controller).expect("memory does not fail");
     }
 
     /// Its machine, for cutting links or pausing it.
@@ -93,7 +116,7 @@ impl SimDisk {
     /// Sends CLEAR or RELEASE from a port of its own, as an administrator might. No connection breaks.
     pub fn end_reservation(&self, action: u8) {
         let target = self.target();
-        let nexus = target.nexus(Port { name: "administrator".to_owned(), isid: 0 });
+        let nexus = target.nexus(Port { name: "administrator".to_owned(), isid: 0, controller: 0 });
         let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
         for (action, own_key) in [(action::REGISTER_AND_IGNORE, 0), (action, 1)] {
             let change = Change { action, kind, own_key, other_key: 1, aptpl: true };
@@ -118,7 +141,12 @@ impl SimDisk {
 
     /// Holds every command for this long. Zero ends a stall.
     pub fn stall(&self, duration: Duration) {
-        self.0.host.enter(|| self.target().stall(duration));
+        self.stall_unevenly(duration, Duration::ZERO);
+    }
+
+    /// The same, but each initiator is let go earlier by some share of `spread`.
+    pub fn stall_unevenly(&self, duration: Duration, spread: Duration) {
+        self.0.host.enter(|| self.target().stall(duration, spread));
     }
 
     /// Totals over all its lives.
@@ -169,28 +197,30 @@ impl SimDisk {
         let mut life = self.0.life.borrow_mut();
         life.earlier += &report.total;
         life.lost_sectors += report.volatile_sectors;
-        life.target = boot(self.0.host, &self.0.store, faults);
+        life.target = boot(self.0.host, &self.0.portals, &self.0.store, faults);
     }
 
     fn listen(&self) {
-        let (target, local) = (self.target(), SocketAddr::new(self.0.host.ip(), PORT));
-        self.0.host.spawn(async move {
-            let listener = Listener::bind(local).await.expect("the disk has its host to itself");
-            loop {
-                let (stream, peer) = listener.accept().await;
-                let (reader, writer) = stream.into_split();
-                allmend_env::spawn(connection::serve(
-                    target.clone(),
-                    Addresses { local, peer },
-                    reader,
-                    writer,
-                ));
-            }
-        });
+        for (controller, &local) in self.0.portals.iter().enumerate() {
+            let target = self.target();
+            self.0.host.spawn(async move {
+                let listener = Listener::bind(local).await.expect("the disk has its host to itself");
+                loop {
+                    let (stream, peer) = listener.accept().await;
+                    let (reader, writer) = stream.into_split();
+                    allmend_env::spawn(connection::serve(
+                        target.clone(),
+                        Addresses { controller, local, peer },
+                        reader,
+                        writer,
+                    ));
+                }
+            });
+        }
     }
 }
 
-fn boot(host: Host, store: &Arc<MemoryStore>, faults: Faults) -> Arc<Target> {
-    let target = host.enter(|| Target::new(store.clone(), None, faults, allmend_env::random()));
+fn boot(host: Host, portals: &[SocketAddr], store: &Arc<MemoryStore>, faults: Faults) -> Arc<Target> {
+    let target = host.enter(|| Target::new(store.clone(), portals, None, faults, allmend_env::random()));
     Arc::new(target.expect("the disk wrote its own reservations"))
 }

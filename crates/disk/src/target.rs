@@ -1,7 +1,9 @@
 //! All that the connections share. Reads and writes only ever look at it; they lock none of it.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,7 +11,10 @@ use std::time::Duration;
 use allmend_env::Instant;
 use allmend_iscsi::Chap;
 use allmend_iscsi::wire::scsi::{Sense, action};
+use rustc_hash::FxBuildHasher;
 
+use crate::backend::Backend;
+use crate::controller::{Controller, ControllerState};
 use crate::counters::{Counters, Report};
 use crate::faults::{Dice, Faults};
 use crate::held;
@@ -25,6 +30,8 @@ const PORTS_MAX: usize = 16384;
 /// One disk, as its initiators see it.
 pub(crate) struct Target {
     pub medium: Medium,
+    pub controllers: Vec<Controller>,
+    pub backend: Arc<Backend>,
     pub chap: Option<Chap>,
     /// Whether only root and the user who runs the disk get as far as a login.
     pub is_private: bool,
@@ -38,6 +45,8 @@ pub(crate) struct Target {
     next_seed: AtomicU64,
     started: Instant,
     stalled_until_ns: AtomicU64,
+    /// Up to how much sooner than that the stall ends for some initiators.
+    stall_spread_ns: AtomicU64,
 }
 
 struct Ports {
@@ -48,13 +57,22 @@ struct Ports {
 }
 
 impl Target {
-    pub fn new(store: Arc<dyn Store>, chap: Option<Chap>, faults: Faults, seed: u64) -> io::Result<Target> {
+    /// There is a controller for each of the `portals`.
+    pub fn new(
+        store: Arc<dyn Store>,
+        portals: &[SocketAddr],
+        chap: Option<Chap>,
+        faults: Faults,
+        seed: u64,
+    ) -> io::Result<Target> {
         let reservations = match &store.load_record()[..] {
             [] => Arc::default(),
             record => Arc::new(postcard::from_bytes(record).map_err(io::Error::other)?),
         };
         Ok(Target {
             medium: Medium::new(store),
+            controllers: portals.iter().copied().map(Controller::new).collect(),
+            backend: Arc::default(),
             chap,
             is_private: false,
             protocol_errors: AtomicU64::new(0),
@@ -69,6 +87,7 @@ impl Target {
             next_seed: AtomicU64::new(seed),
             started: allmend_env::now(),
             stalled_until_ns: AtomicU64::new(0),
+            stall_spread_ns: AtomicU64::new(0),
         })
     }
 
@@ -95,17 +114,23 @@ impl Target {
     }
 
     /// Carries out a PERSISTENT RESERVE OUT. The change is durable before anyone can see it, and in force
-    /// before this returns.
-    pub fn change_reservations(&self, by: &Nexus, ticket: Ticket, change: &Change) -> Result<(), Failure> {
+    /// before this returns. Gives the ports that were preempted.
+    pub fn change_reservations(
+        &self,
+        by: &Nexus,
+        ticket: Ticket,
+        change: &Change,
+    ) -> Result<Vec<Port>, Failure> {
         let _changing = held(self.changing.lock());
         by.check(ticket, Access::Nothing)?;
         let old = self.reservations();
         let mut new = Reservations::clone(&old);
         let effects = new.apply(&by.port, change)?;
+        if new.keys.len() > old.keys.len().max(held(self.faults.lock()).registrations_max as usize) {
+            return Err(Sense::TOO_MANY_REGISTRATIONS.into());
+        }
         if old.aptpl || new.aptpl {
-            let record = if new.aptpl { postcard::to_stdvec(&new).expect("plain data") } else { Vec::new() };
-            let saved = self.medium.store.save_record(&record);
-            saved.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))?;
+            self.save(&new).map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))?;
         }
         let Effects { preempted, notice } = effects;
         let mut ports = held(self.ports.lock());
@@ -131,6 +156,40 @@ impl Target {
         }
         new.keys.get(&by.port).into_iter().for_each(|&key| by.key.store(key, SeqCst));
         ports.reservations = Arc::new(new);
+        Ok(preempted)
+    }
+
+    fn save(&self, reservations: &Reservations) -> io::Result<()> {
+        let record = reservations.aptpl.then(|| postcard::to_stdvec(reservations).expect("plain data"));
+        self.medium.store.save_record(&record.unwrap_or_default())
+    }
+
+    /// Changes what a controller does, and tells every initiator.
+    pub fn set_controller(&self, controller: usize, state: ControllerState) {
+        self.controllers[controller].set_state(state);
+        for nexus in self.nexuses() {
+            nexus.raise_minor_attention(Sense::ACCESS_STATE_CHANGED);
+            if state == ControllerState::Dead && nexus.port.controller == controller {
+                nexus.hang_up();
+            }
+        }
+    }
+
+    /// Has a controller forget its registrations, and with them the commands that it holds. Nobody is told.
+    pub fn lose_registrations(&self, controller: usize) -> io::Result<()> {
+        let _changing = held(self.changing.lock());
+        let mut new = Reservations::clone(&self.reservations());
+        new.lose(controller);
+        self.save(&new)?;
+        let mut ports = held(self.ports.lock());
+        for nexus in ports.nexuses.values() {
+            nexus.set_access(new.access(&nexus.port));
+            if nexus.port.controller == controller {
+                nexus.abort();
+            }
+        }
+        self.backend.lose(|port| port.controller == controller);
+        ports.reservations = Arc::new(new);
         Ok(())
     }
 
@@ -140,11 +199,12 @@ impl Target {
     }
 
     /// Aborts every initiator's commands, and tells them. Reservations stand.
-    pub fn reset(&self) {
+    pub async fn reset(&self) {
         for nexus in self.nexuses() {
             nexus.abort();
             nexus.raise_attention(Sense::WAS_RESET);
         }
+        self.backend.drain(|_| true).await;
     }
 
     pub fn faults(&self) -> Faults {
@@ -165,15 +225,18 @@ impl Target {
         Dice::new(self.next_seed.fetch_add(0x9e37_79b9_7f4a_7c15, SeqCst))
     }
 
-    /// Holds every command for this long from now, in place of any earlier stall.
-    pub fn stall(&self, duration: Duration) {
+    /// Holds every command for this long from now, in place of any earlier stall. Each initiator is let go
+    /// earlier by a share of `spread` that its name decides.
+    pub fn stall(&self, duration: Duration, spread: Duration) {
         let until = if duration.is_zero() { Instant::ZERO } else { allmend_env::now() + duration };
+        self.stall_spread_ns.store(spread.as_nanos() as u64, SeqCst);
         self.stalled_until_ns.store(until.as_nanos(), SeqCst);
     }
 
-    pub fn is_stalled(&self, faults: &Faults) -> bool {
+    pub fn is_stalled(&self, faults: &Faults, port: &Port) -> bool {
         let until_ns = self.stalled_until_ns.load(SeqCst);
-        (until_ns > 0 && allmend_env::now().as_nanos() < until_ns)
+        let sooner_ns = || FxBuildHasher.hash_one(&port.name) % (self.stall_spread_ns.load(SeqCst) + 1);
+        (until_ns > 0 && allmend_env::now().as_nanos() + sooner_ns() < until_ns)
             || (faults.stall_every_ms > 0 && faults.stalls_at(self.started.elapsed()))
     }
 
@@ -188,6 +251,7 @@ impl Target {
         Report {
             capacity_bytes: self.medium.store.capacity_bytes(),
             volatile_sectors,
+            controllers: self.controllers.iter().map(Controller::state).collect(),
             protocol_errors: self.protocol_errors.load(SeqCst),
             total,
             initiators,
@@ -206,8 +270,10 @@ mod tests {
 
     /// Runs `cut_off` on another thread while the victim is in the middle of landing a write.
     fn waits_for_a_landing_write(cut_off: impl FnOnce(&dyn Fn(u8, u64, u64), &Nexus) + Send) {
-        let target = Target::new(Arc::new(MemoryStore::new(1 << 20, 0)), None, Faults::default(), 0).unwrap();
-        let [fencer, victim] = [1, 2].map(|isid| target.nexus(Port { name: "node".to_owned(), isid }));
+        let target =
+            Target::new(Arc::new(MemoryStore::new(1 << 20, 0)), &[], None, Faults::default(), 0).unwrap();
+        let [fencer, victim] =
+            [1, 2].map(|isid| target.nexus(Port { name: "node".to_owned(), isid, controller: 0 }));
         let send = |by: &Nexus, action, own_key, other_key| {
             let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
             let change = Change { action, kind, own_key, other_key, aptpl: true };

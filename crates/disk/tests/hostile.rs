@@ -18,7 +18,7 @@ use simulation::{connect, filled, new_disk, simulate};
 use tokio::io::AsyncWriteExt;
 
 async fn send(server: &SimDisk, bytes: &[u8]) -> Stream {
-    let mut stream = net::connect((server.host().ip(), server.url().port).into(), None).await.unwrap();
+    let mut stream = net::connect(server.address(), None).await.unwrap();
     stream.write_all(bytes).await.unwrap();
     stream
 }

@@ -51,6 +51,20 @@ pub struct Tenant {
     pub fenced: bool,
     /// The slot lock: who is replaying its journal. Only ever taken once it is fenced.
     pub recoverer: Option<Writer>,
+    /// Who has set out to fence it.
+    pub fencers: Fencers,
+}
+
+/// The attempts that have been made to fence a tenant. Each is noted before it sends a preemption.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fencers {
+    /// There has been none.
+    #[default]
+    None,
+    /// There has been one, which drew this number.
+    One(u64),
+    /// There have been more, so none of them has seen all the disk's answers.
+    Several,
 }
 
 /// Someone who may write to the volume.
@@ -181,6 +195,7 @@ mod tests {
             generation: u32::MAX - 1,
             name: name.clone(),
             tenant: Some(Tenant {
+                fencers: Fencers::One(u64::MAX),
                 key,
                 address: "[fe80::1]:65535".parse().unwrap(),
                 protocols: Protocols { oldest: u16::MAX, newest: u16::MAX },

@@ -1,6 +1,9 @@
 //! One logged-in connection: it sends what the queue releases and matches the answers to their commands.
 //!
-//! Any doubt about the target ends the connection, and every unanswered command goes back to the queue.
+//! Any doubt about the target ends the connection, and every unanswered command goes back to the path.
+//!
+//! A session that relies on the reservation looks for it at each login. So the connection also ends whenever
+//! the loss of the reservation may have been missed.
 
 use std::io;
 use std::pin::pin;
@@ -12,21 +15,39 @@ use allmend_env::net::Stream;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use crate::Error;
 use crate::login::Link;
-use crate::queue::{Command, Lane};
+use crate::path::Path;
+use crate::queue::{Command, Effect, Lane};
 use crate::session::{Fence, Session};
 use crate::wire::framing::{Inbox, Outbox};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, distance, flag, opcode};
-use crate::wire::scsi::{Sense, status};
+use crate::wire::scsi::{Cdb, Sense, status};
 use crate::wire::text::Limits;
 use crate::wire::violation;
 
-/// Silence is counted in ticks, not in time, so that a pause of our own is not held against the target.
-const TICK: Duration = Duration::from_millis(500);
-const PING_AFTER_TICKS: u64 = 2;
-const SILENT_TICKS_MAX: u64 = 10;
+/// How long a quiet target is borne with. Silence is counted in ticks, not in time, so that a pause of our
+/// own is not held against the target.
+struct Patience {
+    tick: Duration,
+    ping_after: Duration,
+    give_up_after: Duration,
+}
+
+const ON_THE_ONLY_PATH: Patience = Patience {
+    tick: Duration::from_millis(500),
+    ping_after: Duration::from_secs(1),
+    give_up_after: Duration::from_secs(5),
+};
+/// A needless failover costs a few round trips, so a controller that may have hung gets little time.
+const WITH_ANOTHER_PATH_UP: Patience = Patience {
+    tick: Duration::from_millis(200),
+    ping_after: Duration::from_millis(400),
+    give_up_after: Duration::from_secs(1),
+};
 /// A target that answers pings but sits on a command this long has lost it.
-const COMMAND_TICKS_MAX: u64 = 60;
+const COMMAND_TIME_MAX: Duration = Duration::from_secs(30);
+const LOGOUT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Neither a tick nor a command for this long means that this process was paused, and may have been fenced.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// The most ordinary commands to have in flight.
@@ -40,13 +61,15 @@ const HOUSEKEEPING_TAG: u32 = 1 << 31;
 struct Flight {
     command: Command,
     sent: Instant,
-    sent_tick: u64,
+    /// The same moment, as the ticks count it.
+    sent_counted: Duration,
     /// The data so far, when it comes in several PDUs.
     received: Vec<u8>,
 }
 
 pub(crate) struct Connection<'a> {
     session: &'a Rc<Session>,
+    path: &'a Rc<Path>,
     limits: Limits,
     outbox: Outbox,
     /// The commands in flight, by task tag.
@@ -56,69 +79,98 @@ pub(crate) struct Connection<'a> {
     cmd_sn: u32,
     max_cmd_sn: u32,
     exp_stat_sn: u32,
-    tick: u64,
-    /// The last tick at which the target was heard, or owed nothing.
-    heard_tick: u64,
+    next_tag: u32,
+    /// The sum of the ticks so far.
+    counted: Duration,
+    /// That sum when the target was last heard, or owed nothing.
+    heard: Duration,
+    is_pinged: bool,
+    /// Why nothing more may be sent. The connection stays only until our own reset has been answered: if
+    /// resets cut each other off, a farm might never see the end of them.
+    doom: Option<io::Error>,
     /// The time of the last tick or command.
     awake: Instant,
 }
 
 impl Connection<'_> {
-    /// Runs until the session is closed, which is success, or the connection fails.
-    pub async fn serve(session: &Rc<Session>, link: Link) -> io::Result<()> {
-        let Link { stream, inbox, limits, cmd_sn, max_cmd_sn, exp_stat_sn } = link;
+    /// Runs until the session is closed, which is success, or the connection fails. Gives back the commands
+    /// that are unanswered, with the times at which they were sent, oldest first.
+    pub async fn serve(
+        session: &Rc<Session>,
+        path: &Rc<Path>,
+        link: Link,
+    ) -> (io::Result<()>, Vec<(Instant, Command)>) {
+        let Link { stream, inbox, limits, cmd_sn, max_cmd_sn, exp_stat_sn, .. } = link;
         let mut connection = Connection {
             session,
+            path,
             limits,
-            outbox: Outbox::default(),
+            outbox: Outbox::with_digests(limits.digests),
             flights: FxHashMap::default(),
             depth: DEPTH_MAX,
             cmd_sn,
             max_cmd_sn,
             exp_stat_sn,
-            tick: 0,
-            heard_tick: 0,
+            next_tag: cmd_sn,
+            counted: Duration::ZERO,
+            heard: Duration::ZERO,
+            is_pinged: false,
+            doom: None,
             awake: allmend_env::now(),
         };
-        let result = connection.run(stream, inbox).await;
+        let ending = connection.run(stream, inbox).await;
         let mut unanswered: Vec<_> = connection.flights.into_iter().collect();
-        unanswered.sort_unstable_by_key(|&(tag, _)| std::cmp::Reverse(tag));
-        for (_, Flight { mut command, .. }) in unanswered {
-            session.queue.borrow_mut().landed(&command, Duration::MAX);
-            command.reissued = true;
-            session.reissue(command);
-        }
-        result
+        unanswered.sort_unstable_by_key(|(tag, flight)| (flight.sent, *tag));
+        let give_back = |(_, Flight { command, sent, .. })| {
+            path.queue.borrow_mut().landed(&command, Duration::MAX);
+            (sent, command)
+        };
+        (ending, unanswered.into_iter().map(give_back).collect())
     }
 
     async fn run(&mut self, stream: Stream, mut inbox: Inbox) -> io::Result<()> {
         let (mut reader, mut writer) = stream.into_split();
-        let mut tick = pin!(allmend_env::sleep(TICK));
+        let mut patience = self.patience();
+        let mut tick = pin!(allmend_env::sleep(patience.tick));
         while !self.session.closed.get() {
+            if !self.path.is_up() || self.session.fence.get() == Fence::Lost {
+                return Err(io::Error::other("it was told to end"));
+            }
             while let Some(pdu) = inbox.take()? {
                 self.receive(pdu)?;
             }
-            self.dispatch()?;
+            let is_resetting = |flight: &Flight| flight.command.request.effect() == Effect::Resets;
+            match self.doom.take_if(|_| !self.flights.values().any(is_resetting)) {
+                Some(doom) => return Err(doom),
+                None if self.doom.is_none() => self.dispatch()?,
+                None => {}
+            }
             tokio::select! {
                 biased;
                 sent = self.outbox.send_some(&mut writer), if !self.outbox.is_empty() => sent?,
                 filled = inbox.fill(&mut reader) => {
                     filled?;
-                    self.heard_tick = self.tick;
+                    (self.heard, self.is_pinged) = (self.counted, false);
                 }
-                () = self.session.work.notified() => {}
+                () = self.path.work.notified() => {}
                 () = &mut tick => {
-                    self.watch()?;
-                    tick.set(allmend_env::sleep(TICK));
+                    self.counted += patience.tick;
+                    patience = self.patience();
+                    self.watch(patience)?;
+                    tick.set(allmend_env::sleep(patience.tick));
                 }
             }
         }
         if self.flights.is_empty() {
             self.send(Header::new(opcode::LOGOUT_REQUEST).immediate().with_task_tag(HOUSEKEEPING_TAG));
             // A courtesy: it only spares the target's log a complaint.
-            let _ = allmend_env::timeout(TICK, self.outbox.send_all(&mut writer)).await;
+            let _ = allmend_env::timeout(LOGOUT_TIMEOUT, self.outbox.send_all(&mut writer)).await;
         }
         Ok(())
+    }
+
+    fn patience(&self) -> &'static Patience {
+        if self.session.has_alternative_to(self.path) { &WITH_ANOTHER_PATH_UP } else { &ON_THE_ONLY_PATH }
     }
 
     fn send(&mut self, header: Header) {
@@ -127,8 +179,10 @@ impl Connection<'_> {
 
     /// Sends as many commands as the target has room for, the urgent ones first.
     fn dispatch(&mut self) -> io::Result<()> {
-        let mut queue = self.session.queue.borrow_mut();
-        while let Ok(spare) = usize::try_from(distance(self.cmd_sn, self.max_cmd_sn)) {
+        let mut queue = self.path.queue.borrow_mut();
+        while let (Ok(spare), true) =
+            (usize::try_from(distance(self.cmd_sn, self.max_cmd_sn)), self.path.is_up())
+        {
             let in_flight = self.flights.len();
             let has_room = in_flight < self.depth && spare >= URGENT_PLACES.min(in_flight);
             match queue.pop_urgent().or_else(|| has_room.then(|| queue.pop_ordinary()).flatten()) {
@@ -140,8 +194,26 @@ impl Connection<'_> {
     }
 
     fn issue(&mut self, command: Command) -> io::Result<()> {
+        const LOGICAL_UNIT_RESET: u8 = 5;
+        let tag = self.next_tag;
+        self.next_tag = (tag + 1) % HOUSEKEEPING_TAG;
+        match command.request.cdb {
+            Some(cdb) => self.send_command(&command, cdb, tag),
+            None => {
+                let header = Header::new(opcode::TASK_REQUEST).immediate().with_lun(command.lun);
+                let header = header.with_flags(flag::FINAL | LOGICAL_UNIT_RESET);
+                self.send(header.with_task_tag(tag).with_transfer_tag(NO_TAG));
+            }
+        }
+        self.path.commands.update(|commands| commands + 1);
+        self.path.has_written.update(|has| has || command.request.effect() == Effect::Writes);
+        let sent = allmend_env::now();
+        self.flights.insert(tag, Flight { command, sent, sent_counted: self.counted, received: Vec::new() });
+        self.note_awake(sent)
+    }
+
+    fn send_command(&mut self, command: &Command, cdb: Cdb, tag: u32) {
         let request = &command.request;
-        let tag = self.cmd_sn % HOUSEKEEPING_TAG;
         let direction = match (request.data_out.len(), request.data_in_bytes) {
             (0, 0) => 0,
             (0, _) => flag::READ,
@@ -155,14 +227,11 @@ impl Connection<'_> {
             .with_expected_bytes(request.bytes())
             .with_cmd_sn(self.cmd_sn)
             .with_exp_stat_sn(self.exp_stat_sn)
-            .with_cdb(request.cdb);
+            .with_cdb(cdb);
         let Limits { immediate_data, first_burst_bytes, segment_bytes, .. } = self.limits;
         let immediate_bytes = if immediate_data { first_burst_bytes.min(segment_bytes) } else { 0 };
         self.outbox.push(header, request.data_out.slice(..request.data_out.len().min(immediate_bytes)));
         self.cmd_sn = self.cmd_sn.wrapping_add(1);
-        let sent = allmend_env::now();
-        self.flights.insert(tag, Flight { command, sent, sent_tick: self.tick, received: Vec::new() });
-        self.note_awake(sent)
     }
 
     /// Fails after a pause, before the outbox is sent. If the reservation has gone meanwhile, a unit
@@ -191,6 +260,7 @@ impl Connection<'_> {
             opcode::DATA_IN => self.take_data(header, data),
             opcode::RESPONSE if header.response() != 0 => Err(violation("the target failed internally")),
             opcode::RESPONSE => self.complete(header, Sense::parse(data.get(2..).unwrap_or_default()), None),
+            opcode::TASK_RESPONSE => self.complete_reset(header),
             opcode::READY_TO_TRANSFER => self.give_data(header),
             opcode::NOP_IN => {
                 if header.transfer_tag() != NO_TAG {
@@ -248,39 +318,59 @@ impl Connection<'_> {
 
     fn complete(&mut self, header: Header, sense: Sense, data: Option<Bytes>) -> io::Result<()> {
         let flight = self.flights.remove(&header.task_tag()).ok_or_else(unknown_task)?;
-        self.session.queue.borrow_mut().landed(&flight.command, flight.sent.elapsed());
+        self.path.queue.borrow_mut().landed(&flight.command, flight.sent.elapsed());
         if header.status() == status::TASK_SET_FULL {
             self.depth = self.flights.len().saturating_sub(URGENT_PLACES).max(1);
         }
         let data = data.unwrap_or_else(|| flight.received.into());
-        self.session.conclude(flight.command, header.status(), sense, data);
-        if sense.casts_doubt_on_reservation() && self.session.fence.get() == Fence::ReliedOn {
-            return Err(io::Error::other(format!(
-                "it reports a reset or a change of reservations ({sense})"
-            )));
+        if flight.command.request.effect() == Effect::Resets {
+            return Err(violation("a reset was answered as if it were a command"));
         }
+        self.session.conclude(self.path, flight.command, header.status(), sense, data);
+        // A target need not answer the commands that it has aborted, so a new login is the way to learn of them.
+        let may_have_aborted = sense.reports_abort() && !self.flights.is_empty();
+        if may_have_aborted
+            || (sense.casts_doubt_on_reservation() && self.session.fence.get() == Fence::ReliedOn)
+        {
+            self.doom =
+                Some(io::Error::other(format!("it reports a reset or a change of reservations ({sense})")));
+        }
+        Ok(())
+    }
+
+    fn complete_reset(&mut self, header: Header) -> io::Result<()> {
+        let is_reset = |flight: &Flight| flight.command.request.effect() == Effect::Resets;
+        self.flights.get(&header.task_tag()).filter(|flight| is_reset(flight)).ok_or_else(unknown_task)?;
+        let Flight { command, .. } = self.flights.remove(&header.task_tag()).ok_or_else(unknown_task)?;
+        if header.response() != 0 {
+            command.finish(Err(Error::Rejected(format!("task management response {}", header.response()))));
+            return Ok(());
+        }
+        command.finish(Ok(Bytes::new()));
+        // Our own commands were aborted with the rest, and get no answer.
+        self.path.hang_up();
+        self.session.update();
         Ok(())
     }
 
     /// Runs at each tick, to tell a slow target from a lost one: pings it if it is quiet, and gives up if
     /// it stays so.
-    fn watch(&mut self) -> io::Result<()> {
+    fn watch(&mut self, patience: &Patience) -> io::Result<()> {
         self.note_awake(allmend_env::now())?;
-        self.tick += 1;
         self.depth = (self.depth * 2).min(DEPTH_MAX);
         if self.flights.is_empty() && distance(self.cmd_sn, self.max_cmd_sn) >= 0 {
-            self.heard_tick = self.tick;
+            self.heard = self.counted;
         }
-        if self.flights.values().any(|flight| self.tick - flight.sent_tick > COMMAND_TICKS_MAX) {
+        if self.flights.values().any(|flight| self.counted - flight.sent_counted > COMMAND_TIME_MAX) {
             return Err(io::Error::other("a command timed out"));
         }
-        match self.tick - self.heard_tick {
-            PING_AFTER_TICKS => {
-                let ping = Header::new(opcode::NOP_OUT).immediate().with_task_tag(HOUSEKEEPING_TAG);
-                self.send(ping.with_transfer_tag(NO_TAG));
-            }
-            SILENT_TICKS_MAX.. => return Err(io::Error::other("the target has fallen silent")),
-            _ => {}
+        let silence = self.counted - self.heard;
+        if silence >= patience.give_up_after && self.is_pinged {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the target has fallen silent"));
+        }
+        if silence >= patience.ping_after && !std::mem::replace(&mut self.is_pinged, true) {
+            let ping = Header::new(opcode::NOP_OUT).immediate().with_task_tag(HOUSEKEEPING_TAG);
+            self.send(ping.with_transfer_tag(NO_TAG));
         }
         Ok(())
     }

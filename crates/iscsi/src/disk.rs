@@ -6,104 +6,42 @@
 use std::cell::Cell;
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_device::Device;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::login::Portal;
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 use crate::wire::put_number;
 use crate::wire::scsi::{Cdb, FUA, op, sense_key};
-use crate::{Chap, Disk, Error, Result, SECTOR_BYTES, Stats, Swap, Url};
+use crate::{Disk, Error, Result, SECTOR_BYTES, Stats, Swap};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
-const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How to present ourselves to the target.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// A new random one by default. SCSI tells sessions of one name apart by their ISIDs, but Linux's LIO
-    /// goes by the name when it checks a write: there, a name shared with a live session defeats the fence.
-    pub initiator_name: String,
-    /// The secret, if the target asks for one.
-    pub chap: Option<Chap>,
-    /// Called at each login that the target would have granted to anyone.
-    pub on_open_disk: Option<fn()>,
-    /// The local address to connect from.
-    pub source: Option<IpAddr>,
-    /// The longest that the disk, while it works, takes to finish or abort a command. Whoever has no
-    /// proof that a fenced session's writes have ended waits this long, so too short is unsafe.
-    pub command_timeout: Duration,
-}
-
-impl Default for Options {
-    fn default() -> Options {
-        let initiator_name = format!("{FRESH_NAME_PREFIX}{:016x}", allmend_env::random());
-        Options {
-            initiator_name,
-            chap: None,
-            on_open_disk: None,
-            source: None,
-            command_timeout: Duration::from_secs(5),
-        }
-    }
-}
 
 /// A handle on a session. Clones share it, and the last one closes it.
 #[derive(Clone)]
 pub(crate) struct Initiator {
     pub shared: Rc<Shared>,
-    urgent: bool,
+    pub urgent: bool,
 }
 
 pub(crate) struct Shared {
     pub session: Owned,
     pub unit: Unit,
-    local_ip: IpAddr,
-    pub command_timeout: Duration,
+    pub local_ip: IpAddr,
     /// Set by the one attempt to register, and never cleared.
     pub key: Cell<Option<u64>>,
 }
 
-/// Closes the session when dropped, which ends its task.
+/// Closes the session when dropped, which ends its tasks.
 pub(crate) struct Owned(pub Rc<Session>);
 
 impl Drop for Owned {
     fn drop(&mut self) {
         self.0.close();
     }
-}
-
-/// Logs in under a new random ISID. This first login fails fast; later ones are tried for ever.
-pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
-    let failed = |error: std::io::Error| Error::Connect(format!("{url}: {error}"));
-    let name_is_fresh = options.initiator_name.starts_with(FRESH_NAME_PREFIX);
-    let command_timeout = options.command_timeout;
-    let portal = Portal::find(url, options).await.map_err(failed)?;
-    let link = portal.log_in().await.map_err(failed)?;
-    let local_ip = link.stream.local_addr().ip();
-    let session = Owned(Rc::default());
-    allmend_env::spawn(session.0.clone().run(portal, link));
-    let probe = Unit::probe(&session.0, url.unit.as_ref().map(|&(_, lun)| lun));
-    let unit = allmend_env::timeout(PROBE_TIMEOUT, probe)
-        .await
-        .map_err(|_| Error::Connect(format!("{url}: it accepts a login but answers no command")))?
-        .map_err(|error| Error::Connect(format!("{url}: {error}")))?;
-    if unit.fences_by_name && !name_is_fresh {
-        tracing::warn!(
-            "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
-                 registers; never use a name twice, or leave out --initiator-name"
-        );
-    }
-    Ok(Rc::new(Initiator {
-        shared: Rc::new(Shared { session, unit, local_ip, command_timeout, key: Cell::new(None) }),
-        urgent: false,
-    }))
 }
 
 #[async_trait(?Send)]
@@ -117,6 +55,10 @@ impl Device for Initiator {
         let bytes = crate::probe::read_capacity(&session.0, unit.lun).await?;
         unit.capacity_bytes.update(|known| known.max(bytes));
         Ok(())
+    }
+
+    fn can_fail_over(&self) -> bool {
+        self.shared.session.0.has_several_paths()
     }
 
     fn local_ip(&self) -> IpAddr {
@@ -136,7 +78,9 @@ impl Device for Initiator {
     }
 
     fn stats(&self) -> Stats {
-        self.shared.session.0.stats.borrow().clone()
+        let session = &self.shared.session.0;
+        let paths = session.paths.borrow().iter().map(|path| path.status(session)).collect();
+        Stats { paths, ..session.stats.borrow().clone() }
     }
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
@@ -190,7 +134,10 @@ impl Device for Initiator {
 
     async fn flush(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
-        self.submit(Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0)).await.result.map(drop)
+        // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
+        let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
+        let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
+        all(copies.into_iter()).await.map(drop)
     }
 
     async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
@@ -261,8 +208,11 @@ impl Initiator {
     }
 
     pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Reply> + use<> {
-        let lane = if self.urgent { Lane::Urgent } else { Lane::ordinary(&request) };
-        self.shared.session.0.submit(self.shared.unit.lun, lane, request)
+        self.shared.session.0.submit(self.shared.unit.lun, self.lane(&request), request)
+    }
+
+    fn lane(&self, request: &Request) -> Lane {
+        if self.urgent { Lane::Urgent } else { Lane::ordinary(request) }
     }
 
     fn count(&self, update: impl FnOnce(&mut Stats)) {

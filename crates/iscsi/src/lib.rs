@@ -1,20 +1,34 @@
 //! iSCSI: the wire format that both ends share, and the initiator through which a node reaches its disk.
 //!
 //! [`connect`] gives a [`Disk`], which uses only commands that an ordinary array has, and hides every
-//! failure that time can mend: a stalled or restarted target delays its callers and nothing more.
+//! failure that time can mend: a target that stalls, restarts or fails over delays its callers and nothing more.
+//!
+//! ```text
+//! disk, reservations  the two traits, as SCSI commands
+//! session, alua       which path a command takes, and which answers are final
+//! registrar, keys     which paths may write, and when a write on a lost one can no longer land
+//! path, login         logging in, again and again
+//! connection, queue   one TCP stream, and whose turn it is there
+//! ```
 
+mod alua;
+mod connect;
 mod connection;
 mod disk;
+mod keys;
 mod login;
+mod path;
 mod probe;
 mod queue;
+mod registrar;
 mod reservations;
+mod reset;
 mod session;
 mod url;
 pub mod wire;
 
 pub use allmend_device::{Disk, Error, Preempt, Result, SECTOR_BYTES, Stats, Swap};
-pub use disk::{Options, connect};
-pub use url::Url;
+pub use connect::{Options, connect};
+pub use url::{Address, Url};
 pub use wire::chap::Chap;
 pub use wire::scsi::ReservationKind;

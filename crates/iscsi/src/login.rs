@@ -1,11 +1,12 @@
 //! Getting from an address to a logged-in connection: discovery, CHAP, negotiation and redirection.
 //!
-//! Every login names a new session under the same ISID. The target must then end the old one first, so
-//! once a login has succeeded no command of an earlier connection can still land.
+//! Every login through one [`Portal`] names a new session under the same ISID. The target must then end the old
+//! one first, so no command that was sent earlier to the same [`TargetPort`] can still land.
 
-use std::io;
+use std::cell::{OnceCell, RefCell};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
+use std::{fmt, io};
 
 use allmend_env::net::{self, Stream};
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
-use crate::{Options, Url};
+use crate::{Address, Options};
 
 /// A connection is tried afresh after this long. TCP would wait ever longer between its own attempts, and
 /// so be late when the disk comes back.
@@ -28,16 +29,28 @@ const ROUNDS_MAX: usize = 16;
 
 /// All that it takes to log in, again and again.
 pub(crate) struct Portal {
-    addresses: Vec<SocketAddr>,
+    /// They are tried in this order.
+    addresses: RefCell<Vec<SocketAddr>>,
     options: Options,
     isid: u64,
-    /// None for a discovery session.
-    target: Option<String>,
+    /// Unless the URL names the target, each portal is asked for it.
+    target: OnceCell<String>,
+}
+
+/// The target's end of a path. Sessions with different ones know nothing of each other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TargetPort {
+    pub target: String,
+    /// The portal group's tag.
+    pub group: usize,
 }
 
 /// A connection in the full feature phase.
 pub(crate) struct Link {
     pub stream: Stream,
+    /// The portal's address that led here, perhaps by a redirection.
+    pub address: SocketAddr,
+    pub port: TargetPort,
     pub inbox: Inbox,
     pub limits: Limits,
     pub cmd_sn: u32,
@@ -47,31 +60,71 @@ pub(crate) struct Link {
 
 enum Outcome {
     LoggedIn,
-    Moved(Url),
+    Moved(Address),
+}
+
+impl fmt::Display for Portal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.addresses.borrow().iter().take(1).try_for_each(|address| address.fmt(f))
+    }
 }
 
 impl Portal {
-    /// Resolves the URL, and asks for the target's name if the URL has none.
-    pub async fn find(url: &Url, options: Options) -> io::Result<Portal> {
+    /// Draws a new ISID.
+    pub fn new(addresses: Vec<SocketAddr>, target: Option<String>, options: Options) -> Portal {
         const RANDOM_ISID: u64 = 0x80 << 40;
         let isid = RANDOM_ISID | allmend_env::random() >> 24;
-        let mut portal = Portal { addresses: resolve(url)?, options, isid, target: None };
-        portal.target = Some(match &url.unit {
-            Some((target, _)) => target.clone(),
-            None => portal.log_in().await?.only_target().await?,
-        });
-        Ok(portal)
+        Portal {
+            addresses: addresses.into(),
+            options,
+            isid,
+            target: target.map(OnceCell::from).unwrap_or_default(),
+        }
+    }
+
+    /// Another portal of the same target, with an ISID of its own.
+    pub fn sibling(&self, address: SocketAddr) -> Portal {
+        Portal::new(vec![address], self.target.get().cloned(), self.options.clone())
+    }
+
+    pub fn has_address(&self, address: SocketAddr) -> bool {
+        self.addresses.borrow().contains(&address)
+    }
+
+    pub fn add_address(&self, address: SocketAddr) {
+        if !self.has_address(address) {
+            self.addresses.borrow_mut().push(address);
+        }
+    }
+
+    pub fn prefer_next_address(&self) {
+        self.addresses.borrow_mut().rotate_left(1);
     }
 
     pub async fn log_in(&self) -> io::Result<Link> {
-        let mut addresses = self.addresses.clone();
+        if self.target.get().is_none() {
+            let target = self.open_session().await?.only_target().await?;
+            let _ = self.target.set(target);
+        }
+        self.open_session().await
+    }
+
+    /// Logs in to the target, or for discovery if its name is not known yet.
+    async fn open_session(&self) -> io::Result<Link> {
+        let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
-            let stream = connect(&addresses, self.options.source).await?;
+            let (stream, reached) = connect(&addresses, self.options.source).await?;
+            let address = *first_reached.get_or_insert(reached);
+            let port = TargetPort { target: self.target.get().cloned().unwrap_or_default(), group: 0 };
             let (inbox, limits) = Default::default();
-            let mut link = Link { stream, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
+            let mut link =
+                Link { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
             match self.negotiate(&mut link).await? {
-                Outcome::LoggedIn => return Ok(link),
-                Outcome::Moved(url) => addresses = resolve(&url)?,
+                Outcome::LoggedIn => {
+                    link.inbox.digests = link.limits.digests;
+                    return Ok(link);
+                }
+                Outcome::Moved(address) => addresses = resolve(&address)?,
             }
         }
         Err(violation("the target redirects without end"))
@@ -93,9 +146,7 @@ impl Portal {
             is_open &=
                 answer.get("CHAP_C").is_none() && answer.get("TargetAlias") != Some(chap::PRIVATE_ALIAS);
             link.limits.learn(&answer);
-            if ["HeaderDigest", "DataDigest"].iter().any(|key| answer.get(key).is_some_and(|v| v != "None")) {
-                return Err(io::Error::other("the target insists on digests; let it accept None"));
-            }
+            link.port.group = answer.number("TargetPortalGroupTag").unwrap_or(link.port.group);
             if !header.has(flag::FINAL) {
                 keys = self.authenticate(&answer)?;
             } else if header.stages().1 == stage::FULL_FEATURE {
@@ -113,7 +164,7 @@ impl Portal {
     fn introduction(&self) -> Keys {
         let mut keys = Keys::default();
         keys.push("InitiatorName", &self.options.initiator_name);
-        match &self.target {
+        match self.target.get() {
             Some(target) => keys.push("SessionType", "Normal").push("TargetName", target),
             None => keys.push("SessionType", "Discovery"),
         };
@@ -140,10 +191,12 @@ impl Portal {
 
     fn proposal(&self) -> Keys {
         let mut keys = Keys::default();
-        keys.push("HeaderDigest", "None").push("DataDigest", "None").push("ErrorRecoveryLevel", 0);
+        let digests =
+            if self.options.digests && self.target.get().is_some() { "CRC32C,None" } else { "None" };
+        keys.push("HeaderDigest", digests).push("DataDigest", digests).push("ErrorRecoveryLevel", 0);
         keys.push("DefaultTime2Wait", 0).push("DefaultTime2Retain", 0);
         keys.push("MaxRecvDataSegmentLength", SEGMENT_BYTES_MAX);
-        if self.target.is_some() {
+        if self.target.get().is_some() {
             keys.push("InitialR2T", "Yes").push("ImmediateData", "Yes").push("MaxOutstandingR2T", 1);
             keys.push("MaxBurstLength", SEGMENT_BYTES_MAX).push("FirstBurstLength", SEGMENT_BYTES_MAX);
             keys.push("MaxConnections", 1).push("DataPDUInOrder", "Yes").push("DataSequenceInOrder", "Yes");
@@ -171,8 +224,10 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
     let reason = match status {
         0x0100..=0x01ff => {
             let address = answer.get("TargetAddress").and_then(|address| address.split(',').next());
-            let url = address.and_then(|address| format!("iscsi://{address}").parse().ok());
-            return url.map(Outcome::Moved).ok_or_else(|| violation("a redirection to nowhere"));
+            return address
+                .and_then(Address::parse)
+                .map(Outcome::Moved)
+                .ok_or_else(|| violation("a redirection to nowhere"));
         }
         0x0201 => "authentication failed; check the CHAP user and secret, which go in --chap-file",
         0x0202 => "this initiator is not allowed; add its name to the target's access list",
@@ -183,17 +238,17 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
     Err(io::Error::other(format!("{reason} (login status {status:#06x})")))
 }
 
-fn resolve(url: &Url) -> io::Result<Vec<SocketAddr>> {
+pub(crate) fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
     let advise = |error| io::Error::other(format!("{error}; check the host's name, or give its address"));
-    Ok((url.host.as_str(), url.port).to_socket_addrs().map_err(advise)?.collect())
+    Ok((address.host.as_str(), address.port).to_socket_addrs().map_err(advise)?.collect())
 }
 
-async fn connect(addresses: &[SocketAddr], source: Option<IpAddr>) -> io::Result<Stream> {
+async fn connect(addresses: &[SocketAddr], source: Option<IpAddr>) -> io::Result<(Stream, SocketAddr)> {
     let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
     for _ in 0..CONNECT_ATTEMPTS {
         for &address in addresses {
             match allmend_env::timeout(CONNECT_TIMEOUT, net::connect(address, source)).await {
-                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Ok(stream)) => return Ok((stream, address)),
                 Ok(Err(error)) => failure = error,
                 Err(_) => failure = io::ErrorKind::TimedOut.into(),
             }
@@ -210,7 +265,7 @@ impl Link {
     async fn exchange(&mut self, mut request: Header, keys: &Keys, kind: u8) -> io::Result<(Header, Keys)> {
         let (mut data, mut text) = (keys.encode(), Vec::new());
         for _ in 0..ROUNDS_MAX {
-            let mut outbox = Outbox::default();
+            let mut outbox = Outbox::with_digests(self.inbox.digests);
             outbox
                 .push(request.immediate().with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), data);
             let round_trip = async {
@@ -258,8 +313,11 @@ impl Link {
 
     async fn ask_once(&mut self, lun: u64, request: &Request) -> io::Result<(u8, Sense, Bytes)> {
         let command = Header::new(opcode::COMMAND).with_flags(flag::FINAL | flag::READ | flag::SIMPLE);
-        let command = command.with_lun(lun).with_expected_bytes(request.data_in_bytes).with_cdb(request.cdb);
-        let mut outbox = Outbox::default();
+        let command = command
+            .with_lun(lun)
+            .with_expected_bytes(request.data_in_bytes)
+            .with_cdb(request.cdb.expect("it reads"));
+        let mut outbox = Outbox::with_digests(self.inbox.digests);
         outbox.push(command.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
         self.cmd_sn = self.cmd_sn.wrapping_add(1);
         outbox.send_all(&mut self.stream).await?;
@@ -281,11 +339,31 @@ impl Link {
         }
     }
 
+    async fn send_targets(&mut self, which: &str) -> io::Result<Keys> {
+        let request = Header::new(opcode::TEXT_REQUEST).with_task_tag(1).with_transfer_tag(NO_TAG);
+        Ok(self.exchange(request, Keys::default().push("SendTargets", which), opcode::TEXT_RESPONSE).await?.1)
+    }
+
+    /// Asks for all the portals of the target that this link has reached.
+    pub async fn portals(&mut self) -> io::Result<Vec<(SocketAddr, TargetPort)>> {
+        let target = self.port.target.clone();
+        let portal = |listed: &str| {
+            let (address, group) = listed.rsplit_once(',')?;
+            let address =
+                resolve(&Address::parse(address)?).ok()?.pop().filter(|it| !it.ip().is_unspecified())?;
+            Some((address, TargetPort { target: target.clone(), group: group.parse().ok()? }))
+        };
+        let answer = self.send_targets(&target).await?;
+        Ok(answer
+            .iter()
+            .filter(|&(key, _)| key == "TargetAddress")
+            .filter_map(|pair| portal(pair.1))
+            .collect())
+    }
+
     /// Asks a discovery session for the name of the portal's one target.
     async fn only_target(mut self) -> io::Result<String> {
-        let request = Header::new(opcode::TEXT_REQUEST).with_task_tag(1).with_transfer_tag(NO_TAG);
-        let (_, answer) =
-            self.exchange(request, Keys::default().push("SendTargets", "All"), opcode::TEXT_RESPONSE).await?;
+        let answer = self.send_targets("All").await?;
         let names: Vec<_> =
             answer.iter().filter(|&(key, _)| key == "TargetName").map(|pair| pair.1).collect();
         match names[..] {

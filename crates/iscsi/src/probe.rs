@@ -61,25 +61,32 @@ pub(crate) async fn read_capacity(session: &Session, lun: u64) -> Result<u64> {
     Ok(number(&capacity, 0, 8).saturating_add(1).saturating_mul(sector_bytes))
 }
 
+/// Tells the session which unit is meant: the given LUN, or else the target's only disk. Even a controller
+/// in standby answers these questions.
+pub(crate) async fn identify(session: &Session, lun: Option<u16>) -> Result<()> {
+    let lun = match lun {
+        Some(lun) => encode_lun(lun),
+        None => only_disk(session).await?,
+    };
+    let serial = match session.submit(lun, Lane::Urgent, serial_request()).await.result {
+        Err(Error::Rejected(_)) => Bytes::new(),
+        other => other?,
+    };
+    let _ = session.identity.set((lun, serial));
+    Ok(())
+}
+
 impl Unit {
-    /// Describes the given LUN, or else the target's only disk.
-    pub async fn probe(session: &Session, lun: Option<u16>) -> Result<Unit> {
+    /// Describes the unit that the session has [identified](identify).
+    pub async fn probe(session: &Session) -> Result<Unit> {
         const BLOCK_LIMITS_PAGE: u64 = 0xb0;
-        let lun = match lun {
-            Some(lun) => encode_lun(lun),
-            None => only_disk(session).await?,
-        };
+        let lun = session.lun();
         let capacity_bytes = read_capacity(session, lun).await?.into();
         let cdb = Cdb::new(op::INQUIRY, 1).with(2, 1, BLOCK_LIMITS_PAGE).with(3, 2, 64);
         let limits = match ask(session, lun, cdb, 64).await {
             Err(Error::Rejected(_)) => Bytes::new(),
             other => other?,
         };
-        let serial = match session.submit(lun, Lane::Urgent, serial_request()).await.result {
-            Err(Error::Rejected(_)) => Bytes::new(),
-            other => other?,
-        };
-        let _ = session.identity.set((lun, serial));
         Ok(Unit {
             lun,
             capacity_bytes,

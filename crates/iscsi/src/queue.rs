@@ -1,6 +1,6 @@
 //! Commands that wait their turn, and the rule for whose turn it is.
 //!
-//! A session is one TCP stream, so whatever has been sent stands in front of the next heartbeat. The only
+//! A path is one TCP stream, so whatever has been sent stands in front of the next heartbeat. The only
 //! way to keep that wait short is to send little ahead: each lane may have only as many bytes in flight as
 //! the disk has lately been finishing in [`DELAY_TARGET`]. The rest waits here, where it can be overtaken.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::wire::scsi::{Cdb, Sense};
+use crate::wire::scsi::{Cdb, Sense, op};
 use crate::{Error, Result};
 
 /// A lane's window grows while its commands take less than this, and shrinks when they take more.
@@ -21,23 +21,60 @@ const WINDOW_BYTES_MAX: usize = 8 << 20;
 const SMALL_BYTES_MAX: usize = 128 << 10;
 
 /// What to ask of the disk.
+#[derive(Clone)]
 pub(crate) struct Request {
-    pub cdb: Cdb,
+    /// `None` for a LOGICAL UNIT RESET, which is no SCSI command.
+    pub cdb: Option<Cdb>,
     pub data_out: Bytes,
     pub data_in_bytes: usize,
 }
 
+/// What a request does to the disk, which decides where it may be sent, and when it may be sent again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Reads,
+    Resets,
+    Flushes,
+    Writes,
+    ChangesReservations,
+}
+
+impl Effect {
+    pub fn needs_registration(self) -> bool {
+        !matches!(self, Effect::Reads | Effect::Resets)
+    }
+
+    /// Whether it does no harm if a lost attempt takes effect long after a later one.
+    pub fn may_be_repeated(self) -> bool {
+        !matches!(self, Effect::Writes | Effect::ChangesReservations)
+    }
+}
+
 impl Request {
     pub fn reading(cdb: Cdb, data_in_bytes: usize) -> Request {
-        Request { cdb, data_out: Bytes::new(), data_in_bytes }
+        Request { cdb: Some(cdb), data_out: Bytes::new(), data_in_bytes }
     }
 
     pub fn writing(cdb: Cdb, data_out: Bytes) -> Request {
-        Request { cdb, data_out, data_in_bytes: 0 }
+        Request { cdb: Some(cdb), data_out, data_in_bytes: 0 }
+    }
+
+    pub fn reset() -> Request {
+        Request { cdb: None, data_out: Bytes::new(), data_in_bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
         self.data_out.len() + self.data_in_bytes
+    }
+
+    pub fn effect(&self) -> Effect {
+        match self.cdb.map(|cdb| cdb.op()) {
+            None => Effect::Resets,
+            Some(op::SYNCHRONIZE_CACHE_10) => Effect::Flushes,
+            Some(op::PERSISTENT_RESERVE_OUT) => Effect::ChangesReservations,
+            Some(_) if self.data_out.is_empty() => Effect::Reads,
+            Some(_) => Effect::Writes,
+        }
     }
 }
 
@@ -57,10 +94,30 @@ pub(crate) struct Command {
     pub lane: Lane,
     pub reissued: bool,
     pub failures: u32,
-    pub caller: oneshot::Sender<Reply>,
+    pub conflicts: u32,
+    /// Set if it is meant for one path, and only for that login of it.
+    pub only_in_login: Option<u64>,
+    caller: oneshot::Sender<Reply>,
 }
 
 impl Command {
+    /// A command, and the wait for its end. To drop the command is to fail it with [`Error::Closed`].
+    pub fn new(lun: u64, lane: Lane, request: Request) -> (Command, impl Future<Output = Reply>) {
+        let (caller, reply) = oneshot::channel();
+        let command = Command {
+            request,
+            lun,
+            lane,
+            reissued: false,
+            failures: 0,
+            conflicts: 0,
+            only_in_login: None,
+            caller,
+        };
+        let closed = |_| Reply { result: Err(Error::Closed), reissued: false, sense: Sense::NONE };
+        (command, async move { reply.await.unwrap_or_else(closed) })
+    }
+
     pub fn finish(self, result: Result<Bytes>) {
         // The caller may have lost interest.
         let _ = self.caller.send(Reply { result, reissued: self.reissued, sense: Sense::NONE });
@@ -113,15 +170,19 @@ pub(crate) struct Queue {
     lanes: [Window; 4],
     /// The ordinary lanes take turns, so none starves when the target's queue is short.
     turn: usize,
+    /// The bytes of the commands that wait or are in flight.
+    load_bytes: usize,
 }
 
 impl Queue {
     pub fn push(&mut self, command: Command) {
+        self.load_bytes += command.request.bytes();
         self.lanes[command.lane as usize].waiting.push_back(command);
     }
 
     /// Puts back a command that has had its turn once.
     pub fn push_front(&mut self, command: Command) {
+        self.load_bytes += command.request.bytes();
         self.lanes[command.lane as usize].waiting.push_front(command);
     }
 
@@ -143,6 +204,7 @@ impl Queue {
     pub fn landed(&mut self, command: &Command, took: Duration) {
         let (window, bytes) = (&mut self.lanes[command.lane as usize], command.request.bytes());
         window.in_flight_bytes -= bytes;
+        self.load_bytes -= bytes;
         if took > DELAY_TARGET {
             window.growth_bytes = window.growth_bytes.saturating_sub(bytes);
         } else if !window.waiting.is_empty() {
@@ -150,8 +212,19 @@ impl Queue {
         }
     }
 
-    /// Takes out every waiting command.
-    pub fn drain(&mut self) -> impl Iterator<Item = Command> {
-        self.lanes.iter_mut().flat_map(|window| window.waiting.drain(..))
+    pub fn load_bytes(&self) -> usize {
+        self.load_bytes
+    }
+
+    /// Takes out the waiting commands that are `chosen`.
+    pub fn take_if(&mut self, chosen: impl Fn(&Command) -> bool) -> Vec<Command> {
+        let mut taken = Vec::new();
+        for window in &mut self.lanes {
+            for command in std::mem::take(&mut window.waiting) {
+                if chosen(&command) { taken.push(command) } else { window.waiting.push_back(command) }
+            }
+        }
+        self.load_bytes -= taken.iter().map(|command| command.request.bytes()).sum::<usize>();
+        taken
     }
 }

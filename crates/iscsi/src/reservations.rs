@@ -1,7 +1,4 @@
-//! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
-//!
-//! SCSI would let a fenced initiator register again. A session never does: it gets one key, once.
-//! These commands are always urgent, since recovery waits on them.
+//! Fencing by persistent reservations. This node's own registrations are `registrar`'s business.
 
 use std::time::Duration;
 
@@ -11,40 +8,32 @@ use bytes::Bytes;
 
 use crate::disk::Initiator;
 use crate::queue::{Reply, Request};
-use crate::session::Fence;
-use crate::wire::scsi::{APTPL, Cdb, ReservationKind, action, op};
-use crate::wire::{number, put_number};
-use crate::{Error, Preempt, Result};
+use crate::registrar::{Registrar, Standing};
+use crate::session::{Fence, Session};
+use crate::wire::number;
+use crate::wire::scsi::action;
+use crate::{Error, Preempt, Result, keys};
 
-const FENCE: ReservationKind = ReservationKind::WriteExclusiveAllRegistrants;
-/// The most whole keys that an allocation length can ask for: 8,190.
-const KEY_LIST_BYTES: usize = 0xfff8;
-
-pub(crate) fn reservation_request() -> Request {
-    report_request(action::READ_RESERVATION, 24)
-}
-
-/// Whether the answer to [`reservation_request`] shows the reservation that fences.
-pub(crate) fn is_fence(answer: &[u8]) -> bool {
-    number(answer, 4, 4) != 0 && number(answer, 21, 1) & 0x0f == FENCE as u64
-}
+/// How long the other paths are given to be registered, once the first is.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[async_trait(?Send)]
 impl Fencing for Initiator {
     async fn register(&self, key: u64) -> Result<()> {
+        let key = keys::family(key);
         if key == 0 || self.shared.key.get().is_some() {
             return Err(Error::Invalid("a session registers once, and not with key 0".to_owned()));
         }
         self.shared.key.set(Some(key));
-        match self.reserve_out(action::REGISTER, 0, key).await {
-            // The first attempt got through, and only its answer was lost.
-            Reply { result: Err(Error::Fenced), reissued: true, .. }
-                if self.read_keys().await?.contains(&key) =>
-            {
-                Ok(())
-            }
-            reply => reply.result.map(drop),
+        let session = &self.shared.session.0;
+        session.standing.replace(Standing::Founding);
+        allmend_env::spawn(Registrar::run(session.clone(), key));
+        if let Standing::Rejected(error) = session.pass_through(Standing::Founding).await? {
+            return Err(error);
         }
+        let are_admitted = || !session.paths.borrow().iter().any(|path| path.awaits_admission());
+        let _ = allmend_env::timeout(ADMISSION_TIMEOUT, session.until(are_admitted)).await;
+        Ok(())
     }
 
     fn registered_key(&self) -> Option<u64> {
@@ -52,37 +41,43 @@ impl Fencing for Initiator {
     }
 
     async fn unregister(&self) -> Result<()> {
-        match self.reserve_out(action::REGISTER, self.key()?, 0).await {
-            Reply { result: Err(Error::Fenced), reissued: true, .. } => Ok(()),
-            reply => reply.result.map(drop),
+        let session = &self.shared.session.0;
+        if *session.standing.borrow() != Standing::Registered {
+            return Err(Error::Fenced);
         }
-    }
-
-    async fn reserve(&self) -> Result<()> {
-        self.reserve_out(action::RESERVE, self.key()?, 0).await.result.map(drop)
-    }
-
-    async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
-        if victim_key == 0 {
-            return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
-        }
-        match self.reserve_out(action::PREEMPT_AND_ABORT, self.key()?, victim_key).await.result {
-            Ok(_) => Ok(Preempt::Done),
-            Err(Error::Fenced) => Ok(Preempt::Conflict),
-            Err(error) => Err(error),
+        match session.pass_through(Standing::Leaving).await? {
+            Standing::Keyless => Ok(()),
+            _ => Err(Error::Fenced),
         }
     }
 
     async fn read_keys(&self) -> Result<Vec<u64>> {
-        let list = self.reserve_in(action::READ_KEYS, KEY_LIST_BYTES).await?;
-        // Part of a list would make a registered node look fenced.
-        let keys = list.get(8..8 + number(&list, 4, 4) as usize);
-        let keys = keys.ok_or_else(|| Error::Protocol("its list of keys is cut short".to_owned()))?;
-        Ok(keys.chunks_exact(8).map(|key| number(key, 0, 8)).collect())
+        let keys = keys::parse_keys(&self.send(keys::read_keys()).await.result?)?;
+        Ok(keys.into_iter().map(keys::family).collect())
+    }
+
+    async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
+        if keys::family(victim_key) == 0 {
+            return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
+        }
+        let own_key = self.key()?;
+        match keys::evict(async |request| self.send(request).await, own_key, keys::family(victim_key)).await {
+            Ok(true) => Ok(Preempt::Done),
+            Ok(false) | Err(Error::Fenced) => Ok(Preempt::Conflict),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn drain(&self) -> Result<()> {
+        self.shared.session.0.share_reset().await
+    }
+
+    async fn reserve(&self) -> Result<()> {
+        self.send(keys::reserve(self.key()?)).await.result.map(drop)
     }
 
     async fn is_reserved(&self) -> Result<bool> {
-        Ok(is_fence(&self.hurried().submit(reservation_request()).await.result?))
+        Ok(keys::is_fence(&self.send(keys::read_reservation()).await.result?))
     }
 
     fn rely_on_reservation(&self) {
@@ -96,7 +91,8 @@ impl Fencing for Initiator {
     }
 
     async fn capabilities(&self) -> Result<Capabilities> {
-        let (data, answered) = match self.reserve_in(action::REPORT_CAPABILITIES, 8).await {
+        let (data, answered) = match self.send(keys::reserve_in(action::REPORT_CAPABILITIES, 8)).await.result
+        {
             Err(Error::Rejected(_)) => (Bytes::new(), false),
             other => (other?, true),
         };
@@ -110,10 +106,6 @@ impl Fencing for Initiator {
             aptpl_active: bit(3, 0x01),
         })
     }
-
-    fn command_timeout(&self) -> Duration {
-        self.shared.command_timeout
-    }
 }
 
 impl Initiator {
@@ -121,25 +113,21 @@ impl Initiator {
         self.shared.key.get().ok_or(Error::Fenced)
     }
 
-    async fn reserve_in(&self, action: u8, bytes: usize) -> Result<Bytes> {
-        self.hurried().submit(report_request(action, bytes)).await.result
-    }
-
-    async fn reserve_out(&self, action: u8, own_key: u64, other_key: u64) -> Reply {
-        let mut parameters = vec![0; 24];
-        put_number(&mut parameters, 0, 8, own_key);
-        put_number(&mut parameters, 8, 8, other_key);
-        let mut cdb = Cdb::new(op::PERSISTENT_RESERVE_OUT, action).with(5, 4, 24);
-        if action == action::REGISTER {
-            // The last REGISTER decides for everyone, even one that unregisters.
-            parameters[20] = APTPL;
-        } else {
-            cdb = cdb.with(2, 1, FENCE as u64);
-        }
-        self.hurried().submit(Request::writing(cdb, parameters.into())).await
+    async fn send(&self, request: Request) -> Reply {
+        self.hurried().submit(request).await
     }
 }
 
-fn report_request(action: u8, bytes: usize) -> Request {
-    Request::reading(Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64), bytes)
+impl Session {
+    /// Takes on a standing that asks something of the registrar, and waits for the one that it leads to.
+    async fn pass_through(&self, standing: Standing) -> Result<Standing> {
+        self.standing.replace(standing.clone());
+        self.update();
+        let is_lost = || self.fence.get() == Fence::Lost;
+        match self.until(|| *self.standing.borrow() != standing || is_lost()).await {
+            false => Err(Error::Closed),
+            true if is_lost() => Err(Error::Fenced),
+            true => Ok(self.standing.borrow().clone()),
+        }
+    }
 }

@@ -1,33 +1,34 @@
-//! The session outlives its connections: it logs in again for ever, and decides which answers are final.
+//! The session outlives its connections. It gives each command a path, and decides which answers are final.
 //!
-//! A command is reissued only after its last attempt has been answered, or after a new login has made the
-//! target drop it. So once a caller has its answer, no copy of the command is left anywhere.
+//! A command that changes anything is sent again only after its last attempt has been answered, or has been
+//! ended by a new login on the same path or by a drain from another (see `registrar`). So once a caller has
+//! its answer, no copy of the command is left anywhere.
 //!
-//! A disk that has lost its reservation takes anybody's writes, even those of a node that was fenced. So a
-//! session that relies on the reservation looks for it at each login, before any command may follow, and
-//! logs in again whenever it may have missed the loss.
+//! Commands go only to the *carriers*: the paths that are logged in, admitted, and best by ALUA. While there
+//! is none, they wait here for as long as it takes.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::io;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
-use crate::connection::Connection;
-use crate::login::{Link, Portal};
-use crate::queue::{Command, Lane, Queue, Reply, Request};
+use crate::alua::Access;
+use crate::path::Path;
+use crate::queue::{Command, Effect, Lane, Reply, Request};
+use crate::registrar::Standing;
+use crate::reset::Resets;
 use crate::wire::scsi::{Sense, sense_key, status};
-use crate::{Error, Stats, probe, reservations};
+use crate::{Error, Stats};
 
-const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
-/// Short, because the others wait only so long for a node's heartbeat once the disk is back.
-const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
 /// An I/O error is final after this many attempts, which take about an eighth of a second.
 const FAILURES_MAX: u32 = 7;
+/// A write that is refused this often, each time on a path that was found registered, is refused for good.
+const CONFLICTS_MAX: u32 = 8;
 
 /// What the reservation is to a session.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -35,77 +36,222 @@ pub(crate) enum Fence {
     #[default]
     Unneeded,
     ReliedOn,
-    /// It was relied on, and found missing. Nothing is sent again, even if it comes back.
+    /// It was relied on, and found missing. A disk without it takes anybody's writes, even those of a node
+    /// that was fenced. So nothing is sent again, even if it comes back.
     Lost,
 }
 
-/// What the handles on a disk share with its connection.
+/// What the handles on a disk share with its paths.
 #[derive(Default)]
 pub(crate) struct Session {
-    pub queue: RefCell<Queue>,
-    /// Tells the connection to look at the queue, and at `closed`.
-    pub work: Notify,
+    pub paths: RefCell<Vec<Rc<Path>>>,
+    /// In the order of their portal groups, and so in the same order on every node.
+    carriers: RefCell<Vec<Rc<Path>>>,
+    /// The commands that wait for a carrier.
+    parked: RefCell<VecDeque<Command>>,
+    /// Counts the ordinary commands, so that equally loaded carriers take turns.
+    turn: Cell<usize>,
+    /// Notified at each [`Self::update`].
+    pub changed: Notify,
     pub closed: Cell<bool>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
     /// The LUN and its serial number, which is empty if it has none.
     pub identity: OnceCell<(u64, Bytes)>,
     pub fence: Cell<Fence>,
+    pub standing: RefCell<Standing>,
+    pub resets: Resets,
     pub stats: RefCell<Stats>,
 }
 
 impl Session {
     /// Queues the command at once. The future only waits for its end.
     pub fn submit(&self, lun: u64, lane: Lane, request: Request) -> impl Future<Output = Reply> + use<> {
-        let (caller, reply) = oneshot::channel();
-        if !self.closed.get() {
-            self.stats.borrow_mut().commands += 1;
-            self.queue.borrow_mut().push(Command {
-                request,
-                lun,
-                lane,
-                reissued: false,
-                failures: 0,
-                caller,
-            });
-            self.work.notify_one();
+        let (command, reply) = self.command(lun, lane, request);
+        self.route(command, Queueing::Last);
+        reply
+    }
+
+    /// Queues a copy of the command on each carrier. If one of them is lost first, its copy goes to another.
+    pub fn submit_to_all(
+        &self,
+        lun: u64,
+        lane: Lane,
+        request: &Request,
+    ) -> Vec<impl Future<Output = Reply> + use<>> {
+        let carriers = self.carriers.borrow();
+        let submit = |index| {
+            let (command, reply) = self.command(lun, lane, request.clone());
+            match carriers.get(index).filter(|_| self.refusal(&command).is_none()) {
+                Some::<&Rc<Path>>(path) => path.push(command, Queueing::Last),
+                None => self.route(command, Queueing::Last),
+            }
+            reply
+        };
+        (0..carriers.len().max(1)).map(submit).collect()
+    }
+
+    /// Sends a command on `path`, be it a carrier or not, and only in its present login. If that ends first,
+    /// or the path is not ready, the result is [`Error::Closed`].
+    pub fn ask(&self, path: &Path, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (mut command, reply) = self.command(self.lun(), Lane::Urgent, request);
+        command.only_in_login = Some(path.logins.get());
+        self.retry(path, command);
+        reply
+    }
+
+    fn command(
+        &self,
+        lun: u64,
+        lane: Lane,
+        request: Request,
+    ) -> (Command, impl Future<Output = Reply> + use<>) {
+        self.stats.borrow_mut().commands += 1;
+        Command::new(lun, lane, request)
+    }
+
+    pub fn lun(&self) -> u64 {
+        self.identity.get().map_or(0, |&(lun, _)| lun)
+    }
+
+    pub fn has_several_paths(&self) -> bool {
+        self.paths.borrow().len() > 1
+    }
+
+    pub fn is_carrier(&self, path: &Rc<Path>) -> bool {
+        self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
+    }
+
+    /// Why the command must not be sent at all, if it must not.
+    fn refusal(&self, command: &Command) -> Option<Error> {
+        if self.closed.get() {
+            return Some(Error::Closed);
         }
-        async {
-            reply.await.unwrap_or(Reply { result: Err(Error::Closed), reissued: false, sense: Sense::NONE })
+        let is_fenced =
+            command.request.effect().needs_registration() && *self.standing.borrow() == Standing::Fenced;
+        (is_fenced || self.fence.get() == Fence::Lost).then_some(Error::Fenced)
+    }
+
+    /// Urgent commands all take the first carrier. So the heartbeats of a farm stop and resume together, and
+    /// no node takes a controller's trouble for another node's death. The rest take the least loaded.
+    fn route(&self, command: Command, queueing: Queueing) {
+        if let Some(error) = self.refusal(&command) {
+            return command.finish(Err(error));
         }
+        let carriers = self.carriers.borrow();
+        let path = if command.lane == Lane::Urgent || carriers.len() < 2 {
+            carriers.first()
+        } else {
+            self.turn.update(|turn| (turn + 1) % carriers.len());
+            let in_turn = carriers.iter().cycle().skip(self.turn.get()).take(carriers.len());
+            in_turn.min_by_key(|path| path.queue.borrow().load_bytes())
+        };
+        // These commands name the node's key, which a draining path does not have.
+        let names_key = command.request.effect() == Effect::ChangesReservations;
+        match (path.filter(|path| !(names_key && path.is_draining())), queueing) {
+            (Some(path), _) => path.push(command, queueing),
+            (None, Queueing::Last) => self.parked.borrow_mut().push_back(command),
+            (None, Queueing::First) => self.parked.borrow_mut().push_front(command),
+        }
+    }
+
+    /// Sends again a command whose last attempt, on `path`, can no longer take effect.
+    pub fn reissue(&self, path: &Path, command: Command) {
+        self.stats.borrow_mut().retries += 1;
+        self.retry(path, command);
+    }
+
+    fn retry(&self, path: &Path, command: Command) {
+        match command.only_in_login {
+            None => self.route(command, Queueing::First),
+            Some(login) if path.is_in_login(login) && !self.closed.get() => {
+                path.push(command, Queueing::Last)
+            }
+            Some(_) => command.finish(Err(Error::Closed)),
+        }
+    }
+
+    /// Chooses the carriers afresh, and moves the commands that wait. Call it after any change to a path, to
+    /// the standing or to the fence.
+    pub fn update(&self) {
+        let paths = self.paths.borrow().clone();
+        let is_over = self.closed.get() || self.fence.get() == Fence::Lost;
+        let needs_admission = self.standing.borrow().needs_admission();
+        let is_usable = |path: &&Rc<Path>| {
+            let may_write = path.is_admitted() || path.is_draining() || !needs_admission;
+            !is_over && path.is_up() && path.access.get().is_active() && may_write
+        };
+        let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
+        let mut carriers: Vec<_> =
+            paths.iter().filter(is_usable).filter(|path| Some(path.access.get()) == best).cloned().collect();
+        carriers.sort_by_key(|path| path.port.borrow().clone());
+        let former = self.carriers.replace(carriers);
+
+        let mut waiting = self.parked.take();
+        for path in former.iter().filter(|path| !self.is_carrier(path)) {
+            // What was read there is no longer covered by a flush.
+            self.epoch.update(|epoch| epoch + 1);
+            waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
+        }
+        if is_over || *self.standing.borrow() == Standing::Fenced {
+            for path in &paths {
+                waiting.extend(path.queue.borrow_mut().take_if(|command| self.refusal(command).is_some()));
+                waiting.extend(path.doubts.take().commands);
+                path.work.notify_one();
+            }
+        }
+        waiting.into_iter().for_each(|command| self.route(command, Queueing::Last));
+        self.changed.notify_waiters();
+    }
+
+    /// Waits until `condition` holds after some [`Self::update`]. False if the session is closed first.
+    pub async fn until(&self, condition: impl Fn() -> bool) -> bool {
+        while !self.closed.get() && !condition() {
+            self.changed.notified().await;
+        }
+        !self.closed.get()
     }
 
     pub fn close(&self) {
         self.closed.set(true);
-        // Dropping a command tells its caller that the session is closed.
-        self.queue.borrow_mut().drain().for_each(drop);
-        self.work.notify_one();
+        self.update();
     }
 
-    /// Puts a command back at the front of the queue.
-    pub fn reissue(&self, command: Command) {
-        if !self.closed.get() {
-            self.stats.borrow_mut().retries += 1;
-            self.queue.borrow_mut().push_front(command);
-            self.work.notify_one();
-        }
-    }
-
-    /// Hands the target's answer to the caller, or tries again.
-    pub fn conclude(self: &Rc<Self>, mut command: Command, status: u8, sense: Sense, data: Bytes) {
+    /// Hands the answer that came on `path` to the caller, or tries again.
+    pub fn conclude(
+        self: &Rc<Self>,
+        path: &Rc<Path>,
+        mut command: Command,
+        status: u8,
+        sense: Sense,
+        data: Bytes,
+    ) {
         let pause = match (status, sense.key) {
             (status::GOOD, _) | (status::CHECK_CONDITION, sense_key::RECOVERED_ERROR) => {
                 return command.finish(Ok(data));
             }
-            (status::RESERVATION_CONFLICT, _) => return command.finish(Err(Error::Fenced)),
+            (status::RESERVATION_CONFLICT, _) => return self.meet_conflict(path, command),
             (status::BUSY | status::TASK_SET_FULL, _) => BUSY_PAUSE,
             (status::TASK_ABORTED, _) | (_, sense_key::ABORTED_COMMAND) => {
                 command.reissued = true;
                 BUSY_PAUSE
             }
             (_, sense_key::UNIT_ATTENTION) => {
-                self.epoch.set(self.epoch.get() + u64::from(sense.is_reset()));
-                return self.reissue(command);
+                self.epoch.update(|epoch| epoch + u64::from(sense.is_reset()));
+                if sense == Sense::ACCESS_STATE_CHANGED {
+                    path.access_changed.notify_one();
+                }
+                return self.reissue(path, command);
+            }
+            (_, sense_key::NOT_READY) if command.only_in_login.is_some() => {
+                return command.finish(Err(Error::Closed));
+            }
+            (_, sense_key::NOT_READY) if self.has_several_paths() => {
+                path.set_access(self, Access::Unavailable);
+                path.access_changed.notify_one();
+                // A controller may have begun the write before it gave way.
+                command.reissued |= command.request.effect() == Effect::Writes;
+                return self.reissue(path, command);
             }
             (_, sense_key::NOT_READY) => NOT_READY_PAUSE,
             _ if sense == Sense::NO_SPACE => return command.finish(Err(Error::NoSpace)),
@@ -121,78 +267,38 @@ impl Session {
                 Duration::from_millis(1 << command.failures)
             }
         };
-        let session = self.clone();
+        let (session, path) = (self.clone(), path.clone());
         allmend_env::spawn(async move {
             allmend_env::sleep(pause).await;
-            session.reissue(command);
+            session.reissue(&path, command);
         });
     }
 
-    /// Serves the queue until the session is closed.
-    pub async fn run(self: Rc<Self>, portal: Portal, mut link: Link) {
-        while let Err(error) = Connection::serve(&self, link).await {
-            tracing::warn!("lost the connection to the disk: {error}; reconnecting");
-            self.epoch.set(self.epoch.get() + 1);
-            let lost = allmend_env::now();
-            let Some(next) = self.reconnect(&portal).await else { return };
-            if self.fence.get() == Fence::Lost {
-                drop(next);
-                return self.refuse_everything().await;
-            }
-            tracing::info!("the disk is back after {:.1?}", lost.elapsed());
-            // Once more, so that a number read during the outage is not mistaken for the new session's.
-            self.epoch.set(self.epoch.get() + 1);
-            self.stats.borrow_mut().reconnects += 1;
-            link = next;
+    /// A conflict may mean that this node is fenced, or only that the array has lost this path's
+    /// registration. The registrar finds out which, and a write waits for its verdict. With one path there
+    /// is no telling, so it is a fence.
+    fn meet_conflict(&self, path: &Path, mut command: Command) {
+        let effect = command.request.effect();
+        if command.only_in_login.is_some()
+            || !effect.needs_registration()
+            || !self.standing.borrow().needs_admission()
+            || !self.has_several_paths()
+        {
+            return command.finish(Err(Error::Fenced));
         }
+        path.question_registration(effect != Effect::ChangesReservations);
+        self.update();
+        command.conflicts += 1;
+        if effect == Effect::ChangesReservations || command.conflicts == CONFLICTS_MAX {
+            return command.finish(Err(Error::Fenced));
+        }
+        self.reissue(path, command);
     }
+}
 
-    /// Logs in, and makes sure that it is still the same disk. Another one at the same address has no fence
-    /// against us, and must not get our writes.
-    async fn log_in_again(&self, portal: &Portal) -> io::Result<Link> {
-        let mut link = portal.log_in().await?;
-        let Some((lun, serial)) = self.identity.get() else { return Ok(link) };
-        if !serial.is_empty() && link.ask(*lun, &probe::serial_request()).await? != serial {
-            return Err(io::Error::other(
-                "what is served there now is not the same disk; bring that one back",
-            ));
-        }
-        // While the reservation stands, the disk itself knows whether this session may write.
-        if self.fence.get() == Fence::ReliedOn {
-            let answer = link.ask(*lun, &reservations::reservation_request()).await?;
-            if !reservations::is_fence(&answer) {
-                self.fence.set(Fence::Lost);
-            }
-        }
-        Ok(link)
-    }
-
-    /// Takes the place of the fence that the disk has lost, until the session is closed.
-    async fn refuse_everything(&self) {
-        while !self.closed.get() {
-            self.queue.borrow_mut().drain().for_each(|command| command.finish(Err(Error::Fenced)));
-            self.work.notified().await;
-        }
-    }
-
-    /// Tries to log in until that succeeds. `None` if the session is closed first.
-    async fn reconnect(&self, portal: &Portal) -> Option<Link> {
-        let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
-        loop {
-            // At random, so that a farm does not knock in step.
-            allmend_env::sleep(pause / 2 + pause * (allmend_env::random() % 512) as u32 / 1024).await;
-            if self.closed.get() {
-                return None;
-            }
-            match self.log_in_again(portal).await.map_err(|error| error.to_string()) {
-                Ok(link) => return Some(link),
-                Err(error) if error == reported => {}
-                Err(error) => {
-                    tracing::warn!("still waiting for the disk: {error}");
-                    reported = error;
-                }
-            }
-            pause = (pause * 2).min(RECONNECT_PAUSE_MAX);
-        }
-    }
+/// Where in a queue a command goes. One that has had its turn once goes first.
+#[derive(Clone, Copy)]
+pub(crate) enum Queueing {
+    First,
+    Last,
 }

@@ -50,7 +50,12 @@ const METRICS: &[(&str, &str, &str)] = &[
     ("disk_read_bytes_total", "/disk/read_bytes", "Bytes read from the disk."),
     ("disk_written_bytes_total", "/disk/written_bytes", "Bytes written to the disk."),
     ("disk_retries_total", "/disk/retries", "Commands that had to be sent again."),
-    ("disk_reconnects_total", "/disk/reconnects", "Logins to the disk after the first."),
+    ("disk_reconnects_total", "/disk/reconnects", "Logins to the disk after a path's first."),
+    ("disk_failovers_total", "/disk/failovers", "Times that a lost path was fenced from another, and its writes sent again."),
+    ("disk_resets_total", "/disk/resets", "Times that this node reset the disk, to prove that a fenced path's writes had ended."),
+    ("disk_paths", "/node/paths", "The paths to the disk that this node knows."),
+    ("disk_paths_ready", "/node/ready_paths", "Those that carry commands, or stand by to."),
+    ("disk_path_active{portal}", "/node/active_paths", "Whether the path carries commands."),
 ];
 
 pub(crate) fn render(stats: &Value) -> String {

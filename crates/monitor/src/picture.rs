@@ -51,6 +51,8 @@ pub(crate) struct Load {
     pub commits_per_second: f64,
     pub journal_used_percent: f64,
     pub lease_seconds: f64,
+    pub paths: f64,
+    pub ready_paths: f64,
 }
 
 #[derive(Serialize)]
@@ -136,6 +138,8 @@ impl Load {
             journal_used_percent: 100.0 * gauge("/journal/used_bytes")
                 / gauge("/journal/capacity_bytes").max(1.0),
             lease_seconds: gauge("/node/lease_seconds"),
+            paths: gauge("/node/paths"),
+            ready_paths: gauge("/node/ready_paths"),
         }
     }
 }

@@ -1,10 +1,12 @@
 //! What a node says of itself. It travels as JSON, so that tools and nodes need not be of one version.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::Channel;
+use allmend_device::{PathState, PathStatus};
 use allmend_env::net::Listener;
 use allmend_env::{Instant, now};
 use allmend_fs::{Fs, Lock};
@@ -105,7 +107,13 @@ impl Reporter {
     fn stats(&self, fs: &Fs) -> Value {
         let (waits, view) = (fs.locks().waits(), fs.cluster().view());
         let mut stats = (self.stats)();
+        let paths = fs.cluster().disk().stats().paths;
+        let is_ready = |path: &&PathStatus| matches!(path.state, PathState::Active | PathState::Standby);
+        let active = paths.iter().map(|path| (&path.portal, u8::from(path.state == PathState::Active)));
         stats["node"] = json!({
+            "paths": paths.len(),
+            "ready_paths": paths.iter().filter(is_ready).count(),
+            "active_paths": BTreeMap::from_iter(active),
             "volume": fs.cluster().superblock().volume.to_string(),
             "id": fs.cluster().me().to_string(),
             "mounted_seconds": self.mounted.elapsed().as_secs_f64(),

@@ -121,7 +121,7 @@ fn tables(Picture { nodes, hot, waits, .. }: &Picture) -> [Table; 3] {
         Table {
             title: "Nodes",
             heading: format!(
-                "{:width$} NODE   STATE      CALLS/s WAITS/s WAITING JOURNAL  LEASE COMMITS/s READ MB/s WRITE MB/s",
+                "{:width$} NODE   STATE      CALLS/s WAITS/s WAITING JOURNAL  LEASE COMMITS/s READ MB/s WRITE MB/s PATHS",
                 "NAME"
             ),
             rows: nodes.iter().map(|node| node_row(node, width)).collect(),
@@ -142,7 +142,7 @@ fn tables(Picture { nodes, hot, waits, .. }: &Picture) -> [Table; 3] {
 fn node_row(node: &Node, width: usize) -> Row {
     let load = node.load.as_ref().map_or("does not answer".to_owned(), |load| {
         format!(
-            "{:7.0} {:7.0} {:7} {:6.0}% {:4.0}ms {:9.0} {:9.1} {:10.1}",
+            "{:7.0} {:7.0} {:7} {:6.0}% {:4.0}ms {:9.0} {:9.1} {:10.1} {:3}/{}",
             load.calls_per_second,
             load.lock_waits_per_second,
             load.waiting,
@@ -151,12 +151,14 @@ fn node_row(node: &Node, width: usize) -> Row {
             load.commits_per_second,
             load.read_bytes_per_second / 1e6,
             load.written_bytes_per_second / 1e6,
+            load.ready_paths,
+            load.paths,
         )
     });
     let state = format!("{:?}", node.state).to_lowercase();
     Row {
         text: format!("{:width$} {:6} {state:10} {load}", node.name, node.node),
-        is_alarming: !node.is_well(),
+        is_alarming: !node.is_well() || node.load.as_ref().is_some_and(|load| load.ready_paths < load.paths),
     }
 }
 

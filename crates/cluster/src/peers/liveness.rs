@@ -104,7 +104,9 @@ impl Peers {
     pub fn port(&self, peer: NodeId) -> Port {
         let port = |link: &Link| match link.last_heard {
             _ if link.is_refused && !link.is_connected() => Port::Refuses,
-            Some(heard) if self.me.clock.since(heard) < STALL => Port::Answers,
+            Some(heard) if self.me.clock.since(heard) < self.me.timing.fence_after - self.me.timing.beat => {
+                Port::Answers
+            }
             _ => Port::Silent,
         };
         self.ask(peer, port).unwrap_or(Port::Silent)

@@ -25,7 +25,10 @@ pub struct Visit(Stream);
 impl Visit {
     /// Calls `node` at `address`. A node that is paused never answers, so put a time limit on it.
     pub async fn open(volume: &Superblock, node: NodeId, address: SocketAddr) -> io::Result<Self> {
-        let mut stream = net::connect(address, None).await?;
+        Self::begin(net::connect(address, None).await?, volume, node).await
+    }
+
+    pub(crate) async fn begin(mut stream: Stream, volume: &Superblock, node: NodeId) -> io::Result<Self> {
         let hello = handshake::Hello { node: VISITOR, protocols: Protocols::SPOKEN };
         handshake::call(&mut stream, volume, hello, node).await.map_err(io::Error::other)?;
         Ok(Self(stream))

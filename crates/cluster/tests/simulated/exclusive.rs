@@ -55,9 +55,10 @@ fn a_holder_that_is_killed_keeps_nobody_out() {
 }
 
 #[test]
-fn a_check_with_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_take() {
+fn a_check_that_can_get_no_proof_of_a_fence_waits_as_long_as_it_is_told_that_commands_take() {
     simulate(2, async || {
         let farm = Farm::start(4, 1).await;
+        farm.disk.set_faults(allmend_disk::Faults { refuses_resets: true, ..farm.disk.faults() });
         farm.host(0).kill();
         let (caught, checker) = (trap("cluster.fence.before_record", Fault::Kill), farm.clone());
         farm.host(9).spawn(async move { take(&checker).await.map(drop) });

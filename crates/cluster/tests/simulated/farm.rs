@@ -77,7 +77,13 @@ pub struct Farm {
 impl Farm {
     /// A new volume with nothing mounted.
     pub async fn format(slots: u16) -> Rc<Self> {
-        let disk = SimDisk::start(Host::new("disk", IpAddr::from([10, 9, 0, 1])), 1 << 40);
+        Self::format_array(slots, 1).await
+    }
+
+    /// The same, on a disk with this many controllers.
+    pub async fn format_array(slots: u16, controllers: u16) -> Rc<Self> {
+        let disk =
+            SimDisk::with_controllers(Host::new("disk", IpAddr::from([10, 9, 0, 1])), 1 << 40, controllers);
         let plan = Plan { slots: Some(slots), journal_bytes: None };
         let farm = Rc::new(Self {
             disk,

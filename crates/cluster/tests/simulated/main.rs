@@ -5,6 +5,7 @@
 
 mod chaos;
 mod exclusive;
+mod failovers;
 mod farm;
 mod lost_reservation;
 mod membership;

@@ -123,7 +123,7 @@ impl Task {
         }
         let depth = if self.faults.write_cache_us > 0 { Depth::Cache } else { Depth::Store };
         let swap = || self.medium().swap(range.start, expected, new, depth);
-        let difference = self.session.nexus.land(self.ticket, swap)?;
+        let difference = self.change_medium(swap)?;
         self.tally().compare_and_writes.add(1);
         if let Some(offset) = difference {
             self.tally().miscompares.add(1);
@@ -162,7 +162,7 @@ impl Task {
         }
         self.hold(self.delay(&(0..0)) + Duration::from_millis(self.faults.unmap_delay_ms.into())).await?;
         for piece in ranges.iter().flat_map(|range| pieces(range.clone(), CHUNK_BYTES)) {
-            self.session.nexus.land(self.ticket, || self.medium().unmap(piece.clone()))?;
+            self.change_medium(|| self.medium().unmap(piece.clone()))?;
             self.tally().unmapped_bytes.add(piece.end - piece.start);
             // A long unmap must not keep this initiator's heartbeat waiting.
             allmend_env::yield_now().await;
@@ -221,6 +221,12 @@ impl Task {
 
     /// Delays a change. If its connection has ended meanwhile, the change is dropped or lands late.
     async fn hold(&self, delay: Duration) -> Result<(), Failure> {
+        if self.faults.unabortable_writes && self.accepted.get().is_none() {
+            // In this order, a preemption either finds the write in the back end, or has it refused here.
+            let accepted = self.session.target.backend.accept(&self.session.nexus.port);
+            self.check(Access::Write)?;
+            let _ = self.accepted.set(accepted);
+        }
         pause(delay).await;
         if self.session.ended.get() {
             let (late_ms, dice) = (self.faults.late_writes_ms, &self.session.dice);
@@ -233,11 +239,18 @@ impl Task {
         Ok(())
     }
 
+    fn change_medium<T>(&self, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
+        let Some(accepted) = self.accepted.get() else { return self.session.nexus.land(self.ticket, change) };
+        let changed = accepted.land(change).ok_or(Failure::Aborted)?;
+        self.tally().admitted.add(1);
+        changed.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
+    }
+
     /// Lands runs of a write's data. With the cache on, some of their sectors reach only the cache.
     fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), Failure> {
         let write =
             |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);
-        self.session.nexus.land(self.ticket, || {
+        self.change_medium(|| {
             for run in runs {
                 if self.faults.write_cache_us == 0 {
                     write(run.clone(), Depth::Store)?;

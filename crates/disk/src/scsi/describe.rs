@@ -7,6 +7,7 @@ use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
 use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
 use super::{Done, Failure, Outcome};
 use crate::SECTOR;
+use crate::controller::{self, Controller};
 use crate::store::Store;
 
 /// A block of `bytes` zeros, save for the given fields: offset, width and value.
@@ -16,12 +17,21 @@ fn fields(bytes: usize, fields: &[(usize, usize, u64)]) -> Vec<u8> {
     data
 }
 
-pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool) -> Outcome {
+/// `controller` is the one that is asked, if there are several.
+pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool, controller: Option<usize>) -> Outcome {
     const NO_DEVICE: u8 = 0x7f;
     let mut data = match (cdb.0[1], cdb.0[2]) {
-        (0, 0) => standard_inquiry(),
+        (0, 0) => standard_inquiry(controller.is_some()),
         (1, page) => {
             let mut data = product_page(page, store).ok_or(Sense::INVALID_FIELD)?;
+            if let Some(tag) = controller.map(|index| controller::tag(index).into()).filter(|_| page == 0x83)
+            {
+                // Two more designators: the target port's number, and its group's.
+                data.extend(fields(
+                    16,
+                    &[(0, 4, 0x0114_0004), (6, 2, tag), (8, 4, 0x0115_0004), (14, 2, tag)],
+                ));
+            }
             let length = data.len() as u64 - 4;
             data[1] = page;
             put_number(&mut data, 2, 2, length);
@@ -35,13 +45,15 @@ pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool) -> Outcome 
     Ok(Done::giving(data, cdb.field(3, 2)))
 }
 
-fn standard_inquiry() -> Vec<u8> {
+fn standard_inquiry(has_alua: bool) -> Vec<u8> {
+    const IMPLICIT_ALUA_AND_SEVERAL_PORTS: u64 = 0x1010;
     let mut data = fields(
         74,
         &[
-            (2, 1, 6),       // SPC-4
-            (3, 1, 0x12),    // hierarchical LUNs; the usual response format
-            (4, 1, 74 - 5),  // what follows
+            (2, 1, 6),      // SPC-4
+            (3, 1, 0x12),   // hierarchical LUNs; the usual response format
+            (4, 1, 74 - 5), // what follows
+            (5, 2, if has_alua { IMPLICIT_ALUA_AND_SEVERAL_PORTS } else { 0 }),
             (7, 1, 0x02),    // commands may be queued
             (58, 2, 0x00a0), // conforms to SAM-5,
             (60, 2, 0x0960), // iSCSI,
@@ -80,6 +92,20 @@ fn product_page(page: u8, store: &dyn Store) -> Option<Vec<u8>> {
         0xb2 => fields(8, &[(5, 1, 0x84), (6, 1, 2)]),
         _ => return None,
     })
+}
+
+pub(super) fn port_groups(cdb: Cdb, controllers: &[Controller]) -> Done {
+    const STATES_IN_USE: u64 = 0x8f;
+    let mut data = fields(4, &[(0, 4, 12 * controllers.len() as u64)]);
+    for (index, controller) in controllers.iter().enumerate() {
+        let (state, tag) = (controller.state().access_state().into(), controller::tag(index).into());
+        // Each group has one port.
+        data.extend(fields(
+            12,
+            &[(0, 1, state), (1, 1, STATES_IN_USE), (2, 2, tag), (7, 1, 1), (10, 2, tag)],
+        ));
+    }
+    Done::giving(data, cdb.field(6, 4))
 }
 
 pub(super) fn luns(cdb: Cdb) -> Outcome {

@@ -4,7 +4,7 @@ mod blocks;
 mod describe;
 mod reserve;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -17,6 +17,7 @@ use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
+use crate::backend::Accepted;
 use crate::counters::Tally;
 use crate::faults::{Dice, Faults};
 use crate::nexus::{Nexus, Ticket};
@@ -110,7 +111,20 @@ impl Session {
     pub fn task(self: &Rc<Self>, command: Header) -> Task {
         self.nexus.tally.commands.add(1);
         let ticket = self.nexus.ticket(self.number);
-        Task { session: self.clone(), faults: self.faults(), ticket, lun: command.lun(), cdb: command.cdb() }
+        Task {
+            accepted: OnceCell::new(),
+            session: self.clone(),
+            faults: self.faults(),
+            ticket,
+            lun: command.lun(),
+            cdb: command.cdb(),
+        }
+    }
+
+    pub async fn reset_unit(self: Rc<Self>) -> Outcome {
+        self.nexus.tally.resets.add(1);
+        self.target.reset().await;
+        Ok(Done::default())
     }
 
     /// Decides whether the connection is to break instead of answering a command.
@@ -136,6 +150,8 @@ pub(crate) struct Task {
     ticket: Ticket,
     lun: u64,
     cdb: Cdb,
+    /// Set once it is a write that is past recall.
+    accepted: OnceCell<Accepted>,
 }
 
 impl Task {
@@ -160,9 +176,14 @@ impl Task {
 
     async fn dispatch(&self, data: Bytes) -> Outcome {
         let (cdb, store) = (self.cdb, &*self.session.target.medium.store);
+        let (controllers, controller) =
+            (&self.session.target.controllers, self.session.nexus.port.controller);
+        let has_alua = controllers.len() > 1;
         // These three answer whatever state the unit is in.
         match cdb.op() {
-            op::INQUIRY => return describe::inquiry(cdb, store, self.lun == 0),
+            op::INQUIRY => {
+                return describe::inquiry(cdb, store, self.lun == 0, has_alua.then_some(controller));
+            }
             op::REPORT_LUNS => return describe::luns(cdb),
             _ if self.lun != 0 => return Err(Sense::NO_SUCH_LUN.into()),
             op::REQUEST_SENSE => {
@@ -174,6 +195,7 @@ impl Task {
         if let Some(attention) = self.session.nexus.take_attention() {
             return Err(attention.into());
         }
+        controllers[controller].state().admit(cdb)?;
         match (cdb.op(), cdb.action()) {
             (op::READ_10 | op::READ_16, _) => self.read().await,
             (op::WRITE_10 | op::WRITE_16, _) => self.write(&data).await,
@@ -188,6 +210,9 @@ impl Task {
             }
             (op::MODE_SENSE_6, _) => self.check(Access::Read).and_then(|()| describe::modes(cdb)),
             (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
+            (op::MAINTENANCE_IN, action::REPORT_TARGET_PORT_GROUPS) if has_alua => {
+                Ok(describe::port_groups(cdb, controllers))
+            }
             _ => Err(Sense::INVALID_OPERATION.into()),
         }
     }
@@ -201,7 +226,7 @@ impl Task {
     }
 
     async fn sit_out_stall(&self) {
-        let is_stalled = || self.session.target.is_stalled(&self.session.faults());
+        let is_stalled = || self.session.target.is_stalled(&self.session.faults(), &self.session.nexus.port);
         if is_stalled() {
             self.tally().stalled.add(1);
             while is_stalled() && self.check(Access::Nothing).is_ok() {

@@ -38,9 +38,10 @@ impl Task {
         if self.cdb.field(5, 4) != PARAMETER_BYTES as u64 || data.len() < PARAMETER_BYTES {
             return Err(Sense::PARAMETER_LENGTH.into());
         }
-        // There is one target port, so registering with all of them asks for nothing more.
+        // With one target port, registering with all of them asks for nothing more. With several it is refused.
         const ALL_TARGET_PORTS: u8 = 0x04;
-        if data[20] & !(APTPL | ALL_TARGET_PORTS) != 0 {
+        let known = if self.session.target.controllers.len() == 1 { APTPL | ALL_TARGET_PORTS } else { APTPL };
+        if data[20] & !known != 0 {
             return Err(Sense::INVALID_PARAMETER.into());
         }
         let change = Change {
@@ -53,11 +54,14 @@ impl Task {
         pause(self.delay(&(0..0))).await;
         let (target, nexus, ticket) = (self.session.target.clone(), self.session.nexus.clone(), self.ticket);
         let apply = move || target.change_reservations(&nexus, ticket, &change);
-        if self.session.target.medium.store.syncs_slowly() {
+        let preempted = if self.session.target.medium.store.syncs_slowly() {
             // A fencer's own heartbeats must go on meanwhile.
-            tokio::task::spawn_blocking(apply).await.expect("a change of reservations does not panic")?;
+            tokio::task::spawn_blocking(apply).await.expect("a change of reservations does not panic")?
         } else {
-            apply()?;
+            apply()?
+        };
+        if action == action::PREEMPT_AND_ABORT {
+            self.session.target.backend.drain(|port| preempted.contains(port)).await;
         }
         Ok(Done::took(PARAMETER_BYTES))
     }
@@ -80,7 +84,7 @@ fn status(state: &Reservations, port: &Port, key: u64) -> Vec<u8> {
     if let Some(standing) = state.reservation.as_ref().filter(|_| state.is_holder(port)) {
         (entry[12], entry[13]) = (1, standing.kind as u8);
     }
-    put_number(&mut entry, 18, 2, 1);
+    put_number(&mut entry, 18, 2, crate::controller::tag(port.controller).into());
     put_number(&mut entry, 20, 4, 4 + name.len() as u64);
     entry[24] = ISCSI_PORT_NAME;
     put_number(&mut entry, 26, 2, name.len() as u64);

@@ -1,6 +1,6 @@
 //! The bytes on the wire (RFC 7143, SPC-4, SBC-3), shared by the initiator and the target.
 //!
-//! Error recovery level 0, one connection to a session, no digests. No input makes this module panic.
+//! Error recovery level 0, one connection to a session. No input makes this module panic.
 
 pub mod chap;
 pub mod framing;

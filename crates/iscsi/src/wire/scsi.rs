@@ -48,7 +48,19 @@ pub mod action {
     // SERVICE ACTION IN
     pub const READ_CAPACITY_16: u8 = 0x10;
     // MAINTENANCE IN
+    pub const REPORT_TARGET_PORT_GROUPS: u8 = 0x0a;
     pub const REPORT_SUPPORTED_OPERATIONS: u8 = 0x0c;
+}
+
+/// The asymmetric access states of a target port group.
+#[allow(missing_docs)]
+pub mod access_state {
+    pub const OPTIMIZED: u8 = 0x0;
+    pub const NON_OPTIMIZED: u8 = 0x1;
+    pub const STANDBY: u8 = 0x2;
+    pub const UNAVAILABLE: u8 = 0x3;
+    pub const DEPENDS_ON_BLOCK: u8 = 0x4;
+    pub const TRANSITIONING: u8 = 0xf;
 }
 
 /// How a command ended, under the names in SAM-5.
@@ -136,6 +148,8 @@ pub struct Sense {
 #[allow(missing_docs)]
 impl Sense {
     pub const NONE: Sense = Sense { key: 0, code: 0 };
+    pub const IN_TRANSITION: Sense = Sense { key: sense_key::NOT_READY, code: 0x040a };
+    pub const IN_STANDBY: Sense = Sense { key: sense_key::NOT_READY, code: 0x040b };
     pub const WRITE_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x0c00 };
     pub const READ_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x1100 };
     pub const PARAMETER_LENGTH: Sense = Sense::illegal(0x1a00);
@@ -151,6 +165,7 @@ impl Sense {
     pub const RESERVATIONS_PREEMPTED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a03 };
     pub const RESERVATIONS_RELEASED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a04 };
     pub const REGISTRATIONS_PREEMPTED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a05 };
+    pub const ACCESS_STATE_CHANGED: Sense = Sense { key: sense_key::UNIT_ATTENTION, code: 0x2a06 };
     pub const NO_SPACE: Sense = Sense { key: sense_key::DATA_PROTECT, code: 0x2707 };
     pub const DATA_PHASE_ERROR: Sense = Sense { key: sense_key::ABORTED_COMMAND, code: 0x4b00 };
     pub const MISCOMPARE: Sense = Sense { key: sense_key::MISCOMPARE, code: 0x1d00 };
@@ -187,6 +202,11 @@ impl Sense {
     /// Whether the disk says that it was reset, and so may have lost its cache.
     pub fn is_reset(self) -> bool {
         self.key == sense_key::UNIT_ATTENTION && self.code >> 8 == 0x29
+    }
+
+    /// Whether the disk says that it has aborted this initiator's commands, at another's request or in a reset.
+    pub fn reports_abort(self) -> bool {
+        self.is_reset() || (self.key == sense_key::UNIT_ATTENTION && self.code >> 8 == 0x2f)
     }
 
     /// Whether the disk reports something that a reservation may not have outlasted.

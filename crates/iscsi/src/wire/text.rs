@@ -4,6 +4,8 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 
+use super::framing::Digests;
+
 /// The most text that either end collects for one exchange.
 pub const TEXT_BYTES_MAX: usize = 64 << 10;
 
@@ -61,12 +63,20 @@ pub struct Limits {
     pub burst_bytes: usize,
     /// Whether a command may carry data.
     pub immediate_data: bool,
+    /// Which parts of a PDU carry a checksum, once the login is over.
+    pub digests: Digests,
 }
 
 impl Default for Limits {
     /// What holds when nothing is said.
     fn default() -> Limits {
-        Limits { segment_bytes: 8192, first_burst_bytes: 65536, burst_bytes: 262_144, immediate_data: true }
+        Limits {
+            segment_bytes: 8192,
+            first_burst_bytes: 65536,
+            burst_bytes: 262_144,
+            immediate_data: true,
+            digests: Digests::default(),
+        }
     }
 }
 
@@ -78,5 +88,10 @@ impl Limits {
         self.first_burst_bytes = size("FirstBurstLength").unwrap_or(self.first_burst_bytes);
         self.burst_bytes = size("MaxBurstLength").unwrap_or(self.burst_bytes);
         self.immediate_data &= keys.get("ImmediateData") != Some("No");
+        // An answer has one value. Of an offer's, the first that we know is the one that we answer.
+        let is_on =
+            |key| Some(keys.get(key)?.split(',').find(|value| ["CRC32C", "None"].contains(value))? != "None");
+        self.digests.header = is_on("HeaderDigest").unwrap_or(self.digests.header);
+        self.digests.data = is_on("DataDigest").unwrap_or(self.digests.data);
     }
 }

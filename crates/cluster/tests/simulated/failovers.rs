@@ -1,0 +1,147 @@
+//! An array with two controllers. A failover costs time, and no write lands after its node's replay.
+
+use allmend_disk::ControllerState::{Dead, Hung, Optimized, Standby, Transitioning};
+use allmend_disk::{Faults, SlowRange};
+use allmend_env::sim::{self, Fault};
+use allmend_env::{random, sleep};
+use allmend_format::{NodeId, SECTOR_BYTES};
+
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
+
+async fn two_controllers(nodes: usize) -> std::rc::Rc<Farm> {
+    let farm = Farm::format_array(8, 2).await;
+    farm.mount_all(0..nodes).await;
+    farm
+}
+
+fn resets(farm: &Farm) -> u64 {
+    farm.disk.counters().resets
+}
+
+/// Has the disk hold the journal writes of `node` for `delay_ms`, beyond recall.
+async fn hold_journal_write(farm: &Farm, node: NodeId, delay_ms: u32) {
+    let slow = SlowRange { offset: farm.superblock.journal_area(node.slot).start, bytes: 512, delay_ms };
+    let held =
+        Faults { unabortable_writes: true, late_writes_ms: 1, slow_ranges: vec![slow], ..Faults::default() };
+    farm.disk.set_faults(held.clone());
+    sleep(ms(50)).await;
+    farm.disk.set_faults(Faults { slow_ranges: Vec::new(), ..held });
+}
+
+#[test]
+fn restarting_each_controller_in_turn_costs_nobody_its_mount() {
+    simulate(8, async || {
+        let farm = two_controllers(5).await;
+        farm.disk.set_faults(Faults {
+            latency_us: 2000,
+            unabortable_writes: pick(&[false, true]),
+            ..Faults::nasty()
+        });
+        for turn in 0..6 {
+            farm.disk.set_controller(turn % 2, pick(&[Dead, Hung, Standby, Transitioning]));
+            sleep(ms(random() % 5000)).await;
+            farm.disk.set_controller(turn % 2, Optimized);
+            sleep(ms(random() % 2000)).await;
+        }
+        farm.check_nothing_leaks().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (5, 0));
+    });
+}
+
+#[test]
+fn a_failover_that_holds_some_nodes_for_longer_than_others_gets_nobody_fenced() {
+    simulate(8, async || {
+        let farm = two_controllers(5).await;
+        farm.chatter.set(Some(ms(200)));
+        farm.disk.set_controller(pick(&[0, 1]), Dead);
+        farm.disk.stall_unevenly(ms(60_000), ms(pick(&[30_000, 60_000])));
+        sleep(ms(70_000)).await;
+        farm.settle().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (5, 0));
+    });
+}
+
+#[test]
+fn a_node_that_never_gets_the_disk_back_is_fenced_once_any_failover_would_be_over() {
+    simulate(2, async || {
+        let farm = two_controllers(3).await;
+        farm.chatter.set(Some(ms(200)));
+        let victim = farm.node(0).me();
+        sim::cut(farm.host(0), farm.disk.host());
+        sleep(ms(85_000)).await;
+        assert!(farm.replays.borrow().is_empty());
+        until("it is gone", || farm.node(1).view().standing(victim).is_none()).await;
+    });
+}
+
+#[test]
+fn a_node_that_dies_in_a_long_failover_is_recovered_as_soon_as_any_other_has_the_disk() {
+    simulate(4, async || {
+        let farm = two_controllers(4).await;
+        let victim = farm.node(0).me();
+        farm.disk.set_controller(0, Hung);
+        farm.host(0).power_off();
+        assert!(until("it is gone", || farm.all_see(victim, None)).await < ms(10_000));
+    });
+}
+
+/// The key goes at once, but the preemption is still waiting for the write when its sender dies.
+#[test]
+fn a_write_that_is_held_for_a_minute_lands_before_the_replay_though_its_fencer_has_died() {
+    for controllers in [1, 2] {
+        simulate(4, async || {
+            let farm = Farm::format_array(8, controllers).await;
+            farm.mount_all(0..4).await;
+            let victim = farm.node(0).me();
+            let key = farm.control(victim.slot).tenant.unwrap().key.0;
+            hold_journal_write(&farm, victim, 60_000).await;
+            farm.host(0).pause();
+            let fencer = trap("cluster.recover.before_fence", Fault::Delay(ms(0)));
+            let is_registered =
+                || farm.disk.report().initiators.iter().any(|it| it.key == key && it.registered);
+            until("its key is gone", || !is_registered()).await;
+            fencer.get().unwrap().kill();
+
+            farm.chatter.set(Some(ms(200)));
+            sleep(ms(60_000)).await;
+            until("it is gone", || farm.all_see(victim, None)).await;
+            let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+            assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+            assert!(resets(&farm) > 0);
+            assert_eq!(farm.members().len(), 3, "the paused victim and two survivors");
+        });
+    }
+}
+
+#[test]
+fn an_ordinary_death_or_failover_resets_nothing() {
+    simulate(8, async || {
+        let farm = two_controllers(5).await;
+        farm.disk.set_faults(Faults { latency_us: 5000, ..Faults::default() });
+        farm.disk.set_controller(pick(&[0, 1]), pick(&[Dead, Hung]));
+        sleep(ms(3000)).await;
+        farm.host(0).kill();
+        farm.latest(1).unmount().await;
+        farm.check_nothing_leaks().await;
+        assert_eq!(resets(&farm), 0);
+    });
+}
+
+#[test]
+fn the_reservation_outlasts_the_last_unmount_though_each_controller_has_lost_its_registrations() {
+    simulate(8, async || {
+        let farm = two_controllers(2).await;
+        for controller in [0, 1] {
+            farm.disk.set_controller(controller, Dead);
+            farm.disk.lose_registrations(controller);
+            sleep(ms(1000)).await;
+            farm.disk.set_controller(controller, Optimized);
+            sleep(ms(2000)).await;
+        }
+        farm.mount_all([2]).await;
+        (0..3).for_each(|index| farm.latest(index).begin_unmount());
+        until("all have left", || (0..3).all(|index| farm.latest(index).has_ended())).await;
+        farm.check_nothing_leaks().await;
+        farm.mount_all([0]).await;
+    });
+}

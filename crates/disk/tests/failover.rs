@@ -1,0 +1,326 @@
+//! The initiator against an array whose controllers die, hang and change places.
+
+mod simulation;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_device::PathState::{self, Active, Down, Standby, Unregistered};
+use allmend_disk::ControllerState::{self, Dead, Hung, NonOptimized, Optimized, Transitioning};
+use allmend_disk::Faults;
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{self, Fault, Host};
+use allmend_env::{Task, random, sleep, spawn};
+use allmend_iscsi::{Disk, Error, Options, Preempt, Swap, Url};
+use simulation::{connect, filled, host, simulate};
+
+const LANES: u64 = 4;
+const LANE_BYTES: usize = 4096;
+const AREA_BYTES: usize = LANES as usize * LANE_BYTES;
+const FENCER: u64 = 1;
+const WRITER: u64 = 2;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn pick<T: Copy>(choices: &[T]) -> T {
+    choices[random() as usize % choices.len()]
+}
+
+fn new_array(controllers: u16, faults: Faults) -> SimDisk {
+    let array = SimDisk::with_controllers(Host::new("disk", [10, 0, 0, 200].into()), 1 << 30, controllers);
+    array.set_faults(faults);
+    array
+}
+
+/// Writes are slow enough to be in flight, and those of a dead controller land for up to `late_ms`.
+fn late_writes(late_ms: u32) -> Faults {
+    Faults {
+        latency_us: 2000,
+        late_writes_ms: late_ms,
+        unabortable_writes: pick(&[false, true]),
+        ..Faults::nasty()
+    }
+}
+
+async fn registered(array: &SimDisk, key: u64) -> Disk {
+    let disk = connect(array).await;
+    disk.register(key).await.unwrap();
+    disk.reserve().await.unwrap();
+    disk.rely_on_reservation();
+    disk
+}
+
+fn states(disk: &Disk) -> Vec<PathState> {
+    let mut paths = disk.stats().paths;
+    paths.sort_by(|left, right| left.portal.cmp(&right.portal));
+    paths.iter().map(|path| path.state).collect()
+}
+
+async fn until(what: &str, is_so: impl Fn() -> bool) {
+    let began = sim::elapsed();
+    while !is_so() {
+        assert!(sim::elapsed() - began < ms(120_000), "waited in vain until {what}");
+        sleep(ms(10)).await;
+    }
+}
+
+/// Lanes that each keep overwriting their own place, and check that it holds what they wrote last.
+struct Load {
+    lanes: Vec<Task<Error>>,
+    longest_wait: Rc<Cell<Duration>>,
+}
+
+impl Load {
+    fn start(array: &SimDisk, disk: &Disk, on: Host) -> Load {
+        let longest_wait = Rc::new(Cell::new(Duration::ZERO));
+        let lane = |number: u64| {
+            let (array, disk, longest_wait) = (array.clone(), disk.clone(), longest_wait.clone());
+            let offset = number * LANE_BYTES as u64;
+            on.spawn(async move {
+                for round in 1u64.. {
+                    let (began, new) = (sim::elapsed(), round.to_le_bytes().repeat(LANE_BYTES / 8));
+                    if let Err(error) = disk.write(offset, new.clone().into()).await {
+                        return error;
+                    }
+                    longest_wait.update(|longest| longest.max(sim::elapsed() - began));
+                    sleep(ms(pick(&[0, 0, 0, 30]))).await;
+                    assert!(array.peek(offset, LANE_BYTES) == new, "an old write has landed on a later one");
+                }
+                unreachable!()
+            })
+        };
+        Load { lanes: (0..LANES).map(lane).collect(), longest_wait }
+    }
+
+    fn assert_running(&self) {
+        assert!(!self.lanes.iter().any(Task::is_finished), "a write has failed");
+    }
+}
+
+/// Takes a controller away in some way, brings it back, and leaves no time for the nodes to catch up.
+async fn restart_controller(array: &SimDisk, number: usize) {
+    array.set_controller(number, pick(&[Dead, Dead, Hung, Transitioning, ControllerState::Standby]));
+    sleep(ms(random() % pick(&[20, 300, 3000]))).await;
+    array.set_controller(number, pick(&[Optimized, Optimized, NonOptimized]));
+    sleep(ms(random() % pick(&[20, 300, 1500]))).await;
+}
+
+#[test]
+fn each_controller_may_die_or_hang_in_turn_and_no_write_waits_two_seconds() {
+    simulate(8, async || {
+        let array = new_array(2, Faults { latency_us: 2000, late_writes_ms: 2000, ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        for turn in 0..8 {
+            array.set_controller(turn % 2, pick(&[Dead, Hung]));
+            if pick(&[false, true]) {
+                array.lose_registrations(turn % 2);
+            }
+            sleep(ms(2500)).await;
+            array.set_controller(turn % 2, Optimized);
+            until("it has failed back", || states(&disk) == [Active, Active]).await;
+        }
+        load.assert_running();
+        assert!(load.longest_wait.get() < ms(2000), "a write took {:?}", load.longest_wait.get());
+        assert!(disk.stats().failovers > 0);
+        assert_eq!(disk.read_keys().await.unwrap(), [WRITER; 2]);
+    });
+}
+
+#[test]
+fn a_write_that_a_lost_controller_holds_never_lands_on_a_later_one() {
+    simulate(40, async || {
+        let controllers = pick(&[2, 2, 3]);
+        let array = new_array(controllers, late_writes(pick(&[300, 3000])));
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        let trouble = || async {
+            for _ in 0..4 {
+                restart_controller(&array, random() as usize % usize::from(controllers)).await;
+            }
+        };
+        tokio::join!(biased; trouble(), trouble());
+        until("every path is back", || states(&disk).iter().all(|it| [Active, Standby].contains(it))).await;
+        sleep(ms(3000)).await;
+        load.assert_running();
+        disk.write(1 << 20, filled(1, 512)).await.unwrap();
+    });
+}
+
+/// The victim is held at each step of admitting and of draining a path, while controllers come and go.
+#[test]
+fn a_fenced_node_writes_nothing_by_any_path_whenever_it_resumes() {
+    let caught = Cell::new(0);
+    simulate(150, async || {
+        let array = new_array(pick(&[2, 3]), late_writes(3000));
+        let (fencer, victim) = (registered(&array, FENCER).await, host(2));
+        let array_of_victim = array.clone();
+        let disk = victim.spawn(async move { registered(&array_of_victim, WRITER).await }).await;
+        let load = Load::start(&array, &disk, victim);
+        let step = pick(&[
+            "iscsi.admit.after_register",
+            "iscsi.admit.after_proof",
+            "iscsi.drain.after_mark",
+            "iscsi.drain.after_preempt",
+        ]);
+        let is_held = Rc::new(Cell::new(false));
+        let (hold, fault) = (is_held.clone(), pick(&[Fault::Pause, Fault::Delay(ms(random() % 20))]));
+        sim::on_failpoint(move |host, name| {
+            (host == victim && name == step && !hold.replace(true)).then_some(fault)
+        });
+        let troubled = array.clone();
+        let trouble = spawn(async move {
+            for turn in 0..6 {
+                restart_controller(&troubled, turn % 2).await;
+            }
+        });
+        while !is_held.get() && !trouble.is_finished() {
+            sleep(ms(1)).await;
+        }
+        caught.update(|caught| caught + u32::from(is_held.get()));
+
+        if fencer.preempt_and_abort(WRITER).await.unwrap() == Preempt::Conflict {
+            fencer.drain().await.unwrap();
+        }
+        let fenced = array.peek(0, AREA_BYTES);
+        sleep(ms(pick(&[0, 100, 2500]))).await;
+        victim.resume();
+        for lane in load.lanes {
+            assert_eq!(lane.await, Error::Fenced);
+        }
+        trouble.await;
+        sleep(ms(4000)).await;
+        assert!(array.peek(0, AREA_BYTES) == fenced, "it has written");
+    });
+    assert!(caught.get() > 100, "only {} were caught at their step", caught.get());
+}
+
+#[test]
+fn data_is_spread_over_the_optimized_paths_and_follows_the_array_there_and_back() {
+    simulate(4, async || {
+        let array = new_array(3, Faults::default());
+        array.set_controller(2, NonOptimized);
+        let disk = registered(&array, WRITER).await;
+        let users = async || {
+            sleep(ms(1500)).await;
+            let writes =
+                || array.report().initiators.into_iter().map(|it| (it.controller, it.counters.writes));
+            let before: Vec<_> = writes().collect();
+            for _ in 0..10 {
+                disk.write(0, filled(1, 4096)).await.unwrap();
+            }
+            let mut users: Vec<_> = writes().filter(|now| !before.contains(now)).map(|it| it.0).collect();
+            users.sort_unstable();
+            users
+        };
+        assert_eq!(users().await, [0, 1]);
+        assert_eq!(states(&disk), [Active, Active, Standby]);
+        array.set_controller(0, ControllerState::Standby);
+        array.set_controller(1, Dead);
+        assert_eq!(users().await, [2]);
+        assert_eq!(states(&disk), [Standby, Down, Active]);
+        array.set_controller(1, Optimized);
+        assert_eq!(users().await, [1]);
+    });
+}
+
+#[test]
+fn one_portal_is_enough_to_learn_the_others_and_two_of_one_group_are_one_path() {
+    simulate(4, async || {
+        let array = new_array(2, Faults::default());
+        let disk =
+            allmend_iscsi::connect(&Url::from_iter([array.address(); 2]), Options::default()).await.unwrap();
+        disk.register(WRITER).await.unwrap();
+        assert_eq!(disk.read_keys().await.unwrap(), [WRITER; 2]);
+        array.set_controller(0, Dead);
+        disk.write(0, filled(1, 512)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_path_that_was_down_at_the_start_takes_over_from_one_that_is_down_by_then() {
+    simulate(16, async || {
+        let (array, first) = (new_array(2, late_writes(2000)), pick(&[0, 1]));
+        array.set_controller(1 - first, pick(&[Dead, Hung]));
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        sleep(ms(100)).await;
+        array.set_controller(first, Dead);
+        array.set_controller(1 - first, Optimized);
+        disk.write(1 << 20, filled(1, 512)).await.unwrap();
+        sleep(ms(5000)).await;
+        load.assert_running();
+    });
+}
+
+#[test]
+fn a_flush_notices_that_the_controller_which_served_the_read_has_hung() {
+    simulate(8, async || {
+        let array = new_array(2, Faults::default());
+        let disk = registered(&array, WRITER).await;
+        let session = disk.session();
+        disk.read(0, 512).await.unwrap();
+        array.set_controller(pick(&[0, 1]), Hung);
+        sleep(ms(1)).await;
+        disk.flush().await.unwrap();
+        assert_ne!(disk.session(), session);
+    });
+}
+
+#[test]
+fn counting_by_compare_and_write_loses_no_step_and_gains_none_in_a_failover() {
+    simulate(16, async || {
+        let array = new_array(2, late_writes(1000));
+        let (disk, troubled) = (registered(&array, WRITER).await, array.clone());
+        let trouble = spawn(async move {
+            for turn in 0..4 {
+                restart_controller(&troubled, turn % 2).await;
+            }
+        });
+        // Two values take turns, so an attempt that landed late would find what it expects.
+        let mut present = 0;
+        while !trouble.is_finished() {
+            assert_eq!(array.peek(0, 512), [present; 512]);
+            if disk.compare_and_write(0, &[present; 512], &[1 - present; 512]).await.unwrap()
+                == Swap::Miscompare
+            {
+                assert_eq!(
+                    disk.read(0, 512).await.unwrap()[0],
+                    1 - present,
+                    "only its own attempt can differ"
+                );
+            }
+            present = 1 - present;
+            sleep(ms(1)).await;
+        }
+    });
+}
+
+#[test]
+fn a_node_that_leaves_takes_its_key_off_a_dead_controller_too() {
+    simulate(32, async || {
+        let array = new_array(2, Faults::default());
+        let (stayer, leaver) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        array.set_faults(Faults { lost_answer_rate: 0.05, ..Faults::nasty() });
+        array.set_controller(pick(&[0, 1]), pick(&[Optimized, Dead, Hung, Transitioning]));
+        leaver.unregister().await.unwrap();
+        assert!(!stayer.read_keys().await.unwrap().contains(&WRITER));
+    });
+}
+
+#[test]
+fn a_path_for_which_the_array_has_no_room_is_registered_once_it_has() {
+    simulate(4, async || {
+        let array = new_array(2, Faults { registrations_max: 3, ..Faults::default() });
+        let (first, second) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        assert!(states(&second).contains(&Unregistered));
+        second.write(0, filled(1, 512)).await.unwrap();
+        let refusal = connect(&array).await.register(3).await.unwrap_err();
+        assert!(refusal.to_string().contains("too many registrations"), "{refusal}");
+        first.unregister().await.unwrap();
+        until("it has both", || states(&second) == [Active, Active]).await;
+    });
+}

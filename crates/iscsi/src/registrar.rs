@@ -1,0 +1,377 @@
+//! The one task that changes this node's registrations. It admits paths, drains lost ones, and unregisters.
+//!
+//! SCSI would let a fenced initiator register again. So a path first registers as a candidate, and takes the
+//! node's key only if it then still finds an older registration of the family (see `keys`). Each later change
+//! of its key is conditional on the key before. Hence, **once a list of the keys has shown none of the family,
+//! no path of this node writes again.**
+//!
+//! A write that was in flight on a lost path may land at any time. To *drain* it, the node fences its own
+//! other paths from one that works. `journal/multipath.md` has the argument, and `models/paths.pml` checks it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, failpoint, now, reached, sleep, timeout};
+
+use crate::alua::Access;
+use crate::path::{Path, State};
+use crate::queue::Request;
+use crate::session::Session;
+use crate::{Error, Result, keys};
+
+/// The pause after a step that a lost connection, or a path that was not ready, cut short.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The pause before a path is tried again whose registration the disk has rejected, as when its table is full.
+const REJECTED_PAUSE: Duration = Duration::from_secs(2);
+
+/// How the session stands with the disk's reservation.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// It has no key, or has given it up. The disk alone decides what it may do.
+    #[default]
+    Keyless,
+    /// It has a key, and no path has been admitted under it yet.
+    Founding,
+    /// The disk would not register the key.
+    Rejected(Error),
+    Registered,
+    Leaving,
+    /// Its key has been preempted. It sends no write again.
+    Fenced,
+}
+
+impl Standing {
+    /// Whether only admitted paths may carry commands.
+    pub fn needs_admission(&self) -> bool {
+        matches!(self, Standing::Founding | Standing::Registered | Standing::Leaving)
+    }
+}
+
+/// What is known of one path's registration.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Registration {
+    /// It has neither the node's key nor its draining key.
+    Absent,
+    /// The same, because the disk would not have it. It is tried again at that time.
+    Rejected { retry_at: Instant },
+    /// It has had the node's key without a break since then.
+    Admitted { since: Instant },
+    /// It had, until it logged in again or met a conflict. `was_refused` if a write did.
+    Questioned { since: Instant, was_refused: bool },
+    /// It has its draining key.
+    Draining,
+    /// It may have any key of the family, or none.
+    Unknown,
+}
+
+impl Path {
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.registration.get(), Registration::Admitted { .. })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.registration.get() == Registration::Draining
+    }
+
+    /// Has the registrar look at the path before it carries anything more.
+    pub fn question_registration(&self, is_refused: bool) {
+        self.registration.update(|registration| match registration {
+            Registration::Admitted { since } => Registration::Questioned { since, was_refused: is_refused },
+            Registration::Questioned { since, was_refused } => {
+                Registration::Questioned { since, was_refused: was_refused || is_refused }
+            }
+            Registration::Draining => Registration::Unknown,
+            other => other,
+        });
+    }
+
+    fn may_be_registered(&self) -> bool {
+        !matches!(self.registration.get(), Registration::Absent | Registration::Rejected { .. })
+    }
+
+    /// Whether the registrar has anything left to do before the path can carry commands.
+    pub fn awaits_admission(&self) -> bool {
+        let is_waiting = match self.registration.get() {
+            Registration::Admitted { .. } | Registration::Draining => false,
+            Registration::Rejected { retry_at } => retry_at <= now(),
+            _ => true,
+        };
+        is_waiting && self.is_up() && self.access.get() != Access::Unavailable
+    }
+}
+
+/// What the registrar does next, and on which path.
+enum Step {
+    Admit(Rc<Path>),
+    Drain(Rc<Path>),
+    Unregister(Rc<Path>),
+}
+
+pub(crate) struct Registrar {
+    session: Rc<Session>,
+    key: u64,
+    /// Whether an attempt to unregister has been made, which would explain a missing key.
+    has_tried_to_leave: bool,
+    /// Counts the steps that failed, so that a path that keeps failing does not hold up the others.
+    setbacks: usize,
+}
+
+impl Registrar {
+    /// Looks after the registrations under `key` until that is gone, or the session is closed.
+    pub async fn run(session: Rc<Session>, key: u64) {
+        let mut registrar =
+            Registrar { session: session.clone(), key, has_tried_to_leave: false, setbacks: 0 };
+        while !session.closed.get() && session.standing.borrow().needs_admission() {
+            let outcome = match registrar.next_step() {
+                Some(Step::Admit(path)) => registrar.admit(&path).await,
+                Some(Step::Drain(path)) => registrar.drain(&path).await,
+                Some(Step::Unregister(path)) => registrar.unregister(&path).await,
+                None => {
+                    registrar.idle().await;
+                    continue;
+                }
+            };
+            session.update();
+            if let Err(error) = outcome {
+                tracing::debug!("a change of registration was cut short: {error}");
+                registrar.setbacks += 1;
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    fn next_step(&self) -> Option<Step> {
+        let mut paths = self.session.paths.borrow().clone();
+        let first = self.setbacks % paths.len();
+        paths.rotate_left(first);
+        let find = |fits: &dyn Fn(&Path) -> bool| paths.iter().find(|path| fits(path)).cloned();
+        if let Some(path) = find(&|path| path.is_up() && path.is_draining()) {
+            return Some(Step::Drain(path));
+        }
+        let is_leaving = self.is(&Standing::Leaving);
+        let must_go = |path: &Path| {
+            let doubts = path.doubts.borrow();
+            let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
+            let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
+            is_wanted_gone && is_out && doubts.drain_at <= now()
+        };
+        let working =
+            find(&|path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable);
+        match working {
+            Some(path) if find(&must_go).is_some() => Some(Step::Drain(path)),
+            Some(path)
+                if is_leaving && find(&|path| path.may_be_registered() && !path.is_admitted()).is_none() =>
+            {
+                Some(Step::Unregister(path))
+            }
+            _ => find(&|path| {
+                path.awaits_admission() && (path.may_be_registered() || !is_leaving || working.is_none())
+            })
+            .map(Step::Admit),
+        }
+    }
+
+    /// Waits for a change, or for the time at which a path is due for a drain or for another try.
+    async fn idle(&self) {
+        let due = |path: &Rc<Path>| match path.registration.get() {
+            Registration::Rejected { retry_at } => retry_at,
+            _ => path.doubts.borrow().drain_at,
+        };
+        let due = self.session.paths.borrow().iter().map(due).filter(|due| *due + RETRY_PAUSE > now()).min();
+        let changed = self.session.changed.notified();
+        match due {
+            Some(due) => _ = timeout(due.saturating_duration_since(now()).max(RETRY_PAUSE), changed).await,
+            None => changed.await,
+        }
+    }
+
+    /// Finds out whether `path` has the node's key, and gives it the key if it has not.
+    async fn admit(&self, path: &Path) -> Result<()> {
+        let Registrar { session, key, .. } = self;
+        let login = path.logins.get();
+        if self.is(&Standing::Founding) {
+            return self.register(path).await;
+        }
+        let listed = self.read_keys(path).await?;
+        if !keys::vouch_for(&listed, *key) {
+            self.conclude_fenced();
+            return Ok(());
+        }
+        if listed.contains(&keys::draining(*key, path.number)) {
+            path.registration.set(Registration::Draining);
+            return Ok(());
+        }
+        if path.may_be_registered() {
+            let expected = session.paths.borrow().iter().filter(|path| path.may_be_registered()).count();
+            let all_are_listed = listed.iter().filter(|listed| *listed == key).count() >= expected;
+            let (since, is_plain) = match path.registration.get() {
+                Registration::Questioned { since, was_refused } => {
+                    (Some(since), all_are_listed && !was_refused)
+                }
+                _ => (None, false),
+            };
+            if is_plain || self.change_key(path, *key, *key).await? {
+                note_as_of(path, login, Registration::Admitted { since: since.unwrap_or_else(now) });
+                return Ok(());
+            }
+            if since.is_some() {
+                reached("a path had lost its registration");
+                tracing::warn!(
+                    "the disk has lost the registration of the path at {}; this is no fence",
+                    path.portal
+                );
+            }
+            path.registration.set(Registration::Absent);
+        }
+        if path.has_written.get() {
+            // A write that is still on its way must not land under a candidate's registration.
+            path.hang_up();
+            return Ok(());
+        }
+        self.register(path).await
+    }
+
+    /// Registers `path` as a candidate, proves that the node has not been fenced, and gives it the node's key.
+    async fn register(&self, path: &Path) -> Result<()> {
+        let (key, candidate, login) = (self.key, keys::candidate(self.key), path.logins.get());
+        let is_first = self.is(&Standing::Founding);
+        if let Err(error) = self.send(path, keys::register(candidate)).await {
+            return self.note_rejection(path, error);
+        }
+        path.registration.set(Registration::Unknown);
+        failpoint("iscsi.admit.after_register").await;
+        if !is_first && !keys::vouch_for(&self.read_keys(path).await?, key) {
+            reached("a candidate found that its node had been fenced");
+            let _ = self.change_key(path, candidate, 0).await;
+            self.conclude_fenced();
+            return Ok(());
+        }
+        failpoint("iscsi.admit.after_proof").await;
+        if !path.is_in_login(login) || !self.change_key(path, candidate, key).await? {
+            return Err(Error::Fenced);
+        }
+        if is_first {
+            self.session.standing.replace(Standing::Registered);
+        }
+        note_as_of(path, login, Registration::Admitted { since: now() });
+        Ok(())
+    }
+
+    fn note_rejection(&self, path: &Path, error: Error) -> Result<()> {
+        match error {
+            Error::Closed => {
+                path.registration.set(Registration::Unknown);
+                return Err(error);
+            }
+            _ if self.is(&Standing::Founding) => _ = self.session.standing.replace(Standing::Rejected(error)),
+            _ if matches!(path.registration.get(), Registration::Rejected { .. }) => {}
+            _ => tracing::warn!("cannot register the path at {}: {error}", path.portal),
+        }
+        path.registration.set(Registration::Rejected { retry_at: now() + REJECTED_PAUSE });
+        Ok(())
+    }
+
+    /// Fences all the node's other paths from `path`, and sends again what was in doubt on them.
+    async fn drain(&self, path: &Path) -> Result<()> {
+        let (session, key, draining) = (&*self.session, self.key, keys::draining(self.key, path.number));
+        let others =
+            || session.paths.borrow().clone().into_iter().filter(|other| other.number != path.number);
+        let (login, before) = (path.logins.get(), path.registration.replace(Registration::Unknown));
+        session.update();
+        let since = match before {
+            Registration::Admitted { since } if self.change_key(path, key, draining).await? => Some(since),
+            Registration::Draining => None,
+            _ => return Err(Error::Fenced),
+        };
+        // Meanwhile the path carries on: the array may take a minute over one write.
+        note_as_of(path, login, Registration::Draining);
+        session.update();
+        failpoint("iscsi.drain.after_mark").await;
+        for other in others().filter(|other| other.may_be_registered()) {
+            other.registration.set(Registration::Unknown);
+            other.hang_up();
+        }
+        session.update();
+        session.until(|| others().all(|other| other.state.get() != State::HangingUp)).await;
+
+        // A fencer that took a path's key before us would be waiting for the same writes, and our own
+        // preemption would not. That needs this path to have got its key later, or another to get it late.
+        let is_covered = |other: Rc<Path>| {
+            let doubts = other.doubts.borrow();
+            !doubts.registration && doubts.oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
+        };
+        let are_covered = others().all(is_covered);
+        let evicted = keys::evict(async |request| session.ask(path, request).await, draining, key).await;
+        let is_proved = evicted.inspect_err(|_| path.question_registration(false))?;
+        failpoint("iscsi.drain.after_preempt").await;
+        if !(are_covered && is_proved) && others().any(|other| other.doubts.borrow().oldest.is_some()) {
+            reached("a drain needed a reset");
+            session.reset_unit(async || session.ask(path, Request::reset()).await).await?;
+        }
+        for other in others() {
+            other.registration.set(Registration::Absent);
+            other.end_doubts(session);
+        }
+        reached("a lost path was drained");
+        session.stats.borrow_mut().failovers += 1;
+        let registration = match self.change_key(path, draining, key).await {
+            Ok(true) => Registration::Admitted { since: now() },
+            _ => Registration::Unknown,
+        };
+        note_as_of(path, login, registration);
+        Ok(())
+    }
+
+    async fn unregister(&mut self, path: &Path) -> Result<()> {
+        self.has_tried_to_leave = true;
+        path.registration.set(Registration::Unknown);
+        self.session.update();
+        match self.session.ask(path, keys::change_key(self.key, 0)).await {
+            reply if reply.result.is_ok() => path.registration.set(Registration::Absent),
+            reply => {
+                self.has_tried_to_leave = reply.reissued;
+                return reply.result.map(drop);
+            }
+        }
+        if !self.session.paths.borrow().iter().any(|path| path.may_be_registered()) {
+            self.session.standing.replace(Standing::Keyless);
+        }
+        Ok(())
+    }
+
+    fn conclude_fenced(&self) {
+        self.session.standing.replace(if self.has_tried_to_leave {
+            Standing::Keyless
+        } else {
+            Standing::Fenced
+        });
+    }
+
+    fn is(&self, standing: &Standing) -> bool {
+        *self.session.standing.borrow() == *standing
+    }
+
+    async fn send(&self, path: &Path, request: Request) -> Result<bytes::Bytes> {
+        self.session.ask(path, request).await.result
+    }
+
+    async fn read_keys(&self, path: &Path) -> Result<Vec<u64>> {
+        keys::parse_keys(&self.send(path, keys::read_keys()).await?)
+    }
+
+    /// False if the path's key was not `old`.
+    async fn change_key(&self, path: &Path, old: u64, new: u64) -> Result<bool> {
+        match self.send(path, keys::change_key(old, new)).await {
+            Err(Error::Fenced) => Ok(false),
+            other => other.map(|_| true),
+        }
+    }
+}
+
+/// Notes what `path` was found to have in `login`. After a later login it must be asked again.
+fn note_as_of(path: &Path, login: u64, registration: Registration) {
+    path.registration.set(registration);
+    if !path.is_in_login(login) {
+        path.question_registration(false);
+    }
+}

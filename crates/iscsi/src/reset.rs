@@ -1,0 +1,53 @@
+//! LOGICAL UNIT RESET: the proof that a fenced path's commands have ended, when no preemption has given one.
+//!
+//! It ends every command that the disk has accepted, from all nodes, which then log in again and resend
+//! theirs. So it is kept for the rare case, and callers that come together share one.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::sleep;
+use tokio::sync::Mutex;
+
+use crate::queue::{Lane, Reply, Request};
+use crate::session::Session;
+use crate::{Error, Result};
+
+/// One session's resets.
+#[derive(Default)]
+pub(crate) struct Resets {
+    /// See [`Options::command_timeout`](crate::Options::command_timeout).
+    pub command_timeout: Cell<Duration>,
+    begun: Cell<u64>,
+    /// The number of the last that succeeded. Locked while one is under way.
+    completed: Mutex<u64>,
+}
+
+impl Session {
+    /// Returns once no command that the disk had accepted before this call can still take effect.
+    pub async fn reset_unit(&self, send: impl AsyncFnOnce() -> Reply) -> Result<()> {
+        tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
+        match send().await.result {
+            Ok(_) => self.stats.borrow_mut().resets += 1,
+            Err(Error::Rejected(_)) => {
+                let bound = self.resets.command_timeout.get();
+                tracing::warn!("the disk refuses the reset; waiting {bound:?} for those writes instead");
+                sleep(bound).await;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The same, by any carrier. A reset that another caller begins after this call will do.
+    pub async fn share_reset(&self) -> Result<()> {
+        let too_early = self.resets.begun.get();
+        let mut completed = self.resets.completed.lock().await;
+        if *completed <= too_early {
+            self.resets.begun.update(|begun| begun + 1);
+            self.reset_unit(async || self.submit(self.lun(), Lane::Urgent, Request::reset()).await).await?;
+            *completed = self.resets.begun.get();
+        }
+        Ok(())
+    }
+}
