@@ -131,11 +131,7 @@ impl Mount {
             cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
             journal: farm.scenario.journal.clone(),
             cache_bytes: farm.scenario.cache_bytes,
-            // A run lasts a few seconds.
-            unmapping: allmend_fs::Unmapping {
-                period: Duration::from_millis(150),
-                bytes_per_second: 1 << 33,
-            },
+            unmapping: farm.scenario.unmapping,
         };
         Fs::mount(farm.connect(&self.initiator()).await?, config).await
     }

@@ -53,7 +53,7 @@ pub fn run(seed: u64, options: &Options) -> Run {
     let mut sim = Sim::new(seed);
     options.plant.into_iter().for_each(sim::plant);
     options.log.iter().for_each(|filter| sim.print_log(filter));
-    let farm = Farm::new(Scenario::draw());
+    let farm = Farm::new(Scenario::draw(seed));
     tracing::info!("{:?}", farm.scenario);
     let ended = catch_unwind(AssertUnwindSafe(|| sim.block_on(live(&farm)))).map_err(|panic| {
         let text =

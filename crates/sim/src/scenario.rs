@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allmend_disk::Faults;
 use allmend_env::sim::Network;
+use allmend_fs::Unmapping;
 
 use crate::client::{self, Activity};
 use crate::dice::{between, one_in, pick, skewed, weighted};
@@ -48,6 +49,7 @@ pub struct Scenario {
     pub growths: u64,
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
+    pub unmapping: Unmapping,
 
     /// How many directories all plots share. With one, every name operation contends for it.
     pub commons: usize,
@@ -77,7 +79,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw() -> Self {
+    pub fn draw(seed: u64) -> Self {
         let sizes = [(300, 2..=2), (380, 3..=3), (270, 4..=5), (40, 6..=9), (8, 10..=20), (2, 21..=64)];
         let nodes = between(weighted(&sizes)).max(if one_in(5000) { 64 } else { 0 }) as usize;
         let slots = nodes as u16 + pick(&[0, 0, 1, 3]);
@@ -95,6 +97,8 @@ impl Scenario {
             free_blocks,
             growths: weighted(&[(10, 0), (1, 1), (1, 2)]),
             journal: draw_journal(),
+            // A run lasts a few seconds. But zeros in all free space would hide a file that shows old bytes.
+            unmapping: Unmapping { period: Duration::from_millis(150), bytes_per_second: (seed % 2) << 33 },
             cache_bytes: pick(&[0, 0, 200 << 10, 512 << 20, 512 << 20]),
             commons: if is_hot { pick(&[1, 1, 2]) } else { pick(&[1, 2, 3]) },
             plots: (nodes * clients_per_node).div_ceil(pick(&[2, 4, 8])),
