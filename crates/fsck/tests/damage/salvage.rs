@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::Host;
+use allmend_env::{random, sleep};
 use allmend_format::record::Record;
 use allmend_format::{BLOCK_BYTES, NodeId};
 use allmend_fs::{Config, Fs, NewFile, WriteAt};
@@ -35,12 +36,14 @@ impl Node {
         self.fs.cluster().me()
     }
 
-    /// Where on the disk the last commit begins that has a record which `is_wanted`.
-    async fn commit_with(&self, specimen: &Specimen, is_wanted: impl Fn(Record<'_>) -> bool) -> u64 {
-        let (disk, superblock, mut found) = (specimen.connect().await, specimen.superblock(), None);
-        let visit = |position, record: Record<'_>| found = is_wanted(record).then_some(position).or(found);
+    /// For each record that `is_wanted`, where on the disk its commit begins.
+    async fn commits_with(&self, specimen: &Specimen, is_wanted: impl Fn(Record<'_>) -> bool) -> Vec<u64> {
+        let (disk, superblock, mut found) = (specimen.connect().await, specimen.superblock(), Vec::new());
+        let start = superblock.journal_area(self.id().slot).start;
+        let visit =
+            |position, record: Record<'_>| found.extend(is_wanted(record).then_some(start + position));
         allmend_journal::scan(&disk, superblock, self.id().slot, visit).await.unwrap();
-        superblock.journal_area(self.id().slot).start + found.unwrap()
+        found
     }
 }
 
@@ -65,7 +68,7 @@ async fn die_after_six_files(specimen: &Specimen) -> (Tree, u64) {
     node.host.kill();
     let is_victim =
         |record: Record<'_>| matches!(record, Record::Image { addr, .. } if addr == victim.block());
-    (tree, node.commit_with(specimen, is_victim).await)
+    (tree, node.commits_with(specimen, is_victim).await[0])
 }
 
 #[test]
@@ -117,11 +120,11 @@ fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'sta
         let old = first.run(make).await;
         let mut expected = first.run(async |fs| read_tree(fs).await.unwrap()).await;
         // The second node takes `/docs` for itself, or its changes there would be among the commits that are lost.
-        allmend_env::sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
         second.run(async move |fs| work(fs, &copy, old).await).await;
         let is_release =
             |record: Record<'_>| matches!(record, Record::Release { owner, .. } if owner == old.into());
-        let release = first.commit_with(specimen, is_release).await;
+        let release = first.commits_with(specimen, is_release).await[0];
         second.run(async |fs| fs.unmount().await.unwrap()).await;
         first.host.kill();
 
@@ -155,9 +158,58 @@ fn a_salvage_leaves_alone_a_block_that_another_file_has_reused() {
     lose_the_release_before(async |fs, specimen, old| {
         let (_, file) = write_file(fs, specimen.file("/docs"), "new", 0).await.unwrap();
         fs.unlink(specimen.file("/docs"), b"old").await.unwrap();
-        allmend_env::sleep(Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(5)).await;
         fs.write(&file, WriteAt::End, &[b'x'; BLOCK_BYTES], false).await.unwrap();
         fs.flush(&file).await.unwrap();
         assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == [b'x'; BLOCK_BYTES], "no reuse");
     });
+}
+
+/// Two nodes make files, and delete each other's, so that blocks change hands all the time. Both die, and one
+/// commit is lost. The files that the other node made and nobody else touched must come through whole.
+#[test]
+fn whichever_commit_is_lost_the_other_nodes_files_are_unharmed() {
+    let seeds = std::env::var("ALLMEND_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        Specimen::with(Image::unmounted(), seed, async |specimen| {
+            let nodes = [Node::mount(specimen, 1).await, Node::mount(specimen, 2).await];
+            let (shared, own) =
+                (specimen.file("/docs"), nodes[1].run(async |fs| mkdir(fs, "own").await).await);
+            let (mut names, below) = (Vec::new(), |limit: usize| random() as usize % limit);
+            for step in 0..150 {
+                let (node, name, size) =
+                    (&nodes[below(2)], step.to_string(), below(4) * BLOCK_BYTES + below(9));
+                match below(4) {
+                    0 => {
+                        nodes[1]
+                            .run(async move |fs| _ = write_file(fs, own, &name, size).await.unwrap())
+                            .await
+                    }
+                    1 | 2 if !names.is_empty() => {
+                        let name: String = names.swap_remove(below(names.len()));
+                        node.run(async move |fs| fs.unlink(shared, name.as_bytes()).await.unwrap()).await;
+                    }
+                    _ => {
+                        names.push(name.clone());
+                        node.run(async move |fs| _ = write_file(fs, shared, &name, size).await.unwrap())
+                            .await;
+                    }
+                }
+                sleep(Duration::from_millis(below(60) as u64)).await;
+            }
+            let is_own = |(path, _): &(String, _)| path.starts_with("/own/");
+            let expected = nodes[1].run(async |fs| read_tree(fs).await.unwrap()).await;
+            nodes.iter().for_each(|node| node.host.kill());
+
+            let commits = nodes[0].commits_with(specimen, |_| true).await;
+            let bytes = [512, 1 << 20][below(2)];
+            let bad = BadRange { offset: commits[below(commits.len())], bytes, reads: true, writes: false };
+            specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+            let report = specimen.repair().await.unwrap();
+            assert!(report.is_sound(), "{report}");
+            specimen.disk.set_faults(Faults::default());
+            let tree = contents(specimen).await;
+            assert!(tree.into_iter().filter(is_own).eq(expected.into_iter().filter(is_own)), "{report}");
+        });
+    }
 }
