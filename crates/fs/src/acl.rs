@@ -1,5 +1,5 @@
-//! POSIX ACLs. The kernel enforces them; what is left is to keep them in step with the mode, and to
-//! hand a directory's default down to what is made in it.
+//! POSIX ACLs: reading them, keeping them in step with the mode, and handing a directory's default down to
+//! what is made in it. `permissions` enforces them.
 //!
 //! They are stored as Linux passes them: a version, then entries of tag, permissions and id.
 
@@ -20,7 +20,9 @@ const ENTRY_BYTES: usize = 8;
 const BYTES_MAX: usize = 8192;
 
 const OWNER: u8 = 0x01;
+const NAMED_USER: u8 = 0x02;
 const GROUP: u8 = 0x04;
+const NAMED_GROUP: u8 = 0x08;
 const MASK: u8 = 0x10;
 const OTHERS: u8 = 0x20;
 
@@ -42,6 +44,39 @@ impl Acl {
         Ok(Self {
             bytes: bytes.to_vec(),
             classes: [find(OWNER)?, find(MASK).or(find(GROUP))?, find(OTHERS)?],
+        })
+    }
+
+    /// Checks what a caller has passed, as `posix_acl_valid` would. Before Linux 6.2 nothing else does.
+    fn parse_new(bytes: &[u8]) -> Result<Self> {
+        let acl = Self::parse(bytes)?;
+        let tags: Vec<_> = acl.entries().map(|(tag, ..)| tag).collect();
+        let is_named = |tag: &u8| [NAMED_USER, NAMED_GROUP].contains(tag);
+        let is_valid = tags.is_sorted_by(|one, next| one < next || one == next && is_named(one))
+            && acl.entries().all(|(tag, bits, _)| tag.is_power_of_two() && tag <= OTHERS && bits <= 7)
+            && (tags.contains(&MASK) || !tags.iter().any(is_named));
+        if is_valid { Ok(acl) } else { Err(Error::Invalid) }
+    }
+
+    /// The tag, the permissions and the id of each entry.
+    fn entries(&self) -> impl Iterator<Item = (u8, u32, u32)> {
+        let entries = self.bytes[VERSION.len()..].as_chunks::<ENTRY_BYTES>().0.iter();
+        entries.map(|&[tag, _, low, high, id @ ..]| {
+            (tag, u16::from_le_bytes([low, high]).into(), u32::from_le_bytes(id))
+        })
+    }
+
+    /// The permissions of the entry that names `uid`, before the mask.
+    pub fn of_user(&self, uid: u32) -> Option<u32> {
+        self.entries().find(|&(tag, _, id)| tag == NAMED_USER && id == uid).map(|(_, bits, _)| bits)
+    }
+
+    /// Each group that has an entry, with its permissions before the mask. The file's group is `gid`.
+    pub fn of_groups(&self, gid: u32) -> impl Iterator<Item = (u32, u32)> {
+        self.entries().filter_map(move |(tag, bits, id)| match tag {
+            GROUP => Some((gid, bits)),
+            NAMED_GROUP => Some((id, bits)),
+            _ => None,
         })
     }
 
@@ -67,7 +102,7 @@ impl Edit<'_> {
         if bytes.len() <= VERSION.len() {
             return Ok(());
         }
-        let acl = Acl::parse(bytes)?;
+        let acl = Acl::parse_new(bytes)?;
         let special = self.fields().mode.get() & !0o777;
         self.set_permissions(special | acl.permissions());
         if acl.is_extended() { self.insert_xattr(ACCESS, bytes).await } else { Ok(()) }
@@ -78,7 +113,7 @@ impl Edit<'_> {
         if bytes.len() <= VERSION.len() {
             return Ok(());
         }
-        self.insert_xattr(DEFAULT, &Acl::parse(bytes)?.bytes).await
+        self.insert_xattr(DEFAULT, &Acl::parse_new(bytes)?.bytes).await
     }
 
     /// Brings the access ACL, if there is one, into line with permissions that have just changed.

@@ -1,4 +1,4 @@
-//! Reading and setting a file's attributes. Who may do so is for the kernel to say.
+//! Reading and setting a file's attributes.
 
 use allmend_cluster::Channel;
 use allmend_format::FileId;
@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::inode::{Provisional, Shared, fleeting_attr, now};
 use crate::names::{Consulted, Question};
 use crate::txn::Edit;
-use crate::{AllRights, Attr, Error, Fs, Result, Rights, SetAttr, peers};
+use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
 
 /// Asks a directory's holder for the directory's attributes.
 #[derive(Serialize, Deserialize)]
@@ -44,24 +44,14 @@ impl Fs {
         provisional: &Provisional<'_>,
         file: FileId,
     ) -> Result<(Attr, Option<Shared>)> {
-        let mut access_guard = None;
-        let locked = loop {
-            let access = self.directories.accesses.get(file);
-            let bytes = match self.consult(provisional, file, &Stat).await? {
-                Consulted::Here(locked) => break locked,
-                Consulted::There(bytes) => bytes,
-            };
-            let attr = match Inode::ref_from_bytes(&bytes) {
-                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => fleeting_attr(file, fields),
-                _ => break Box::pin(self.shared(file)).await?,
-            };
-            // A holder's answer counts only if the access lock has been here since before the question. If
-            // it has not, take that lock and ask again.
-            if self.directories.accesses.heard(access, attr) {
-                return Ok((attr, None));
-            }
-            drop(access_guard);
-            access_guard = Some(Box::pin(self.shared_access(file)).await?);
+        let locked = match self.consult(provisional, file, &Stat).await? {
+            Consulted::Here(locked) => locked,
+            Consulted::There(bytes) => match Inode::ref_from_bytes(&bytes) {
+                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => {
+                    return Ok((fleeting_attr(file, fields), None));
+                }
+                _ => Box::pin(self.shared(file)).await?,
+            },
         };
         // A directory that is busy with other nodes' changes is not kept locked while they become durable.
         let is_busy = !self.journal.is_durable(locked.rests_on.get());
@@ -70,22 +60,26 @@ impl Fs {
 
     /// Changes the attributes of `file`, and returns them.
     pub async fn setattr(&self, file: FileId, change: SetAttr) -> Result<Attr> {
-        self.setattr_for(file, change, &AllRights).await
+        self.setattr_for(file, change, &Root).await
     }
 
-    /// [`Fs::setattr`], for a caller with limited `rights`.
-    pub async fn setattr_for(&self, file: FileId, change: SetAttr, rights: &dyn Rights) -> Result<Attr> {
-        self.with_space(async |space| {
+    /// [`Fs::setattr`], for `caller`.
+    pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
+        let set = self.with_space(async |space| {
             let (locked, _access) = match change {
                 SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
-                SetAttr { permissions: None, uid: None, gid: None, drop_privileges: false, .. } => {
+                SetAttr { permissions: None, uid: None, gid: None, .. } => {
                     (self.exclusive(file).await?, None)
                 }
                 _ => self.exclusive_access(file).await?,
             };
-            let change = change.as_allowed(&locked, rights)?;
+            let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
+            let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
+            if change.permissions.is_some() {
+                locked.acl.take();
+            }
             if let Some(size) = change.size {
                 Box::pin(self.resize(&locked, size, space, async |edit| edit.set_attributes(change).await))
                     .await?;
@@ -94,25 +88,52 @@ impl Fs {
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
             }
-            Ok(self.attr(&locked))
-        })
-        .await
+            Ok((self.attr(&locked), growth))
+        });
+        let (attr, growth) = set.await?;
+        if growth.is_empty() {
+            return Ok(attr);
+        }
+        growth.announce(self).await?;
+        self.getattr(file).await
     }
 }
 
 impl SetAttr {
-    /// What of it a caller with `rights` may do to `file`.
-    fn as_allowed(mut self, file: &Shared, rights: &dyn Rights) -> Result<Self> {
-        file.expect_rights(rights)?;
-        let old_group = file.fields().gid.get();
-        let group = self.gid.unwrap_or(old_group);
-        let sets_group_id = self.permissions.is_some_and(|bits| bits & libc::S_ISGID != 0);
-        if (group != old_group || sets_group_id) && !rights.in_group(group) {
-            if group != old_group {
-                return Err(Error::NotPermitted);
-            }
-            self.permissions = self.permissions.map(|bits| bits & !libc::S_ISGID);
+    /// The change as `caller` may make it to a file that has the permissions `old`, with the set-ID bits that it
+    /// costs. The rules are those of `setattr_prepare` and `notify_change`.
+    fn as_allowed(mut self, old: &Permissions, caller: &dyn Caller) -> Result<Self> {
+        let is_owner = caller.uid() == old.uid;
+        let may_give = self.uid.is_none_or(|uid| is_owner && uid == old.uid)
+            && self
+                .gid
+                .is_none_or(|gid| is_owner && (gid == old.gid || caller.is_in_group(gid) == Some(true)));
+        if !may_give && !old.yields_to(caller, Capability::Chown) {
+            return Err(Error::NotPermitted);
         }
+        if self.size.is_some() && !self.is_through_handle {
+            old.check(caller, WRITE)?;
+        }
+        if self.is_touch {
+            old.check_owner(caller).or_else(|_| old.check(caller, WRITE))?;
+        } else if self.accessed.or(self.modified).is_some() {
+            old.check_owner(caller)?;
+        }
+
+        let new = Permissions { gid: self.gid.unwrap_or(old.gid), ..old.clone() };
+        let is_given_away = self.uid.or(self.gid).is_some() && old.mode & libc::S_IFMT != libc::S_IFDIR;
+        let mode = match self.permissions {
+            Some(bits) => {
+                old.check_owner(caller)?;
+                let loses_set_gid = bits & libc::S_ISGID != 0 && !new.may_keep_set_gid(caller);
+                self.permissions = Some(if loses_set_gid { bits & !libc::S_ISGID } else { bits });
+                return Ok(self);
+            }
+            None if is_given_away => old.mode_without_privileges(caller),
+            None if self.size.is_some() => old.mode_after_write(caller),
+            None => old.mode,
+        };
+        self.permissions = (mode != old.mode).then_some(mode & PERMISSION_BITS);
         Ok(self)
     }
 }
@@ -124,9 +145,6 @@ impl Edit<'_> {
             self.fit_acl_to_mode().await?;
         }
         let fields = self.fields();
-        if change.drop_privileges {
-            fields.mode = without_privileges(fields.mode.get()).into();
-        }
         fields.uid = change.uid.map_or(fields.uid, Into::into);
         fields.gid = change.gid.map_or(fields.gid, Into::into);
         fields.accessed = change.accessed.unwrap_or(fields.accessed);
@@ -139,10 +157,4 @@ impl Edit<'_> {
         let mode = &mut self.fields().mode;
         *mode = (mode.get() & !PERMISSION_BITS | permissions & PERMISSION_BITS).into();
     }
-}
-
-/// `mode` as it is after an unprivileged write.
-pub(crate) fn without_privileges(mode: u32) -> u32 {
-    let set_gid = if mode & libc::S_IXGRP != 0 { libc::S_ISGID } else { 0 };
-    mode & !(libc::S_ISUID | set_gid)
 }

@@ -25,6 +25,8 @@ pub enum Error {
     Invalid,
     #[error("the operation is not permitted")]
     NotPermitted,
+    #[error("the file's permissions forbid it")]
+    Denied,
     #[error("the file has too many links")]
     TooManyLinks,
     #[error("the file would be too large")]
@@ -81,6 +83,7 @@ impl Error {
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::Invalid => libc::EINVAL,
             Self::NotPermitted => libc::EPERM,
+            Self::Denied => libc::EACCES,
             Self::TooManyLinks => libc::EMLINK,
             Self::TooLarge => libc::EFBIG,
             Self::PastEnd => libc::ENXIO,

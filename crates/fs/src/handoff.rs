@@ -15,7 +15,7 @@ use futures::future::LocalBoxFuture;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::inode::{Exclusive, Inode};
-use crate::{Fs, KernelCache, Lock};
+use crate::{Fs, KernelCache, Lock, Recall};
 
 impl Holder for Fs {
     fn surrender(
@@ -29,23 +29,28 @@ impl Holder for Fs {
             let inode = match lock {
                 Lock::File(file) => self.inodes.borrow().get(&file).cloned(),
                 Lock::Access(inode) => {
-                    for dir in self.directories.accesses.forget(inode) {
-                        if let Some(kernel) = self.kernel_cache() {
-                            kernel.recall(dir).await;
-                        }
-                    }
+                    self.directories.accesses.forget(inode);
                     None
                 }
                 _ => None,
             };
-            inode.iter().for_each(|inode| inode.is_private.set(false));
+            if let Some(inode) = &inode {
+                inode.is_private.set(false);
+                inode.is_recalled.set(keep.is_none());
+                // First, because the kernel may have dirty pages to write.
+                if let Some(kernel) = self.kernel_cache() {
+                    kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep)).await;
+                }
+                inode.openers.take();
+            }
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;
                 value = inode.as_deref().map(|inode| self.pack(inode));
             }
             if let (None, Some(inode)) = (keep, inode) {
-                self.evict(&inode).await;
+                inode.evicted.set(true);
+                self.inodes.borrow_mut().remove(&inode.id);
             }
             value
         }
@@ -93,19 +98,10 @@ impl Fs {
         failpoint("fs.handoff.after_release").await;
     }
 
-    /// Forgets `inode`, here and in the kernel.
-    async fn evict(&self, inode: &Inode) {
-        inode.evicted.set(true);
-        self.inodes.borrow_mut().remove(&inode.id);
-        if let Some(kernel) = self.kernel_cache() {
-            kernel.recall(inode.id).await;
-        }
-    }
-
     /// Has the kernel forget a directory that this node has changed on behalf of another.
     pub(crate) async fn recall_directory(&self, dir: &Exclusive) {
         if let Some(kernel) = self.kernel_cache().filter(|_| dir.is_cached_above.take()) {
-            kernel.recall(dir.id).await;
+            kernel.recall(dir.id, Recall::in_place()).await;
         }
     }
 

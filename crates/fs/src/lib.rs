@@ -5,6 +5,8 @@
 //! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
 //! which leaves two things to do here: adopting its ledger, and settling the names that it had in doubt.
 //!
+//! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
+//!
 //! A call's future must be polled to its end, which an [`Interrupt`] hastens.
 //! An answer that may be cached is returned in the turn in which
 //! it was fixed, so no recall comes between. One that had to wait after that carries no validity.
@@ -19,13 +21,14 @@ mod grow;
 mod handoff;
 mod inode;
 mod interrupt;
+mod kernel_cache;
 mod keys;
 mod mkfs;
 mod mount;
 mod names;
 mod occupant;
 mod peers;
-mod rights;
+mod permissions;
 mod space;
 mod stats;
 mod store;
@@ -48,15 +51,17 @@ pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
-pub use data::Handle;
+pub use data::{Growth, Handle};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use grow::order_growth;
 pub use interrupt::Interrupt;
+pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
 pub use rights::{AllRights, Rights};
 pub use space::Unmapping;
+pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

@@ -38,6 +38,12 @@ pub const NAMES: Channel = Channel(23);
 /// For a directory's holder: change these entries.
 pub const SWAP: Channel = Channel(24);
 
+/// For a directory's holder: who may use it?
+pub const PERMISSIONS: Channel = Channel(25);
+
+/// This file has grown to this size. Do you still have it open?
+pub const EXTENDED: Channel = Channel(29);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

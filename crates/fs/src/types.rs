@@ -6,25 +6,7 @@
 use allmend_env::Instant;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
-use futures::future::LocalBoxFuture;
 use serde::Serialize;
-
-/// A cache above the file system, which must forget what a lock covers before the lock goes.
-pub trait KernelCache {
-    /// Forgets the attributes and the contents of `file`; of a directory, those are its names, the
-    /// absent ones included. No call on it is answered meanwhile.
-    fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()>;
-
-    /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
-    fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
-
-    /// The path from the volume's root by which `file` was last reached, for people to read.
-    fn path(&self, _file: FileId) -> Option<Vec<u8>> {
-        None
-    }
-}
 
 /// A file's attributes.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +29,6 @@ pub struct Attr {
     pub born: Time,
     /// Whether another node changed the file lately, so that caching its pages or names may not pay.
     pub contended: bool,
-    /// Whether only the kind, the permissions, the owner and the group are sure to be current.
-    pub is_outline: bool,
     /// How long these attributes may be cached.
     pub valid_until: Instant,
 }
@@ -60,7 +40,7 @@ pub struct Entry {
     pub file: FileId,
     /// Its kind, which never changes.
     pub kind: FileKind,
-    /// Missing only from a lookup, when the file's lock is slow to come: the directory does not wait.
+    /// Missing only from a lookup, when they are slow to come: the directory does not wait.
     pub attr: Option<Attr>,
     /// How long the name may be cached. The attributes have a limit of their own.
     pub valid_until: Instant,
@@ -122,9 +102,11 @@ impl NewFile<'_> {
 pub enum IfExists {
     /// Fails, as `O_EXCL` does.
     Fail,
-    /// Opens the file, if its mode plainly allows the caller to read and write it. Otherwise the
-    /// error is `Stale`, which has the kernel look the name up again and judge for itself.
+    /// Opens the file. If it is not a regular one the error is `Stale`, which has the kernel look the name up
+    /// again, and follow a link.
     Open {
+        /// The rights that the caller needs to it.
+        rights: u32,
         /// Whether to empty it as well.
         truncate: bool,
     },
@@ -161,8 +143,10 @@ pub struct SetAttr {
     pub accessed: Option<Time>,
     /// If left out, a change of size sets it to now.
     pub modified: Option<Time>,
-    /// Clears set-user-id, and set-group-id where the group may execute.
-    pub drop_privileges: bool,
+    /// Whether both times are being set to the present, which anybody may do who may write the file.
+    pub is_touch: bool,
+    /// Whether the size is being set through a writable descriptor, which needs no further right.
+    pub is_through_handle: bool,
 }
 
 /// Where a write goes.

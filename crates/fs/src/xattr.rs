@@ -14,35 +14,45 @@ use crate::names::Question;
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{AllRights, Error, Fs, Result, Rights, SetXattr, acl, peers};
+use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
 /// Linux passes on no longer a list of names than this (`XATTR_LIST_MAX`).
 const LIST_BYTES_MAX: usize = 64 << 10;
 
+/// The file's permissions protect these. The kernel itself asks for a capability in the other namespaces.
+const USER_PREFIX: &[u8] = b"user.";
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetXattr<'a>(Cow<'a, [u8]>);
+pub(crate) struct GetXattr<'a> {
+    name: Cow<'a, [u8]>,
+}
 
 impl Question for GetXattr<'_> {
     const CHANNEL: Channel = peers::XATTR;
-    type Answer = Option<Vec<u8>>;
+    type Answer = (Option<Vec<u8>>, Permissions);
 
     async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
-        Tree::of(fs, file).xattr(&self.0).await
+        Ok((Tree::of(fs, file).xattr(&self.name).await?, file.permissions(fs).await?))
     }
 }
 
 impl Fs {
     /// The value of the attribute `name` of `file`.
     pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
-        let access = self.current_access(file).filter(|_| name == acl::ACCESS);
-        if let Some(acl) = access.as_ref().and_then(|access| access.acl.get()) {
-            return acl.clone().ok_or(Error::NoAttribute);
+        self.getxattr_for(file, name, &Root).await
+    }
+
+    /// [`Fs::getxattr`], for `caller`.
+    pub async fn getxattr_for(&self, file: FileId, name: &[u8], caller: &dyn Caller) -> Result<Vec<u8>> {
+        if name == acl::ACCESS {
+            return self.permissions(file).await?.acl.map(Vec::from).ok_or(Error::NoAttribute);
         }
-        let (value, _) = self.answer(file, &GetXattr(name.into())).await?;
-        if let Some(access) = access {
-            access.acl.get_or_init(|| value.clone());
+        let question = GetXattr { name: name.into() };
+        let ((value, permissions), _) = self.answer(file, &question).await?;
+        if name.starts_with(USER_PREFIX) {
+            permissions.check(caller, READ)?;
         }
         value.ok_or(Error::NoAttribute)
     }
@@ -66,22 +76,22 @@ impl Fs {
 
     /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.
     pub async fn setxattr(&self, file: FileId, name: &[u8], value: &[u8], rule: SetXattr) -> Result<()> {
-        self.setxattr_for(file, name, value, rule, &AllRights).await
+        self.setxattr_for(file, name, value, rule, &Root).await
     }
 
-    /// [`Fs::setxattr`], for a caller with limited `rights`.
+    /// [`Fs::setxattr`], for `caller`.
     pub async fn setxattr_for(
         &self,
         file: FileId,
         name: &[u8],
         value: &[u8],
         rule: SetXattr,
-        rights: &dyn Rights,
+        caller: &dyn Caller,
     ) -> Result<()> {
         if name.is_empty() || name.len() > NAME_BYTES_MAX || value.len() > XATTR_BYTES_MAX {
             return Err(Error::Invalid);
         }
-        self.change_xattr(file, rights, async |edit| {
+        self.change_xattr(file, name, caller, async |edit, old| {
             match (edit.remove_xattr(name).await?, rule) {
                 (true, SetXattr::Create) => return Err(Error::Exists),
                 (false, SetXattr::Replace) => return Err(Error::NoAttribute),
@@ -89,9 +99,8 @@ impl Fs {
             }
             match name {
                 acl::ACCESS => {
-                    let fields = edit.fields();
-                    if fields.mode.get() & libc::S_ISGID != 0 && !rights.in_group(fields.gid.get()) {
-                        fields.mode = (fields.mode.get() & !libc::S_ISGID).into();
+                    if old.mode & libc::S_ISGID != 0 && !old.may_keep_set_gid(caller) {
+                        edit.set_permissions(old.mode & !libc::S_ISGID);
                     }
                     edit.set_access_acl(value).await
                 }
@@ -104,13 +113,13 @@ impl Fs {
 
     /// Removes the attribute `name` of `file`.
     pub async fn removexattr(&self, file: FileId, name: &[u8]) -> Result<()> {
-        self.removexattr_for(file, name, &AllRights).await
+        self.removexattr_for(file, name, &Root).await
     }
 
-    /// [`Fs::removexattr`], for a caller with limited `rights`.
-    pub async fn removexattr_for(&self, file: FileId, name: &[u8], rights: &dyn Rights) -> Result<()> {
+    /// [`Fs::removexattr`], for `caller`.
+    pub async fn removexattr_for(&self, file: FileId, name: &[u8], caller: &dyn Caller) -> Result<()> {
         let is_acl = matches!(name, acl::ACCESS | acl::DEFAULT);
-        self.change_xattr(file, rights, async |edit| {
+        self.change_xattr(file, name, caller, async |edit, _| {
             if edit.remove_xattr(name).await? || is_acl { Ok(()) } else { Err(Error::NoAttribute) }
         })
         .await
@@ -131,17 +140,28 @@ impl Fs {
     async fn change_xattr(
         &self,
         file: FileId,
-        rights: &dyn Rights,
-        change: impl AsyncFn(&mut Edit<'_>) -> Result<()>,
+        name: &[u8],
+        caller: &dyn Caller,
+        change: impl AsyncFn(&mut Edit<'_>, &Permissions) -> Result<()>,
     ) -> Result<()> {
         self.with_space(async |space| {
             let (locked, _access) = self.exclusive_access(file).await?;
-            locked.expect_rights(rights)?;
+            let old = locked.permissions(self).await?;
+            let is_sticky_directory = file.is_directory() && old.is_sticky();
+            if matches!(name, acl::ACCESS | acl::DEFAULT)
+                || name.starts_with(USER_PREFIX) && is_sticky_directory
+            {
+                old.check_owner(caller)?;
+            }
+            if name.starts_with(USER_PREFIX) {
+                old.check(caller, WRITE)?;
+            }
             // A buffer's reservation is made for the tree as it was.
             self.write_back(&locked).await?;
             let mut edit = Edit::new(self, &locked, space);
             locked.lacks_capabilities.set(false);
-            change(&mut edit).await?;
+            locked.acl.take();
+            change(&mut edit, &old).await?;
             edit.fields().changed = now();
             self.commit([edit]).await.map(drop)
         })

@@ -39,7 +39,7 @@ async fn fill(disk: Disk, name: &str, files: usize, contents: &[u8]) -> Result<(
         for frame in 0..FILES_PER_DIRECTORY {
             let (name, new) = (format!("frame-{frame:04}.exr"), NewFile::of(FileKind::Regular, 0o644));
             let (_, handle) = fs.create(dir, name.as_bytes(), new, IfExists::Fail).await?;
-            fs.write(&handle, WriteAt::Offset(0), contents, false).await?;
+            fs.write(&handle, WriteAt::Offset(0), contents).await?;
             fs.flush(&handle).await?;
         }
         allmend_fs::Result::<()>::Ok(())

@@ -116,6 +116,15 @@ impl Locks {
         Ok(taken)
     }
 
+    /// For a [`Holder`] whose surrender of `key` has to wait for calls that need the lock: admits them at the old
+    /// level while `work` runs, and returns once their guards have been dropped.
+    pub async fn lend(&self, key: Key, work: impl Future<Output = ()>) {
+        self.node.with(|state| state.cache.set_lent(&mut state.post, key, true));
+        work.await;
+        self.node.with(|state| state.cache.set_lent(&mut state.post, key, false));
+        self.node.until(|state| !state.cache.is_reclaiming(key)).await;
+    }
+
     /// How this node holds the lock now. It counts as held until its surrender has ended.
     pub fn holds(&self, key: Key) -> Option<Mode> {
         self.node.with(|state| state.cache.holds(key))

@@ -106,6 +106,9 @@ impl Node {
         self.work.ring_if(|| post.has_urgent() || cache.has_jobs() || keeper.has_takeovers_to_begin());
         self.ticks.ring_if(|| post.needs_ticks() || cache.needs_ticks());
         self.chores.ring_if(|| keeper.has_chores());
+        if cache.take_has_reclaimed() {
+            self.progress.notify_waiters();
+        }
         output
     }
 

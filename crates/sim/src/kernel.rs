@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 
 use allmend_env::{self as env, Instant};
-use allmend_fs::{FileId, KernelCache};
+use allmend_fs::{FileId, KernelCache, Recall};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
@@ -98,7 +98,10 @@ impl Kernel {
 }
 
 impl KernelCache for Kernel {
-    fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
+    fn recall(&self, file: FileId, recall: Recall) -> LocalBoxFuture<'static, ()> {
+        if recall.keep.is_some() {
+            return self.forget(&[]);
+        }
         self.forget(&[RestsOn::Attributes(file), RestsOn::Entries(file), RestsOn::Pages(file)])
     }
 }

@@ -29,7 +29,7 @@ pub(crate) async fn populate(fs: &Fs) -> Result<()> {
     for index in 0..180 {
         fs.allocate(&patchy, Allocate::Reserve { keep_size: false }, 2 * index * BLOCK, BLOCK).await?;
     }
-    fs.write(&patchy, WriteAt::Offset(4 * BLOCK), b"a patch", false).await?;
+    fs.write(&patchy, WriteAt::Offset(4 * BLOCK), b"a patch").await?;
     fs.flush(&patchy).await?;
     let wide = make(fs, root, "wide", FileKind::Directory, b"").await?;
     for index in 0..24 {
@@ -64,7 +64,7 @@ pub async fn write_file(fs: &Fs, dir: FileId, name: &str, size: usize) -> Result
     let new = NewFile::of(FileKind::Regular, 0o644);
     let (entry, handle) = fs.create(dir, name.as_bytes(), new, IfExists::Fail).await?;
     let bytes: Vec<_> = (0..).flat_map(|count| format!("{count} {name} ").into_bytes()).take(size).collect();
-    fs.write(&handle, WriteAt::Offset(0), &bytes, false).await?;
+    fs.write(&handle, WriteAt::Offset(0), &bytes).await?;
     fs.flush(&handle).await?;
     Ok((entry.file, handle))
 }

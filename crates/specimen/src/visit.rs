@@ -114,10 +114,10 @@ async fn change_file(fs: &Fs, file: FileId) -> Result<()> {
     if attr.size > 0 {
         fs.seek(&handle, Seek::Hole, 0).await?;
     }
-    fs.write(&handle, WriteAt::Offset(1), b"changed", false).await?;
+    fs.write(&handle, WriteAt::Offset(1), b"changed").await?;
     // The many small files would only repeat each other.
     if attr.size != 10 {
-        fs.write(&handle, WriteAt::Offset(attr.size.min(1 << 40)), &[9; 5000], false).await?;
+        fs.write(&handle, WriteAt::Offset(attr.size.min(1 << 40)), &[9; 5000]).await?;
         fs.allocate(&handle, Allocate::Punch, 100, 9000).await?;
         fs.setattr(file, SetAttr { size: Some(attr.size / 2), ..SetAttr::default() }).await?;
         fs.setattr(file, SetAttr { size: Some(attr.size), ..SetAttr::default() }).await?;

@@ -12,7 +12,7 @@ use allmend_locks::Pin;
 
 use crate::advisory::Locking;
 use crate::inode::Shared;
-use crate::{Attr, Error, Fs, Result};
+use crate::{Attr, Caller, Error, Fs, Result};
 
 /// What all handles on one file share.
 pub(crate) struct OpenFile {
@@ -63,6 +63,13 @@ impl Fs {
             locking: OnceCell::new(),
         };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
+    }
+
+    /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
+    pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
+        let locked = self.shared(file).await?;
+        locked.permissions(self).await?.check(caller, rights)?;
+        Ok((self.handle(&locked), self.attr(&locked)))
     }
 
     /// What `close` does: returns once all that this node has written to the file or seen of it, and

@@ -5,6 +5,7 @@
 //! and the size. Data is cached by the kernel and not here.
 
 mod buffer;
+mod growth;
 mod handle;
 mod inline;
 mod loss;
@@ -20,6 +21,8 @@ use std::ops::Range;
 use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::{Buffer, Buffered};
+pub use growth::Growth;
+pub(crate) use growth::Openers;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
 

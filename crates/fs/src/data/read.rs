@@ -16,13 +16,22 @@ use crate::{Error, Fs, Handle, Result, Seek};
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        let locked = self.shared(handle.file()).await?;
+        self.read_locked(&self.shared(handle.file()).await?, offset, length).await
+    }
+
+    /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively.
+    pub async fn read_to_modify(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+        let locked = self.exclusive(handle.file()).await?;
+        self.read_locked(&locked, offset, length).await
+    }
+
+    async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
         locked.expect_regular()?;
         let end = offset.saturating_add(length as u64).min(locked.size());
         if offset >= end {
             return Ok(Bytes::new());
         }
-        let stored = self.read_stored(&locked, offset..end).await?;
+        let stored = self.read_stored(locked, offset..end).await?;
         Ok(match &*locked.buffer.borrow() {
             None => stored,
             Some(buffer) => {

@@ -10,7 +10,7 @@ use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Allocate, Error, Fs, Handle, Result, interrupt};
+use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt};
 
 /// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
 const STEP_BLOCKS: u64 = 32 * 1024;
@@ -25,31 +25,47 @@ impl Fs {
         offset: u64,
         length: u64,
     ) -> Result<()> {
+        self.allocate_for(handle, allocate, offset, length, &Root).await
+    }
+
+    /// [`Fs::allocate`], for a `caller` that may cost the file its set-ID bits.
+    pub async fn allocate_for(
+        &self,
+        handle: &Handle,
+        allocate: Allocate,
+        offset: u64,
+        length: u64,
+        caller: &dyn Caller,
+    ) -> Result<()> {
         let end = offset.checked_add(length).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
         if matches!(allocate, Allocate::Reserve { .. }) && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        let mut from = Some(offset);
+        let new_size = if allocate == (Allocate::Reserve { keep_size: false }) { end } else { 0 };
+        let (mut from, mut growth) = (Some(offset), Growth::default());
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file()).await?;
                 self.write_back(&locked).await?;
-                match allocate {
+                self.drop_privileges(&locked, caller, space).await?;
+                let growth = Growth::prepare(self, &locked, new_size).await?;
+                let next = match allocate {
                     Allocate::Reserve { keep_size } => {
                         self.reserve_step(&locked, start..end, keep_size, space).await
                     }
                     Allocate::Punch => self.punch_step(&locked, start..end, space).await,
-                }
+                };
+                Ok((next?, growth))
             };
             if allocate != Allocate::Punch {
                 self.stock_runs_for(end).await?;
             }
-            from = self.with_space(step).await?;
+            (from, growth) = self.with_space(step).await?;
             if from.is_some() {
                 interrupt::between_steps().await?;
             }
         }
-        Ok(())
+        growth.announce(self).await
     }
 
     /// Sets the size of a file with an empty buffer, and lets `finish` add to the same transaction.

@@ -7,12 +7,11 @@ use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
 
 use super::{BLOCK, blocks_of};
-use crate::attr::without_privileges;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Error, Fs, Handle, Result, WriteAt, interrupt};
+use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
 
 /// A writer writes its file back once that file has buffered this much.
 const FILE_BLOCKS_MAX: u64 = 1024;
@@ -25,13 +24,19 @@ const MAPPINGS_PER_SPLIT: u64 = 32;
 impl Fs {
     /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
     /// now on; it is durable after [`Fs::flush`].
-    pub async fn write(
+    pub async fn write(&self, handle: &Handle, at: WriteAt, data: &[u8]) -> Result<u64> {
+        let (offset, growth) = self.write_for(handle, at, data, &Root).await?;
+        growth.announce(self).await.map(|()| offset)
+    }
+
+    /// [`Fs::write`], for a `caller` that may cost the file its set-ID bits, and that announces the growth itself.
+    pub async fn write_for(
         &self,
         handle: &Handle,
         at: WriteAt,
         data: &[u8],
-        drop_privileges: bool,
-    ) -> Result<u64> {
+        caller: &dyn Caller,
+    ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
@@ -44,31 +49,46 @@ impl Fs {
                 }
             };
             if data.is_empty() {
-                return Ok(offset);
+                return Ok((offset, Growth::default()));
             }
-            let mode = locked.fields().mode.get();
-            if drop_privileges && without_privileges(mode) != mode {
-                let mut edit = Edit::new(self, &locked, space);
-                edit.fields().mode = without_privileges(mode).into();
-                self.commit([edit]).await?;
-            }
-            if !locked.lacks_capabilities.get() {
-                Box::pin(self.drop_capabilities(&locked, space)).await?;
-            }
+            self.drop_privileges(&locked, caller, space).await?;
+            let growth = Growth::prepare(self, &locked, offset.saturating_add(data.len() as u64)).await?;
             if is_last {
-                return Box::pin(self.write_set_aside(&locked, offset, data)).await.map(|()| offset);
+                return Box::pin(self.write_set_aside(&locked, offset, data))
+                    .await
+                    .map(|()| (offset, growth));
             }
             self.stage(&locked, offset, data, space).await?;
             let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
             if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
                 Box::pin(self.write_back(&locked)).await?;
             }
-            Ok(offset)
+            Ok((offset, growth))
         };
         match self.with_space(async |space| attempt(space, false).await).await {
             Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
             written => written,
         }
+    }
+
+    /// Takes from a file what it loses when `caller` changes its contents: its set-ID bits and its capabilities.
+    pub(super) async fn drop_privileges(
+        &self,
+        locked: &Exclusive,
+        caller: &dyn Caller,
+        space: &Reservation,
+    ) -> Result<()> {
+        let old = locked.permissions(self).await?;
+        let mode = old.mode_after_write(caller);
+        if mode != old.mode {
+            let mut edit = Edit::new(self, locked, space);
+            edit.set_permissions(mode);
+            Box::pin(self.commit([edit])).await?;
+        }
+        if !locked.lacks_capabilities.get() {
+            Box::pin(self.drop_capabilities(locked, space)).await?;
+        }
+        Ok(())
     }
 
     /// Locks a regular file, and sees to it that no old contents lie past its size.

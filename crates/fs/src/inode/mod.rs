@@ -18,10 +18,11 @@ use allmend_format::inode::{self, FileKind, Flag, PERMISSION_BITS, Time};
 use allmend_format::{BLOCK_BYTES, Block, FileId};
 use allmend_journal::Lsn;
 use allmend_locks::Guard;
+use bytes::Bytes;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 pub(crate) use self::provisional::Provisional;
-use crate::data::Buffer;
+use crate::data::{Buffer, Openers};
 use crate::names::Tenure;
 use crate::{Attr, Error, Fs, Result};
 
@@ -58,6 +59,12 @@ pub(crate) struct Inode {
     pub is_private: Cell<bool>,
     /// Set once the file is known to have no capabilities, so that a write need not look for any to remove.
     pub lacks_capabilities: Cell<bool>,
+    /// The access ACL, once it has been read, and until it may have changed.
+    pub acl: RefCell<Option<Option<Bytes>>>,
+    /// The other nodes that have the file open, once that has been asked, and while the lock stays exclusive.
+    pub openers: RefCell<Option<Openers>>,
+    /// Set once the lock is on its way out. No answer may be cached from then on.
+    pub is_recalled: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
     pub evicted: Cell<bool>,
 }
@@ -81,6 +88,9 @@ impl Inode {
             given_name: RefCell::default(),
             is_private: Cell::new(false),
             lacks_capabilities: Cell::new(false),
+            acl: RefCell::default(),
+            openers: RefCell::default(),
+            is_recalled: Cell::new(false),
             evicted: Cell::new(false),
         })
     }
@@ -220,7 +230,7 @@ impl Fs {
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
         let is_provisional = !self.journal.is_durable(inode.rests_on.get());
-        if inode.evicted.get() || is_provisional || inode.tenure.expects_swaps() {
+        if inode.is_recalled.get() || inode.evicted.get() || is_provisional || inode.tenure.expects_swaps() {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);
@@ -267,7 +277,6 @@ pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
         changed: fields.changed,
         born: fields.born,
         contended: true,
-        is_outline: false,
         valid_until: Instant::ZERO,
     }
 }

@@ -21,7 +21,7 @@ use super::swap::{Step, Swap};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Rights};
+use crate::{Caller, Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// After losing this many races, a call takes the directory's lock, under which it cannot lose.
 pub const RACES_MAX: u32 = 3;
@@ -62,8 +62,11 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         new: NewFile<'_>,
+        caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<Option<(Entry, Exclusive)>> {
+        let permissions = self.permissions(dir).await?;
+        let new = new.as_allowed(&permissions, caller)?;
         let heritage = match self.directories.holders.get(dir).and_then(|holder| holder.heritage) {
             Some(heritage) => heritage,
             None => Rc::new(self.answer(dir, &Inherit).await?.0),
@@ -75,7 +78,8 @@ impl Fs {
         let child = self.newborn(target.file);
 
         let step = Step { name: name.into(), expected: None, new: Some(target) };
-        let swap = Swap { steps: vec![step], heritage: Some(Cow::<Heritage>::Borrowed(&heritage)) };
+        let swap =
+            Swap { steps: vec![step], permissions, heritage: Some(Cow::<Heritage>::Borrowed(&heritage)) };
         let made = self.swap_doubted(dir, &swap, Some(&child), space).await?;
         self.directories.holders.note_heritage(dir, made.then(|| heritage.clone()));
         if !made {
@@ -92,13 +96,14 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: &dyn Rights,
+        caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<Option<FileId>> {
+        let permissions = self.permissions(dir).await?;
         let Some(([Some(target)], files)) = self.lock_files_afar(dir, [name], is_directory).await? else {
             return Ok(None);
         };
-        files[0].expect_rights(rights)?;
+        permissions.check_removal(caller, &files[0].permissions(self).await?)?;
         if is_directory {
             expect_removable(&files[0], true)?;
             // Nobody may be answered from a directory whose name is in doubt.
@@ -110,7 +115,12 @@ impl Fs {
         self.commit([edit]).await?;
         let step = Step { name: name.into(), expected: Some(target), new: None };
         let removed = self
-            .swap_doubted(dir, &Swap { steps: vec![step], heritage: None }, Some(&files[0]), space)
+            .swap_doubted(
+                dir,
+                &Swap { steps: vec![step], permissions, heritage: None },
+                Some(&files[0]),
+                space,
+            )
             .await?;
         self.directories.hints.note(dir, name, None);
         Ok(removed.then_some(target.file))
@@ -123,9 +133,10 @@ impl Fs {
         dir: FileId,
         [from, to]: [&[u8]; 2],
         rule: Rename,
-        rights: &dyn Rights,
+        caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<Option<Renamed>> {
+        let permissions = self.permissions(dir).await?;
         let Some(([Some(moved), replaced], files)) = self.lock_files_afar(dir, [from, to], false).await?
         else {
             return Ok(None);
@@ -137,7 +148,9 @@ impl Fs {
         if replaced == Some(moved) {
             return Ok(Some(renamed));
         }
-        files.iter().try_for_each(|file| file.expect_rights(rights))?;
+        for file in &files {
+            permissions.check_removal(caller, &file.permissions(self).await?)?;
+        }
         let locked =
             |target: Target| files.iter().find(|file| file.id == target.file).expect("it was locked");
 
@@ -151,7 +164,10 @@ impl Fs {
             Step { name: from.into(), expected: Some(moved), new: None },
             Step { name: to.into(), expected: replaced, new: Some(moved) },
         ];
-        if !self.swap_doubted(dir, &Swap { steps, heritage: None }, replaced.map(locked), space).await? {
+        if !self
+            .swap_doubted(dir, &Swap { steps, permissions, heritage: None }, replaced.map(locked), space)
+            .await?
+        {
             return Ok(None);
         }
         let mut edit = Edit::new(self, locked(moved), space);

@@ -14,13 +14,16 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::{Target, check_name};
 use super::holder::Question;
-use crate::inode::Shared;
+use crate::inode::{Inode, Shared};
 use crate::tree::Tree;
-use crate::{Entry, Error, FileKind, Fs, Lookup, Result, peers};
+use crate::{Caller, EXECUTE, Entry, Error, Fs, Lookup, Result, peers};
 
 /// How long a lookup waits for the attributes of the file that it found. The file's lock may be a dead
 /// node's, and the kernel keeps the whole directory locked until the lookup is answered.
 const PATIENCE: Duration = Duration::from_millis(30);
+
+/// A directory must have been left alone for this long before the kernel may keep any of its names.
+const QUIET_MIN: Duration = Duration::from_millis(500);
 
 /// Asks a directory's holder what a name stands for.
 #[derive(Serialize, Deserialize)]
@@ -36,16 +39,32 @@ impl Question for Find<'_> {
     }
 }
 
+/// How long the kernel may go through a name in `dir` without asking. It then checks no permission, and a change
+/// to the directory may have to wait for the timeout. So that is short next to the time since the last change.
+fn dentry_life(dir: &Inode) -> Duration {
+    let is_public = dir.known_permissions().is_some_and(|permissions| permissions.grants_everyone(EXECUTE));
+    let quiet = dir.unchanged_for();
+    if is_public && quiet >= QUIET_MIN { quiet / 8 } else { Duration::ZERO }
+}
+
 impl Fs {
     /// What `name` in `dir` stands for.
     pub async fn lookup(&self, dir: FileId, name: &[u8]) -> Result<Lookup> {
-        self.lookup_for(dir, name, || false).await
+        self.lookup_noting(dir, name, |_| {}).await
     }
 
-    /// Like [`Fs::lookup`]. If the name stands for a regular file whose lock has to be fetched, `is_doomed`
-    /// says whether the caller is about to remove it. The lock is then fetched exclusively, to save a
-    /// second trip.
-    pub async fn lookup_for(&self, dir: FileId, name: &[u8], is_doomed: impl Fn() -> bool) -> Result<Lookup> {
+    /// [`Fs::lookup`], for `caller`. The name has validity only if it may be repeated to any other caller too.
+    pub async fn lookup_for(&self, dir: FileId, name: &[u8], caller: &dyn Caller) -> Result<Option<Entry>> {
+        self.permissions(dir).await?.check(caller, EXECUTE)?;
+        let mut life = Duration::ZERO;
+        let Lookup::Found(entry) = self.lookup_noting(dir, name, |dir| life = dentry_life(dir)).await? else {
+            return Ok(None);
+        };
+        Ok(Some(Entry { valid_until: entry.valid_until.min(env::now() + life), ..entry }))
+    }
+
+    /// [`Fs::lookup`], which shows `rests_on` the directory if a name that it has found has any validity.
+    async fn lookup_noting(&self, dir: FileId, name: &[u8], rests_on: impl FnOnce(&Inode)) -> Result<Lookup> {
         check_name(name)?;
         if let Some(entry) = self.find_given_name(dir, name) {
             return Ok(Lookup::Found(entry));
@@ -64,14 +83,11 @@ impl Fs {
             };
             self.visited(dir, name);
             let version = parent.as_ref().map(|parent| parent.block().version());
-            let fetch = async || match target.kind == FileKind::Regular && is_doomed() {
-                true => self.exclusive(target.file).await.map(|locked| self.attr(&locked)),
-                false => self.getattr(target.file).await,
-            };
-            let at_once = self.shared_at_once(target.file).map(|locked| self.attr(&locked));
-            let attr = match at_once.or_else(|| self.outline(target.file)) {
-                Some(attr) => Some(attr),
-                None => match Box::pin(env::timeout(PATIENCE, fetch())).await {
+            let attr = match self.shared_at_once(target.file) {
+                Some(locked) => Some(self.attr(&locked)),
+                // A walk that only passes through a hot directory does not need them.
+                None if self.remembered_permissions(target.file).is_some() => None,
+                None => match Box::pin(env::timeout(PATIENCE, self.getattr(target.file))).await {
                     // The file was deleted since the directory was read, so look again. If the name still
                     // stands for the same file then, its inode is damaged.
                     Ok(Err(Error::Stale)) if vanished.replace(target) != Some(target) => continue,
@@ -85,6 +101,9 @@ impl Fs {
             }
             let unchanged =
                 parent.filter(|parent| !parent.evicted.get() && Some(parent.block().version()) == version);
+            if let Some(parent) = &unchanged {
+                rests_on(parent);
+            }
             let valid_until = unchanged.map_or(Instant::ZERO, |parent| self.valid_until(&parent));
             return Ok(Lookup::Found(Entry { file: target.file, kind: target.kind, attr, valid_until }));
         }

@@ -15,7 +15,10 @@ use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
-use crate::{Attr, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Result, SetAttr, acl, peers};
+use crate::{
+    Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
+    acl, peers,
+};
 
 /// What a directory hands down to a file that is made in it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +52,18 @@ impl Question for Inherit {
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
     pub async fn make(&self, dir: FileId, name: &[u8], new: NewFile<'_>) -> Result<Entry> {
-        self.make_then(dir, name, new, |entry, _| entry).await
+        self.make_for(dir, name, new, &Root).await
+    }
+
+    /// [`Fs::make`], for `caller`.
+    pub async fn make_for(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        caller: &dyn Caller,
+    ) -> Result<Entry> {
+        self.make_then(dir, name, new, caller, |entry, _| entry).await
     }
 
     /// Makes a regular file as `name` in `dir`, and opens it.
@@ -60,11 +74,25 @@ impl Fs {
         new: NewFile<'_>,
         if_exists: IfExists,
     ) -> Result<(Entry, Handle)> {
+        self.create_for(dir, name, new, if_exists, &Root).await
+    }
+
+    /// [`Fs::create`], for `caller`.
+    pub async fn create_for(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        if_exists: IfExists,
+        caller: &dyn Caller,
+    ) -> Result<(Entry, Handle)> {
         loop {
-            let made = self.make_then(dir, name, new, |entry, file| (entry, self.handle(file))).await;
-            let (Err(Error::Exists), IfExists::Open { truncate }) = (&made, if_exists) else { return made };
+            let made = self.make_then(dir, name, new, caller, |entry, file| (entry, self.handle(file))).await;
+            let (Err(Error::Exists), IfExists::Open { rights, truncate }) = (&made, if_exists) else {
+                return made;
+            };
             // Another node made it after the kernel's lookup, and yet another may remove it again.
-            if let Some(opened) = Box::pin(self.open_existing(dir, name, new, truncate)).await? {
+            if let Some(opened) = Box::pin(self.open_existing(dir, name, rights, truncate, caller)).await? {
                 return Ok(opened);
             }
         }
@@ -72,6 +100,17 @@ impl Fs {
 
     /// Gives `file` another name.
     pub async fn link(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<Entry> {
+        self.link_for(file, dir, name, &Root).await
+    }
+
+    /// [`Fs::link`], for `caller`.
+    pub async fn link_for(
+        &self,
+        file: FileId,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Entry> {
         check_name(name)?;
         if file == dir {
             return Err(Error::NotPermitted);
@@ -79,6 +118,8 @@ impl Fs {
         self.with_space(async |space| {
             let (child, parent) = self.lock_pair(file, dir).await?;
             self.expect_vacant(&parent, name).await?;
+            child.permissions(self).await?.check_link(caller)?;
+            parent.permissions(self).await?.check_change(caller)?;
             match child.kind() {
                 FileKind::Directory => return Err(Error::NotPermitted),
                 _ if child.fields().links == 0 => return Err(Error::NotFound),
@@ -117,6 +158,7 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         new: NewFile<'_>,
+        caller: &dyn Caller,
         answer: impl Fn(Entry, &Shared) -> T,
     ) -> Result<T> {
         check_name(name)?;
@@ -130,12 +172,13 @@ impl Fs {
                 if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
                     break self.load_settled(provisional, dir, guard).await?;
                 }
-                if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, space)).await? {
+                if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, caller, space)).await? {
                     return Ok((entry, child));
                 }
                 races += 1;
             };
             self.expect_vacant(&parent, name).await?;
+            let new = new.as_allowed(&parent.permissions(self).await?, caller)?;
             let mut child = self.new_inode(dir, &Heritage::of(self, &parent).await?, new, space).await?;
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
@@ -200,41 +243,39 @@ impl Fs {
         &self,
         dir: FileId,
         name: &[u8],
-        caller: NewFile<'_>,
+        rights: u32,
         truncate: bool,
+        caller: &dyn Caller,
     ) -> Result<Option<(Entry, Handle)>> {
         let Lookup::Found(entry) = self.lookup(dir, name).await? else { return Ok(None) };
-        let (handle, attr) = match self.open(entry.file).await {
+        if entry.kind != FileKind::Regular {
+            return Err(Error::Stale);
+        }
+        let (handle, mut attr) = match self.open_for(entry.file, rights, caller).await {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
-        let has_acl = match self.getxattr(attr.file, acl::ACCESS).await {
-            Err(Error::NoAttribute) => false,
-            found => found.map(|_| true)?,
-        };
-        if attr.kind != FileKind::Regular || !(caller.uid == 0 || !has_acl && plainly_allows(attr, caller)) {
-            return Err(Error::Stale);
+        if truncate {
+            attr =
+                self.setattr_for(attr.file, SetAttr { size: Some(0), ..SetAttr::default() }, caller).await?;
         }
-        let attr = match truncate {
-            true => {
-                self.setattr(
-                    attr.file,
-                    SetAttr { size: Some(0), drop_privileges: caller.uid != 0, ..SetAttr::default() },
-                )
-                .await?
-            }
-            false => self.getattr(attr.file).await?,
-        };
         Ok(Some((Entry { attr: Some(attr), valid_until: allmend_env::Instant::ZERO, ..entry }, handle)))
     }
 }
 
-/// Whether `caller` may read and write, whatever further groups it is in.
-fn plainly_allows(attr: Attr, caller: NewFile<'_>) -> bool {
-    let needed = match (attr.uid == caller.uid, attr.gid == caller.gid) {
-        (true, _) => 0o600,
-        (false, true) => 0o060,
-        (false, false) => 0o066,
-    };
-    attr.permissions & needed == needed
+impl NewFile<'_> {
+    /// The file as `caller` may make it in a directory that has these permissions. As in `mode_strip_sgid`,
+    /// nobody gets a set-group-ID program of a group that he is not in.
+    pub(super) fn as_allowed(mut self, dir: &Permissions, caller: &dyn Caller) -> Result<Self> {
+        const SET_GID_PROGRAM: u32 = libc::S_ISGID | libc::S_IXGRP;
+        dir.check_change(caller)?;
+        if self.kind != FileKind::Directory
+            && self.permissions & SET_GID_PROGRAM == SET_GID_PROGRAM
+            && dir.mode & libc::S_ISGID != 0
+            && !dir.may_keep_set_gid(caller)
+        {
+            self.permissions &= !libc::S_ISGID;
+        }
+        Ok(self)
+    }
 }

@@ -1,8 +1,8 @@
 //! Directories, and the calls that read and change their names.
 //!
 //! Each change is one transaction over every inode that it touches, unless the directory is so hot
-//! that it has a `holder`. The checks that the kernel has made are made again here under the locks,
-//! since another node may have been quicker.
+//! that it has a `holder`. Whatever the kernel has found by its lookups is checked again here under the
+//! locks, since another node may have been quicker.
 
 mod access;
 mod afar;
@@ -36,6 +36,7 @@ impl crate::Fs {
     pub(crate) fn serve_directories(&self) {
         self.serve_question::<crate::attr::Stat>();
         self.serve_question::<crate::xattr::GetXattr>();
+        self.serve_question::<access::GetPermissions>();
         self.serve_question::<lookup::Find>();
         self.serve_question::<list::List>();
         self.serve_question::<make::Inherit>();

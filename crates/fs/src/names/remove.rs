@@ -7,30 +7,30 @@ use allmend_format::inode::{FileKind, Time};
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{AllRights, Error, Fs, Result, Rights};
+use crate::{Caller, Error, Fs, Result, Root};
 
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
     pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.remove_for(dir, name, false, &AllRights).await
+        self.remove_for(dir, name, false, &Root).await
     }
 
     /// Removes the empty directory `name` from `dir`, and returns it.
     pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
-        self.remove_for(dir, name, true, &AllRights).await
+        self.remove_for(dir, name, true, &Root).await
     }
 
-    /// [`Fs::rmdir`] or [`Fs::unlink`], for a caller whose `rights` a sticky bit limits.
+    /// [`Fs::rmdir`] or [`Fs::unlink`], for `caller`.
     pub async fn remove_for(
         &self,
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: &dyn Rights,
+        caller: &dyn Caller,
     ) -> Result<FileId> {
         self.directories.walks.removed_from(dir);
         self.with_space(async |space| {
-            self.provisionally(async |it| self.remove(it, dir, name, is_directory, rights, space).await).await
+            self.provisionally(async |it| self.remove(it, dir, name, is_directory, caller, space).await).await
         })
         .await
     }
@@ -41,16 +41,16 @@ impl Fs {
         dir: FileId,
         name: &[u8],
         is_directory: bool,
-        rights: &dyn Rights,
+        caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<FileId> {
-        let afar = async || self.unlink_afar(dir, name, is_directory, rights, space).await;
+        let afar = async || self.unlink_afar(dir, name, is_directory, caller, space).await;
         if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
             return Ok(file);
         }
         let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
-        child.expect_rights(rights)?;
+        scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory)?;
         self.before_losing_name(child).await?;
         let time = now();

@@ -11,7 +11,7 @@ use super::scope::Scope;
 use crate::inode::now;
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{AllRights, Error, Fs, Rename, Renamed, Result, Rights};
+use crate::{Caller, Error, Fs, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
@@ -26,19 +26,14 @@ impl Fs {
         to: &[u8],
         rule: Rename,
     ) -> Result<Renamed> {
-        self.rename_for([(from_dir, from), (to_dir, to)], rule, [&AllRights; 2]).await
+        self.rename_for([(from_dir, from), (to_dir, to)], rule, &Root).await
     }
 
-    /// [`Fs::rename`], for a caller with these `rights` in the two directories.
-    pub async fn rename_for(
-        &self,
-        names: Names<'_>,
-        rule: Rename,
-        rights: [&dyn Rights; 2],
-    ) -> Result<Renamed> {
+    /// [`Fs::rename`], for `caller`.
+    pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
         self.with_space(async |space| {
-            let afar = async || self.rename_afar(from_dir, [from, to], rule, rights[0], space).await;
+            let afar = async || self.rename_afar(from_dir, [from, to], rule, caller, space).await;
             if from_dir == to_dir
                 && rule != Rename::Exchange
                 && let Some(renamed) = self.try_afar(from_dir, &[from, to], false, afar).await?
@@ -46,7 +41,7 @@ impl Fs {
                 return Ok(renamed);
             }
             self.provisionally(async |provisional| {
-                self.rename_locked(&self.lock_names(provisional, names).await?, names, rule, rights, space)
+                self.rename_locked(&self.lock_names(provisional, names).await?, names, rule, caller, space)
                     .await
             })
             .await
@@ -59,7 +54,7 @@ impl Fs {
         scope: &Scope<2>,
         names: Names<'_>,
         rule: Rename,
-        rights: [&dyn Rights; 2],
+        caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
@@ -72,15 +67,27 @@ impl Fs {
             (Rename::Exchange, _) if scope.encloses[1] => return Err(Error::Invalid),
             (Rename::Exchange, None) => return Err(Error::NotFound),
             (_, Some(other)) if other == moved => return Ok(renamed),
-            (Rename::Replace, Some(other)) => {
-                expect_removable(scope.inode(other.file), moved.is_directory())?;
-                self.before_losing_name(scope.inode(other.file)).await?;
-            }
             _ => {}
         }
-        scope.inode(moved.file).expect_rights(rights[0])?;
-        other.iter().try_for_each(|other| scope.inode(other.file).expect_rights(rights[1]))?;
         let swapped = other.filter(|_| rule == Rename::Exchange);
+        let permissions = async |file| scope.inode(file).permissions(self).await;
+        permissions(from_dir).await?.check_removal(caller, &permissions(moved.file).await?)?;
+        match other {
+            Some(other) => {
+                permissions(to_dir).await?.check_removal(caller, &permissions(other.file).await?)?
+            }
+            None => permissions(to_dir).await?.check_change(caller)?,
+        }
+        // A directory that gets another parent has its `..` written.
+        for target in [Some(moved), swapped].into_iter().flatten() {
+            if target.is_directory() && to_dir != from_dir {
+                permissions(target.file).await?.check(caller, WRITE)?;
+            }
+        }
+        if let (Rename::Replace, Some(replaced)) = (rule, other) {
+            expect_removable(scope.inode(replaced.file), moved.is_directory())?;
+            self.before_losing_name(scope.inode(replaced.file)).await?;
+        }
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.write_back(scope.inode(target.file)).await?;

@@ -35,7 +35,7 @@ use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
-use crate::{Error, Fs, Result, peers};
+use crate::{Error, Fs, Permissions, Result, peers};
 
 /// A node that makes this many changes in a row is better off with the lock.
 const MONOPOLY_SWAPS: u32 = 16;
@@ -46,6 +46,8 @@ pub(super) struct Swap<'a> {
     /// One step, or two for a rename. The first gives a name to, or takes one from, a file that the asker
     /// has locked.
     pub steps: Vec<Step<'a>>,
+    /// The directory's permissions by which the asker has judged its caller. The swap fails if they have changed.
+    pub permissions: Permissions,
     /// For a new file, what it inherited. The swap fails if the directory now hands down something else.
     pub heritage: Option<Cow<'a, Heritage>>,
 }
@@ -138,6 +140,9 @@ impl Fs {
     /// Makes `swap` in a directory that is locked here. `None` if the entries were not as expected.
     async fn swap_here(&self, dir: &Exclusive, swap: &Swap<'_>, space: &Reservation) -> Result<Option<Lsn>> {
         dir.expect_directory()?;
+        if swap.permissions != dir.permissions(self).await? {
+            return Ok(None);
+        }
         if let Some(heritage) = &swap.heritage
             && **heritage != Heritage::of(self, dir).await?
         {

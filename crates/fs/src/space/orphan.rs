@@ -165,9 +165,9 @@ impl Fs {
 
     /// The lock of `file`, and that on its permissions if any node may remember them past its end.
     async fn lock_orphan(&self, file: FileId, busy: Busy) -> Result<Option<(Guard, Option<Guard>)>> {
-        if !self.may_be_outlined(file) {
+        if !self.may_be_remembered(file) {
             let guard = self.lock_unless(busy, Lock::File(file)).await?;
-            if guard.is_none() || !self.may_be_outlined(file) {
+            if guard.is_none() || !self.may_be_remembered(file) {
                 return Ok(guard.map(|guard| (guard, None)));
             }
         }

@@ -36,7 +36,7 @@ fn writes_truncations_and_holes_from_two_nodes_agree_with_a_vector() {
                     let handle = fs.open(file).await.unwrap().0;
                     let allocate = async |how| fs.allocate(&handle, how, at, length).await.unwrap();
                     match choice {
-                        0..70 => _ = fs.write(&handle, WriteAt::Offset(at), &data, false).await.unwrap(),
+                        0..70 => _ = fs.write(&handle, WriteAt::Offset(at), &data).await.unwrap(),
                         70..72 => {
                             _ = fs
                                 .setattr(file, SetAttr { size: Some(at), ..SetAttr::default() })
@@ -63,7 +63,7 @@ fn a_file_of_terabytes_in_many_pieces_is_read_back_and_freed() {
         let file = writer.run(async |fs| {
             let handle = create(fs, fs.root(), "sparse").await.unwrap();
             for piece in 0..20_000 {
-                fs.write(&handle, WriteAt::Offset(piece * STRIDE), &noise(piece, 100), false).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(piece * STRIDE), &noise(piece, 100)).await.unwrap();
             }
             handle.file()
         });

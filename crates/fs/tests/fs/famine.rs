@@ -28,7 +28,7 @@ impl Tally {
     async fn write_until_over(&self, fs: &Fs, file: &Handle) {
         loop {
             let began = env::now();
-            let written = fs.write(file, WriteAt::End, &[1; WRITE_BYTES as usize], false).await;
+            let written = fs.write(file, WriteAt::End, &[1; WRITE_BYTES as usize]).await;
             self.longest_wait.update(|longest| longest.max(began.elapsed()));
             match written {
                 Ok(_) => self.written_bytes.update(|sum| sum + WRITE_BYTES),

@@ -44,7 +44,7 @@ async fn plant_inode(rig: &Rig, key: SealKey) -> (FileId, FileId) {
         let forged = forged_inode(&volume, key, victim);
         for _ in 0..100 {
             allmend_env::sleep(Duration::from_secs(1)).await;
-            fs.write(&carrier, WriteAt::End, &forged.repeat(CARRIER_BLOCKS as usize), false).await.unwrap();
+            fs.write(&carrier, WriteAt::End, &forged.repeat(CARRIER_BLOCKS as usize)).await.unwrap();
             fs.flush(&carrier).await.unwrap();
             if disk.peek(victim.block().offset(), BLOCK_BYTES) == forged {
                 return (carrier.file(), victim);

@@ -30,7 +30,7 @@ async fn reserve(fs: &Fs, name: &str, blocks: u64) -> Result<Handle> {
 /// Writes every other block, so that each is an extent.
 async fn scatter(fs: &Fs, handle: &Handle, blocks: u64) {
     for block in 0..blocks {
-        fs.write(handle, WriteAt::Offset(2 * block * BLOCK), b"x", false).await.unwrap();
+        fs.write(handle, WriteAt::Offset(2 * block * BLOCK), b"x").await.unwrap();
     }
 }
 
@@ -38,7 +38,7 @@ async fn scatter(fs: &Fs, handle: &Handle, blocks: u64) {
 async fn buffer_a_write(fs: &Fs) -> Handle {
     let handle = create(fs, fs.root(), "f").await.unwrap();
     sleep(ms(1000)).await;
-    fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+    fs.write(&handle, WriteAt::End, &noise(0, 9000)).await.unwrap();
     handle
 }
 
@@ -46,7 +46,7 @@ async fn buffer_a_write(fs: &Fs) -> Handle {
 struct Recalled(Cell<Option<FileId>>);
 
 impl KernelCache for Recalled {
-    fn recall(&self, file: FileId) -> LocalBoxFuture<'static, ()> {
+    fn recall(&self, file: FileId, _: allmend_fs::Recall) -> LocalBoxFuture<'static, ()> {
         self.0.set(Some(file));
         async {}.boxed_local()
     }
@@ -112,7 +112,7 @@ fn a_lock_whose_buffered_write_the_fence_refused_goes_to_nobody_before_the_repla
         let file = survivor.run(async |fs| put(fs, fs.root(), "f", &noise(0, 9000)).await.unwrap()).await;
         let append = async move |fs: &Fs| {
             let handle = fs.open(file).await.unwrap().0;
-            fs.write(&handle, WriteAt::End, &noise(1, 9000), false).await.unwrap();
+            fs.write(&handle, WriteAt::End, &noise(1, 9000)).await.unwrap();
         };
         let id = writer.run(async |fs| fs.cluster().me()).await;
         writer.run(append).await;
@@ -161,7 +161,7 @@ fn a_sync_does_not_mind_that_a_buffered_file_is_deleted_under_it() {
         sim::set_link_delay(syncer.host, other.host, ms(150));
         let sync = syncer.run(async move |fs| {
             for handle in own {
-                fs.write(&handle, WriteAt::End, b"x", false).await.unwrap();
+                fs.write(&handle, WriteAt::End, b"x").await.unwrap();
             }
             sleep(ms(170)).await;
             fs.sync().await
@@ -246,7 +246,7 @@ fn a_file_that_is_held_up_keeps_no_other_from_becoming_durable() {
         let write = writer.run(async |fs| {
             for name in ["slow", "other"] {
                 let handle = create(fs, fs.root(), name).await.unwrap();
-                fs.write(&handle, WriteAt::End, &noise(0, 9000), false).await.unwrap();
+                fs.write(&handle, WriteAt::End, &noise(0, 9000)).await.unwrap();
                 sleep(ms(1000)).await;
             }
         });
@@ -281,7 +281,8 @@ fn an_open_on_a_node_that_stops_under_it_says_so() {
                     None
                 });
                 loop {
-                    match fs.create(fs.root(), b"f", new, IfExists::Open { truncate: false }).await {
+                    match fs.create(fs.root(), b"f", new, IfExists::Open { rights: 0, truncate: false }).await
+                    {
                         Ok(_) => env::yield_now().await,
                         Err(error) => return error,
                     }

@@ -18,7 +18,7 @@ fn every_close_reports_a_lost_write_until_a_sync_has() {
 
         let calls = node.run(async move |fs| {
             let (handle, _) = fs.open(file).await.unwrap();
-            fs.write(&handle, WriteAt::Offset(0), b"new", false).await.unwrap();
+            fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
             fs.flush(&handle).await.expect_err("the sector is bad");
             fs.flush(&handle).await.expect_err("the first close may have been a child's");
             fs.fsync(&handle).await.expect_err("and so may the second");

@@ -319,7 +319,7 @@ fn a_file_with_buffered_writes_shows_the_time_at_which_it_lost_one_of_its_names(
             put(fs, root, "other", b"").await.unwrap();
             for is_replaced in [false, true] {
                 fs.link(handle.file(), root, b"second").await.unwrap();
-                fs.write(&handle, allmend_fs::WriteAt::End, b"data", false).await.unwrap();
+                fs.write(&handle, allmend_fs::WriteAt::End, b"data").await.unwrap();
                 let written = fs.getattr(handle.file()).await.unwrap().changed;
                 allmend_env::sleep(std::time::Duration::from_millis(10)).await;
                 match is_replaced {

@@ -157,7 +157,7 @@ pub async fn create(fs: &Fs, dir: FileId, name: &str) -> Result<Handle> {
 pub async fn put(fs: &Fs, dir: FileId, name: &str, data: &[u8]) -> Result<FileId> {
     let handle = create(fs, dir, name).await?;
     for piece in data.chunks(MIB as usize) {
-        fs.write(&handle, WriteAt::End, piece, false).await?;
+        fs.write(&handle, WriteAt::End, piece).await?;
     }
     fs.flush(&handle).await.expect("only a write finds the volume full");
     Ok(handle.file())

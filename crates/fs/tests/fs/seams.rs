@@ -16,7 +16,7 @@ fn an_fsync_covers_what_another_node_wrote() {
         let file = writer.run(async |fs| put(fs, fs.root(), "log", b"old").await.unwrap()).await;
         let handle = syncer.run(async move |fs| fs.open(file).await.unwrap().0).await;
         let write = writer.run(async move |fs| {
-            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b" new", false).await.unwrap()
+            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b" new").await.unwrap()
         });
         write.await;
         syncer.run(async move |fs| fs.fsync(&handle).await.unwrap()).await;
@@ -48,7 +48,7 @@ fn a_file_that_is_half_deleted_cannot_be_opened() {
         let make = deleter.run(async |fs| {
             let handle = create(fs, fs.root(), "frame").await.unwrap();
             for piece in 0..1000 {
-                fs.write(&handle, WriteAt::Offset(piece * 8192), b"data", false).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(piece * 8192), b"data").await.unwrap();
             }
             fs.flush(&handle).await.unwrap();
         });
@@ -103,7 +103,7 @@ fn an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector() {
         let open = async move |fs: &allmend_fs::Fs| fs.open(file).await.unwrap().0;
         let early = syncer.run(open).await;
         let write = writer.run(async move |fs| {
-            fs.write(&open(fs).await, WriteAt::Offset(0), b"new", false).await.unwrap();
+            fs.write(&open(fs).await, WriteAt::Offset(0), b"new").await.unwrap();
         });
         write.await;
         let syncs = syncer.run(async move |fs| {
@@ -117,9 +117,9 @@ fn an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector() {
         let goes_on = writer.run(async move |fs| {
             let handle = open(fs).await;
             fs.fsync(&handle).await.expect("the loss was reported before this handle was opened");
-            fs.write(&handle, WriteAt::Offset(0), b"new", false).await.unwrap();
+            fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
             fs.fsync(&handle).await.expect_err("the sector is still bad");
-            fs.write(&handle, WriteAt::End, b"new", false).await.unwrap();
+            fs.write(&handle, WriteAt::End, b"new").await.unwrap();
             fs.fsync(&handle).await.unwrap();
         });
         goes_on.await;

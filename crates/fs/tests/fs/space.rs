@@ -54,7 +54,7 @@ fn an_unlinked_file_lives_while_it_is_open_elsewhere_and_goes_when_that_node_die
         env::sleep(Duration::from_secs(20)).await;
         let used = holder.run(async move |fs| {
             assert_eq!(fs.read(&handle, 0, MIB as usize).await.unwrap(), noise(1, MIB));
-            fs.write(&handle, WriteAt::End, &noise(2, MIB), false).await.unwrap();
+            fs.write(&handle, WriteAt::End, &noise(2, MIB)).await.unwrap();
             fs.flush(&handle).await.unwrap();
             allmend_env::spawn(async move {
                 std::future::pending::<()>().await;
@@ -124,13 +124,13 @@ fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
             let (data, mut due) = (noise(1, BYTES), vec![0; BYTES as usize]);
             // Leaving gaps makes more mappings than the inode holds.
             for (offset, piece) in (0..).step_by(3 * 4096).zip(data.chunks(3 * 4096)) {
-                fs.write(&scattered, WriteAt::Offset(offset + 100), &piece[..2000], false).await?;
+                fs.write(&scattered, WriteAt::Offset(offset + 100), &piece[..2000]).await?;
                 due[offset as usize + 100..][..2000].copy_from_slice(&piece[..2000]);
             }
             for piece in data.chunks(100_000) {
-                fs.write(&log, WriteAt::End, piece, false).await?;
+                fs.write(&log, WriteAt::End, piece).await?;
             }
-            assert!(matches!(fs.write(&log, WriteAt::End, &data, false).await, Err(Error::NoSpace)));
+            assert!(matches!(fs.write(&log, WriteAt::End, &data).await, Err(Error::NoSpace)));
             fs.flush(&scattered).await?;
             fs.flush(&log).await.map(|()| [(scattered.file(), due), (log.file(), data)])
         });

@@ -1,72 +1,356 @@
-//! Drops a file's pages from the kernel without waiting for the requests that wait for us.
+//! The page cache.
 //!
-//! Dropping a page waits for its lock, which an unanswered `READ` or `WRITE` may hold; and that
-//! request may be waiting for the very cluster lock that is being given up. But a page locked for
-//! a request holds nothing yet, and will be filled under a later lock. So pages are dropped
-//! *around* the unanswered requests, starting again whenever another arrives.
+//! The kernel dirties a mapped page without telling us, and later writes all of it back. That is a write like any
+//! other only if nothing else has changed those bytes since the page was filled. So while a file is open here in a
+//! way that allows a shared writable mapping:
+//!
+//! - its pages are filled under the exclusive lock, and are written back before that lock goes;
+//! - they are in only one of its inodes;
+//! - a write that bypasses them first has its range written back and dropped, and holds off fills meanwhile.
+//!
+//! Dropping a page waits for its lock, which an unanswered request may hold; and that request may be waiting for
+//! us. But a page that is locked for a `READ` holds nothing yet. So pages can be dropped *around* those requests.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::timeout;
+use allmend_env::{Instant, failpoint, now, sleep_until, timeout};
+use allmend_fs::{Mode, Recall};
 use futures::future::join_all;
-use tokio::sync::Notify;
+use rustix::io::Errno;
+use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::kernel::abi::Inode;
-use crate::kernel::notifier::Notifier;
+use super::inodes::{File, Inode};
+use super::{Cache, count};
+use crate::kernel::abi::NodeId;
+use crate::kernel::notification::Notification;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
-/// How long dropping one page may take before we conclude that its request has it locked.
+/// How long a drop may take before we suspect that it is waiting for an unanswered request.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-/// The pages that one file's unanswered requests may have locked.
+/// How often a recall lets the reads under way fill pages again, before it stops answering them.
+const PASSES_MAX: u32 = 4;
+
+/// How long a page that may be mapped is left in place, so that the thread which faulted can get to it.
+const HOLD_MIN: Duration = Duration::from_millis(1);
+
+/// The state of one file's pages.
 #[derive(Default)]
-pub struct LockedPages {
-    claims: RefCell<Vec<Claim>>,
+pub struct Pages {
+    /// The open descriptors that allow a shared writable mapping.
+    mappers: Cell<u32>,
+    /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
+    turn: RwLock<()>,
+    phase: Cell<Phase>,
+    locked: RefCell<Vec<Locked>>,
+    last_fill: Cell<Option<Instant>>,
+    /// The write-backs that have arrived and are not done.
+    write_backs: Cell<u32>,
+    /// How many write-backs have failed, and the last one's reason.
+    failures: Cell<(u64, Option<Errno>)>,
+    /// How many of those some descriptor has heard of.
+    failures_reported: Cell<u64>,
+    change: Notify,
     arrival: Notify,
 }
 
-#[derive(Clone, PartialEq, Eq)]
-struct Claim {
-    bytes: Range<u64>,
-    /// Otherwise it is either locked and empty, or unlocked and in need of dropping.
-    certain: bool,
+/// How far a recall has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    #[default]
+    Open,
+    /// The `read` calls under way go on. New ones wait, at the `GETATTR` with which they begin.
+    Draining,
+    /// No page is filled.
+    Closed,
 }
 
-/// Held for as long as a request is unanswered.
-pub struct Locked<'a>(&'a LockedPages, Claim);
+/// Pages that an unanswered request has locked, or has overwritten whole. Neither kind needs dropping.
+#[derive(Clone, PartialEq, Eq)]
+struct Locked {
+    inode: NodeId,
+    bytes: Range<u64>,
+    /// Otherwise it is either locked and empty, or unlocked and in need of dropping.
+    is_certain: bool,
+}
 
-impl LockedPages {
-    /// A read locks every page that it fills.
-    pub fn reading(&self, bytes: Range<u64>) -> Locked<'_> {
-        self.claim(bytes, true)
+/// Bounds on the pages that one inode may have.
+#[derive(Default)]
+pub struct Filled {
+    bytes: Cell<(u64, u64)>,
+    fills: Cell<u32>,
+}
+
+impl Filled {
+    pub fn is_empty(&self) -> bool {
+        !self.touches(&WHOLE_FILE)
     }
 
-    /// A write keeps at most its last page locked: if it fills only part of it, and the rest was not cached.
-    pub fn writing(&self, bytes: Range<u64>) -> Locked<'_> {
-        self.claim(bytes.end.saturating_sub(1)..bytes.end, false)
+    fn touches(&self, bytes: &Range<u64>) -> bool {
+        let (start, end) = self.bytes.get();
+        start.max(bytes.start) < end.min(bytes.end)
     }
 
-    fn claim(&self, bytes: Range<u64>, certain: bool) -> Locked<'_> {
-        let page = rustix::param::page_size() as u64;
-        let claim = Claim { bytes: bytes.start / page * page..bytes.end.next_multiple_of(page), certain };
-        self.claims.borrow_mut().push(claim.clone());
-        self.arrival.notify_waiters();
-        Locked(self, claim)
+    fn add(&self, bytes: &Range<u64>) {
+        let (start, end) = if self.is_empty() { (bytes.start, bytes.end) } else { self.bytes.get() };
+        self.bytes.set((start.min(bytes.start), end.max(bytes.end)));
+        self.fills.update(|fills| fills.wrapping_add(1));
+    }
+}
+
+/// A request that puts pages in the cache, from its arrival until its reply.
+pub struct Fill<'a> {
+    inode: &'a Inode,
+    bytes: Range<u64>,
+    locked: Vec<Locked>,
+    _turn: Option<RwLockReadGuard<'a, ()>>,
+}
+
+impl Fill<'_> {
+    /// Records the pages. This must be done in the turn in which the file system has let go of the lock.
+    pub fn finish(self) {
+        self.inode.filled.add(&self.bytes);
+        self.inode.file.pages().last_fill.set(Some(now()));
+    }
+}
+
+impl Drop for Fill<'_> {
+    fn drop(&mut self) {
+        let pages = self.inode.file.pages();
+        let mut all = pages.locked.borrow_mut();
+        for locked in &self.locked {
+            let index = all.iter().position(|other| other == locked).expect("it is removed once");
+            all.swap_remove(index);
+        }
+        pages.change.notify_waiters();
+    }
+}
+
+impl File {
+    pub fn pages(&self) -> &Pages {
+        self.pages.get_or_init(Box::default)
     }
 
-    /// Returns once no page of the file holds anything. Relies on no request being answered meanwhile.
-    pub async fn drop_all_others(&self, notifier: &Notifier, inode: Inode) {
-        loop {
-            let arrival = self.arrival.notified();
-            let claims = self.claims.borrow().clone();
+    /// Whether it is open in a way that allows a shared writable mapping.
+    pub fn is_mapped(&self) -> bool {
+        self.pages.get().is_some_and(|pages| pages.mappers.get() > 0)
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.any_inode(|inode| !inode.filled.is_empty())
+    }
+
+    /// Waits until a `read` may begin.
+    pub async fn admit_reader(&self) {
+        if let Some(pages) = self.pages.get() {
+            pages.until(|| pages.phase.get() == Phase::Open).await;
+        }
+    }
+
+    /// See [`Pages::report_failure`]: the number that a descriptor starts from.
+    pub fn failures_reported(&self) -> u64 {
+        self.pages.get().map_or(0, |pages| pages.failures_reported.get())
+    }
+}
+
+impl Pages {
+    pub fn remove_mapper(&self) {
+        self.mappers.update(|count| count - 1);
+    }
+
+    /// Carries out the write-back of a dirty page.
+    pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
+        self.write_backs.update(|count| count + 1);
+        let outcome =
+            write.await.inspect_err(|&errno| self.failures.update(|(count, _)| (count + 1, Some(errno))));
+        self.write_backs.update(|count| count - 1);
+        self.change.notify_waiters();
+        outcome
+    }
+
+    /// The error for a descriptor that has `seen` so many write-backs fail, and how many have by now. The kernel
+    /// would tell only the first to close, and does not say whose store a page holds.
+    pub fn report_failure(&self, seen: u64) -> Option<(Errno, u64)> {
+        let (count, reason) = self.failures.get();
+        self.failures_reported.set(count);
+        reason.filter(|_| count > seen).map(|errno| (errno, count))
+    }
+
+    pub(super) fn is_locked(&self, inode: &Inode, offset: u64) -> bool {
+        self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
+    }
+
+    /// Waits for the fills that have arrived so far.
+    pub(super) async fn reads_answered(&self) {
+        let earlier = self.locked.borrow().clone();
+        self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
+    }
+
+    async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.change.notified().await;
+        }
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.phase.set(phase);
+        self.change.notify_waiters();
+    }
+
+    async fn outlast_hold(&self) {
+        if let Some(filled) = self.last_fill.get().filter(|filled| filled.elapsed() < HOLD_MIN) {
+            sleep_until(filled + HOLD_MIN).await;
+        }
+    }
+}
+
+impl Cache {
+    /// Counts a descriptor that allows a shared writable mapping. The pages that are there may have been filled
+    /// under the shared lock, so they go first.
+    pub async fn add_mapper(&self, file: &File) {
+        let _turn = file.pages().turn.write().await;
+        if !file.is_mapped() {
+            self.drop_pages(file, WHOLE_FILE, |_| true).await;
+        }
+        file.pages().mappers.update(|count| count + 1);
+    }
+
+    /// Waits until a `READ` may fill `bytes`, all of whose pages it has locked.
+    pub async fn begin_read<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
+        let bytes = self.pages_of(bytes);
+        self.begin_fill(inode, bytes.clone(), vec![Locked { inode: inode.id, bytes, is_certain: true }]).await
+    }
+
+    /// The same for a `WRITE` through the page cache. `fuse_fill_write_pages` has copied `bytes` there already, and
+    /// has kept the last page locked if it has filled only part of that, and the rest was not cached.
+    pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
+        let page = self.kernel.page_bytes();
+        let (whole, last) =
+            (bytes.start.next_multiple_of(page)..bytes.end / page * page, bytes.end / page * page);
+        let locked = [(whole, true), (last..bytes.end.next_multiple_of(page), false)]
+            .map(|(bytes, is_certain)| Locked { inode: inode.id, bytes, is_certain });
+        let locked = locked.into_iter().filter(|locked| !locked.bytes.is_empty()).collect();
+        self.begin_fill(inode, self.pages_of(bytes), locked).await
+    }
+
+    async fn begin_fill<'a>(&self, inode: &'a Inode, bytes: Range<u64>, locked: Vec<Locked>) -> Fill<'a> {
+        let (file, pages) = (&inode.file, inode.file.pages());
+        pages.locked.borrow_mut().extend(locked.iter().cloned());
+        pages.arrival.notify_waiters();
+        let mut fill = Fill { inode, bytes, locked, _turn: None };
+        let mut turn = pages.turn.read().await;
+        if file.is_mapped() && file.has_aliases() {
+            drop(turn);
+            let alone = pages.turn.write().await;
+            if file.any_inode(|other| other.id != inode.id && !other.filled.is_empty()) {
+                pages.outlast_hold().await;
+                Box::pin(self.drop_pages(file, WHOLE_FILE, |other| other.id != inode.id)).await;
+            }
+            turn = alone.downgrade();
+        }
+        pages.until(|| pages.phase.get() < Phase::Closed).await;
+        fill._turn = Some(turn);
+        fill
+    }
+
+    /// Keeps pages from being filled, for as long as the result lives.
+    pub async fn hold_off_fills<'a>(&self, file: &'a File) -> RwLockWriteGuard<'a, ()> {
+        file.pages().turn.write().await
+    }
+
+    /// Writes back and drops the pages that `bytes` touches, in the inodes that are `chosen`.
+    pub async fn drop_pages(&self, file: &File, bytes: Range<u64>, chosen: impl Fn(&Inode) -> bool) {
+        let bytes = self.pages_of(bytes);
+        let has_some = |inode: &Inode| chosen(inode) && inode.filled.touches(&bytes);
+        if file.any_inode(has_some) {
+            let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
+            Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
+            self.finish_write_backs(file).await;
+        }
+    }
+
+    /// Drops all of a file's pages before its lock goes, and expires the attributes of its open inodes.
+    ///
+    /// Each notification crosses the reads under way (see `size`). So those are answered, under the old lock, and
+    /// the whole file is dropped again. If a pass ends with nothing filled, every unanswered `READ` was made after
+    /// it began, or the pass would have waited for that page. Only a mapping can keep that from happening.
+    pub(super) async fn take_back_contents(&self, file: &File, recall: &Recall) {
+        let is_wanted = |inode: &Inode| {
+            !inode.filled.is_empty()
+                || recall.keep.is_none() && inode.opens.get() > 0 && inode.attributes.has_timeout()
+        };
+        if !file.any_inode(is_wanted) {
+            return;
+        }
+        let (pages, mut passes) = (file.pages(), 0);
+        if file.is_mapped() {
+            pages.outlast_hold().await;
+        }
+        failpoint("fuse.recall.before_pages").await;
+        pages.enter(Phase::Draining);
+        while file.any_inode(is_wanted) && !self.is_unmounted.get() {
+            file.receipts.wait(&*self.kernel).await;
+            let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();
+            passes += 1;
             let pass = async {
-                let around = gaps(claims.iter().map(|claim| claim.bytes.clone()).collect());
-                join_all(around.into_iter().map(|bytes| notifier.drop_pages(inode, bytes))).await;
-                for claim in claims.iter().filter(|claim| !claim.certain) {
-                    let _ = timeout(PATIENCE, notifier.drop_pages(inode, claim.bytes.clone())).await;
+                let drop_whole =
+                    |inode: &Rc<Inode>| self.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE));
+                // A write through the page cache has pages that could not be written back under a shared lock.
+                let may_try = passes <= PASSES_MAX && (recall.held == Mode::Exclusive || !file.is_mapped());
+                if !may_try || timeout(PATIENCE, join_all(inodes.iter().map(drop_whole))).await.is_err() {
+                    passes = PASSES_MAX;
+                    pages.enter(Phase::Closed);
+                    self.drop_around(pages, &inodes, &WHOLE_FILE).await;
+                }
+            };
+            let work = async {
+                self.dropping(&inodes, &WHOLE_FILE, pass).await;
+                if recall.held == Mode::Exclusive {
+                    self.finish_write_backs(file).await;
+                }
+            };
+            recall.serving(work).await;
+            inodes.iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.attributes.expired());
+        }
+        pages.enter(Phase::Open);
+    }
+
+    /// Runs `drop`, and then notes which inodes it has left without pages.
+    async fn dropping(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>, drop: impl Future<Output = ()>) {
+        count(&self.counters.pages_dropped);
+        let fills: Vec<_> = inodes.iter().map(|inode| inode.filled.fills.get()).collect();
+        drop.await;
+        for (inode, fills) in inodes.iter().zip(fills) {
+            let (start, end) = inode.filled.bytes.get();
+            if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
+                inode.filled.bytes.take();
+            }
+        }
+    }
+
+    /// Drops the pages of `bytes` that no unanswered request has locked, starting again whenever another arrives.
+    async fn drop_around(&self, pages: &Pages, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
+        let drop = |inode: &Inode, bytes| {
+            inode.size.cross_reads();
+            self.kernel.notify(Notification::DropPages(inode.id, bytes))
+        };
+        loop {
+            let arrival = pages.arrival.notified();
+            let locked = pages.locked.borrow().clone();
+            let pass = async {
+                for inode in inodes {
+                    let own = || locked.iter().filter(|locked| locked.inode == inode.id);
+                    let around = gaps(bytes, own().map(|locked| locked.bytes.clone()).collect());
+                    join_all(around.into_iter().map(|gap| drop(inode, gap))).await;
+                    for doubted in
+                        own().filter(|locked| !locked.is_certain && bytes.contains(&locked.bytes.start))
+                    {
+                        let _ = timeout(PATIENCE, drop(inode, doubted.bytes.clone())).await;
+                    }
                 }
             };
             // A pass that is left blocked ends, harmlessly, when its request is answered.
@@ -77,28 +361,32 @@ impl LockedPages {
             }
         }
     }
-}
 
-impl Drop for Locked<'_> {
-    fn drop(&mut self) {
-        let mut claims = self.0.claims.borrow_mut();
-        let index = claims.iter().position(|claim| *claim == self.1).expect("a claim is removed once");
-        claims.swap_remove(index);
+    /// Before Linux 6.16 a drop does not wait for a write-back that the kernel had begun by itself.
+    async fn finish_write_backs(&self, file: &File) {
+        if file.is_mapped() {
+            self.hear_backlog().await;
+            file.pages().until(|| file.pages().write_backs.get() == 0).await;
+        }
+    }
+
+    /// `bytes`, widened to whole pages.
+    fn pages_of(&self, bytes: Range<u64>) -> Range<u64> {
+        let page = self.kernel.page_bytes();
+        bytes.start / page * page..bytes.end.checked_next_multiple_of(page).unwrap_or(u64::MAX)
     }
 }
 
-/// The parts of a file that none of `taken` covers.
-fn gaps(mut taken: Vec<Range<u64>>) -> Vec<Range<u64>> {
+/// The parts of `bytes` that none of `taken` covers.
+fn gaps(bytes: &Range<u64>, mut taken: Vec<Range<u64>>) -> Vec<Range<u64>> {
     taken.sort_by_key(|range| range.start);
-    let mut gaps = Vec::new();
-    let mut next = 0;
+    let (mut gaps, mut next) = (Vec::new(), bytes.start);
     for range in taken {
-        if range.start > next {
-            gaps.push(next..range.start);
-        }
+        gaps.push(next..range.start.min(bytes.end));
         next = next.max(range.end);
     }
-    gaps.push(next..WHOLE_FILE.end);
+    gaps.push(next..bytes.end);
+    gaps.retain(|gap| !gap.is_empty());
     gaps
 }
 
@@ -108,7 +396,8 @@ mod tests {
 
     #[test]
     fn gaps_avoid_every_request_and_cover_everything_else() {
-        assert_eq!(gaps(vec![]), [WHOLE_FILE]);
-        assert_eq!(gaps(vec![20..30, 0..4, 8..40, 40..44]), [4..8, 44..u64::MAX]);
+        assert_eq!(gaps(&WHOLE_FILE, vec![]), [WHOLE_FILE]);
+        assert_eq!(gaps(&WHOLE_FILE, vec![20..30, 0..4, 8..40, 40..44]), [4..8, 44..u64::MAX]);
+        assert_eq!(gaps(&(10..30), vec![0..12, 16..20, 40..50]), [12..16, 20..30]);
     }
 }

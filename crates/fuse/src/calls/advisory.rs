@@ -11,9 +11,9 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::oneshot;
 
-use super::{Answer, Calls, errno};
+use super::{Adapter, Answer, errno};
 use crate::kernel::abi::{self, FileLock, LockIn, Opcode};
-use crate::kernel::device::Reply;
+use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
 /// The requests that wait for a lock, by their number.
@@ -49,7 +49,7 @@ impl LockWaits {
     }
 }
 
-impl Calls {
+impl Adapter {
     pub(super) async fn lock(&self, opcode: Opcode, request: &mut Request) -> Answer {
         let LockIn { handle, owner, lock, flags, .. } = request.take()?;
         let open = self.handle(handle)?;

@@ -1,50 +1,48 @@
 //! Extended attributes, among them ACLs and the node's counters.
 
-use allmend_fs::SetXattr;
+use allmend_fs::{Caller, Capability, SetXattr};
 use rustix::io::Errno;
-use serde_json::{Map, Value, json};
 
-use super::{Answer, Calls, errno};
+use super::{Adapter, Answer, errno};
 use crate::STATS_ATTRIBUTE;
-use crate::cache::nodes::Node;
-use crate::kernel::abi::{Inode, Opcode, SETXATTR_KILL_SGID, SizeOut, XattrIn, feature};
-use crate::kernel::device::Reply;
+use crate::cache::inodes::Inode;
+use crate::kernel::abi::{NodeId, SizeOut, XattrIn};
+use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
-const ACL_PREFIX: &[u8] = b"system.posix_acl_";
+const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
-/// The kernel knows who may set these. It would let anybody set any other.
-const NAMESPACES: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", ACL_PREFIX];
+/// The kernel or the file system knows who may set these. Nobody would be kept from setting any other.
+const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 /// Room for the counters to grow between asking for their length and reading them.
 const STATS_SLACK_BYTES: usize = 1024;
 
-impl Calls {
-    pub(super) async fn getxattr(&self, node: &Node, request: &mut Request) -> Answer {
+impl Adapter {
+    pub(super) async fn getxattr(&self, inode: &Inode, request: &mut Request) -> Answer {
         let XattrIn { size, .. } = request.take()?;
         let name = request.take_name()?;
-        if is_stats(node, &name) {
+        if is_stats(inode, &name) {
             let stats = self.stats(1).to_string().into_bytes();
             return if size == 0 { Ok(length(stats.len() + STATS_SLACK_BYTES)) } else { sized(stats, size) };
         }
-        let value = self.fs.getxattr(node.file, &name).await;
-        if name.starts_with(ACL_PREFIX) && !node.attributes_live.get() {
-            node.acl_unguarded.set(true);
-        }
-        sized(value.map_err(errno)?, size)
+        sized(self.fs.getxattr_for(inode.file.id, &name, &self.sender(request)).await.map_err(errno)?, size)
     }
 
-    pub(super) async fn listxattr(&self, node: &Node, request: &mut Request) -> Answer {
+    pub(super) async fn listxattr(&self, inode: &Inode, request: &mut Request) -> Answer {
         let XattrIn { size, .. } = request.take()?;
-        let names = self.fs.listxattr(node.file).await.map_err(errno)?;
-        let visible = names.iter().filter(|name| request.header.uid == 0 || !name.starts_with(b"trusted."));
-        sized(visible.flat_map(|name| name.iter().copied().chain([0])).collect(), size)
+        let (names, sender) = (self.fs.listxattr(inode.file.id).await.map_err(errno)?, self.sender(request));
+        let is_visible =
+            |name: &&Vec<u8>| !name.starts_with(b"trusted.") || sender.is_capable(Capability::SysAdmin, 0, 0);
+        sized(
+            names.iter().filter(is_visible).flat_map(|name| name.iter().copied().chain([0])).collect(),
+            size,
+        )
     }
 
-    pub(super) async fn setxattr(&self, node: &Node, request: &mut Request) -> Answer {
+    pub(super) async fn setxattr(&self, inode: &Inode, request: &mut Request) -> Answer {
         let XattrIn { size, flags } = request.take()?;
-        let [more_flags, _padding] =
-            if self.features & feature::SETXATTR_EXT != 0 { request.take::<[u32; 2]>()? } else { [0; 2] };
         let (name, value) = (request.take_name()?, request.take_bytes(size)?);
         let how = match flags as libc::c_int {
             0 => SetXattr::Either,
@@ -52,57 +50,36 @@ impl Calls {
             libc::XATTR_REPLACE => SetXattr::Replace,
             _ => return Err(Errno::INVAL),
         };
-        if is_stats(node, &name) {
+        if is_stats(inode, &name) {
             return Err(Errno::PERM);
         }
-        if !NAMESPACES.iter().any(|prefix| name.starts_with(prefix)) {
-            return Err(Errno::OPNOTSUPP);
+        let is_directory = inode.file.id.is_directory();
+        let mut _changing = None;
+        match &name[..] {
+            ACCESS_ACL if is_directory => _changing = Some(self.stop_trusting(inode).await),
+            DEFAULT_ACL if !is_directory => return Err(Errno::ACCESS),
+            ACCESS_ACL | DEFAULT_ACL => {}
+            _ if NAMESPACES.iter().any(|prefix| name.starts_with(prefix)) => {}
+            _ => return Err(Errno::OPNOTSUPP),
         }
-        self.refuse_guessed_owner(node).await?;
-        let sender = self
-            .sender(request, name.starts_with(ACL_PREFIX))
-            .outsider_if(more_flags & SETXATTR_KILL_SGID != 0);
-        self.fs.setxattr_for(node.file, &name, &value, how, &sender).await.map_err(errno)?;
+        self.fs
+            .setxattr_for(inode.file.id, &name, &value, how, &self.sender(request))
+            .await
+            .map_err(errno)?;
+        self.cache.expire_attributes(&inode.file).await;
         Ok(Reply::Empty)
     }
 
-    pub(super) async fn removexattr(&self, node: &Node, request: &mut Request) -> Answer {
+    pub(super) async fn removexattr(&self, inode: &Inode, request: &mut Request) -> Answer {
         let name = request.take_name()?;
-        self.refuse_guessed_owner(node).await?;
-        let sender = self.sender(request, name.starts_with(ACL_PREFIX));
-        self.fs.removexattr_for(node.file, &name, &sender).await.map_err(errno)?;
+        self.fs.removexattr_for(inode.file.id, &name, &self.sender(request)).await.map_err(errno)?;
+        self.cache.expire_attributes(&inode.file).await;
         Ok(Reply::Empty)
-    }
-
-    /// The file system's counters, with ours under `fuse`. They leave out the `own_calls` that ask for them.
-    pub fn stats(&self, own_calls: usize) -> Value {
-        let calls: Map<_, _> = (0..)
-            .zip(&self.counts)
-            .filter_map(|(number, count)| Some((Opcode::from_number(number)?, count.get())))
-            .map(|(opcode, count)| (format!("{opcode:?}").to_lowercase(), count.into()))
-            .collect();
-        let counters = &self.cache.counters;
-        let mut stats = json!(self.fs.stats());
-        stats["fuse"] = json!({
-            "calls": calls,
-            "inodes": self.cache.nodes.borrow().len(),
-            "open": self.open.borrow().len(),
-            "unanswered": self.unanswered.get() - own_calls,
-            "io_errors": self.io_errors.get(),
-            "attributes_expired": counters.attributes_expired.get(),
-            "checked_by_outline": counters.checked_by_outline.get(),
-            "names_checked": counters.names_checked.get(),
-            "names_dropped": counters.names_dropped.get(),
-            "callers_sent_back": counters.callers_sent_back.get(),
-            "names_waited_out": counters.names_waited_out.get(),
-            "pages_dropped": counters.pages_dropped.get(),
-        });
-        stats
     }
 }
 
-fn is_stats(node: &Node, name: &[u8]) -> bool {
-    node.inode == Inode::ROOT && name == STATS_ATTRIBUTE.as_bytes()
+fn is_stats(inode: &Inode, name: &[u8]) -> bool {
+    inode.id == NodeId::ROOT && name == STATS_ATTRIBUTE.as_bytes()
 }
 
 /// A caller with no room is asking how much it needs.

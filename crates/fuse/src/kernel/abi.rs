@@ -12,11 +12,13 @@ pub const MINOR_OLDEST: u32 = 33;
 /// The largest read or write that the kernel sends in one request.
 pub const TRANSFER_BYTES_MAX: usize = 1 << 20;
 
-/// The kernel's name for a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Inode(pub u64);
+/// The number by which requests name one of the kernel's inodes. The protocol calls it a node id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub struct NodeId(pub u64);
 
-impl Inode {
+impl NodeId {
+    /// The root of the mount.
     pub const ROOT: Self = Self(1);
 }
 
@@ -42,35 +44,33 @@ opcodes! {
     Open = 14, Read = 15, Write = 16, Statfs = 17, Release = 18, Fsync = 20,
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
     Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
-    Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
-    Rename2 = 45, Lseek = 46,
+    Access = 34, Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
+    Rename2 = 45, Lseek = 46, Syncfs = 50,
 }
 
 /// Features agreed at `INIT`.
 pub mod feature {
     pub const ASYNC_READ: u64 = 1 << 0;
     pub const POSIX_LOCKS: u64 = 1 << 1;
-    pub const ATOMIC_O_TRUNC: u64 = 1 << 3;
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const DONT_MASK: u64 = 1 << 6;
     pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVAL_DATA: u64 = 1 << 12;
     pub const ASYNC_DIO: u64 = 1 << 15;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
-    pub const POSIX_ACL: u64 = 1 << 20;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
-    pub const SETXATTR_EXT: u64 = 1 << 29;
     pub const INIT_EXT: u64 = 1 << 30;
+    pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
+    pub const HAS_SYNCFS: u64 = 1 << 44;
 }
 
 /// How the kernel is to treat an open file.
 pub mod opened {
     pub const DIRECT_IO: u32 = 1 << 0;
     pub const KEEP_CACHE: u32 = 1 << 1;
-    pub const CACHE_DIR: u32 = 1 << 3;
     pub const NOFLUSH: u32 = 1 << 5;
 }
 
@@ -82,9 +82,9 @@ pub mod set {
     pub const SIZE: u32 = 1 << 3;
     pub const ATIME: u32 = 1 << 4;
     pub const MTIME: u32 = 1 << 5;
+    pub const HANDLE: u32 = 1 << 6;
     pub const ATIME_NOW: u32 = 1 << 7;
     pub const MTIME_NOW: u32 = 1 << 8;
-    pub const KILL_SUIDGID: u32 = 1 << 11;
 }
 
 /// The attributes are wanted for a read or a seek on an open file.
@@ -94,20 +94,19 @@ pub const WRITE_CACHE: u32 = 1 << 0;
 /// Set on just those reads and writes that bypass the page cache.
 pub const TRANSFER_LOCK_OWNER: u32 = 1 << 1;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
-pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 /// Among the `O_` flags of a file that `exec` opens.
 pub const OPEN_FOR_EXEC: u32 = 1 << 5;
-pub const SETXATTR_KILL_SGID: u32 = 1 << 0;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
 pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
 pub const NOTIFY_PRUNE: i32 = 9;
+pub const EXPIRE_ONLY: u32 = 1 << 0;
 
 macro_rules! layouts {
     ($($name:ident { $($field:ident: $type:ty),* $(,)? })*) => {$(
-        #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
         #[repr(C)]
         pub struct $name { $(pub $field: $type),* }
     )*};
@@ -161,4 +160,11 @@ layouts! {
     InvalidateEntryOut { directory: u64, name_len: u32, flags: u32 }
     PruneOut { count: u32, _padding: u32, _spare: u64 }
     StoreOut { node: u64, offset: u64, size: u32, _padding: u32 }
+}
+
+impl OutHeader {
+    /// The header for a body of so many bytes. A notification has its code for an error, and 0 for a number.
+    pub fn before(body_bytes: usize, error: i32, unique: u64) -> Self {
+        Self { len: (size_of::<Self>() + body_bytes) as u32, error, unique }
+    }
 }

@@ -1,4 +1,4 @@
-//! The connection to the kernel: requests in; replies, and the notifications that never block, out.
+//! The connection to the real kernel: requests in; replies and notifications out.
 //!
 //! Each is exactly one system call. No timeout sent from here outlasts the deadline it was given.
 
@@ -8,80 +8,50 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 
-use allmend_env::Instant;
-use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use zerocopy::{Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
-use super::abi::{self, Attr, Inode, InvalidateInodeOut, OpenOut, OutHeader};
-use super::request::Request;
+use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
+use super::notification::Notification;
+use super::notifier::Notifier;
+use super::procfs::{self, Procfs};
+use super::reply::Reply;
 use super::timeouts::Timeouts;
+use super::{Credentials, Kernel};
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
-
-/// What a request is answered with, unless that is an error.
-pub enum Reply {
-    /// The request takes no reply, or has had it.
-    None,
-    Empty,
-    /// A short structure and its length, which spares an allocation.
-    Small([u8; 24], usize),
-    Data(Bytes),
-    /// Attributes, and until when the kernel may cache them.
-    Attributes(Attr, Instant),
-    Entry(Entry),
-    Created(Entry, OpenOut),
-}
-
-impl Reply {
-    pub fn small<T: IntoBytes + Immutable>(value: T) -> Self {
-        let mut bytes = [0; 24];
-        bytes[..size_of::<T>()].copy_from_slice(value.as_bytes());
-        Self::Small(bytes, size_of::<T>())
-    }
-}
-
-/// What a name stands for.
-pub struct Entry {
-    /// `None` says that the name is absent.
-    pub inode: Option<Inode>,
-    pub name_until: Instant,
-    pub attributes: Attr,
-    pub attributes_until: Instant,
-}
-
-impl Entry {
-    /// Good for this one reply: the kernel may keep neither the name nor the attributes.
-    pub fn uncached(inode: Inode, attributes: Attr) -> Self {
-        Self { inode: Some(inode), name_until: Instant::ZERO, attributes, attributes_until: Instant::ZERO }
-    }
-}
 
 /// An open `/dev/fuse`.
 pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
     timeouts: Timeouts,
+    notifier: Notifier,
+    procfs: Procfs,
 }
 
 impl Device {
     /// `fd` must be mounted already: until then it cannot be polled.
-    pub fn new(fd: Arc<OwnedFd>) -> io::Result<Self> {
-        rustix::io::ioctl_fionbio(&*fd, true)?;
+    pub fn new(fd: OwnedFd, procfs: Procfs) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&fd, true)?;
+        let fd = Arc::new(fd);
+        let notifier = Notifier::new(fd.clone());
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
-        Ok(Self { fd, timeouts: Timeouts::new()? })
+        Ok(Self { fd, timeouts: Timeouts::new()?, notifier, procfs })
     }
 
     /// The next request, or `None` once the file system is unmounted.
-    pub async fn receive(&self, buffer: &mut [u8]) -> io::Result<Option<Request>> {
+    pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
         loop {
             let mut ready = self.fd.ready(Interest::READABLE | Interest::ERROR).await?;
             match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
-                Ok(len) => return Request::parse(&buffer[..len]).map(Some).ok_or(Errno::PROTO.into()),
+                Ok(len) => return Ok(Some(&buffer[..len])),
                 Err(Errno::AGAIN) => ready.clear_ready(),
                 Err(Errno::INTR | Errno::NOENT) => {}
                 Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
@@ -89,75 +59,85 @@ impl Device {
             }
         }
     }
+}
 
-    /// Whether a request is waiting to be received.
-    pub fn has_request(&self) -> bool {
-        let mut wanted = [PollFd::new(self.fd.get_ref(), PollFlags::IN)];
-        poll(&mut wanted, Some(&Timespec::default())).is_ok() && wanted[0].revents() == PollFlags::IN
-    }
-
-    pub fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
-        match reply {
-            Err(errno) => self.send(unique, -errno.raw_os_error(), &mut [part(&[])]),
-            Ok(Reply::None) => {}
-            Ok(Reply::Empty) => self.send(unique, 0, &mut [part(&[])]),
-            Ok(Reply::Small(bytes, len)) => self.send(unique, 0, &mut [part(&[]), part(&bytes[..len])]),
-            Ok(Reply::Data(data)) => self.send(unique, 0, &mut [part(&[]), part(&data)]),
-            Ok(Reply::Attributes(attributes, until)) => {
-                let timeout = self.timeouts.for_attributes(until);
-                self.send(unique, 0, &mut [part(&[]), timeout, part(attributes.as_bytes())]);
-            }
-            Ok(Reply::Entry(entry)) => self.send_entry(unique, &entry, &[]),
-            Ok(Reply::Created(entry, opened)) => self.send_entry(unique, &entry, opened.as_bytes()),
-        }
-    }
-
-    fn send_entry(&self, unique: u64, entry: &Entry, trailer: &[u8]) {
-        // Inode numbers are never reused, so their generation is always zero.
-        let identity = [entry.inode.map_or(0, |inode| inode.0), 0];
-        let timeouts = self.timeouts.for_entry(entry.name_until, entry.attributes_until);
-        let attributes = part(entry.attributes.as_bytes());
-        self.send(
-            unique,
-            0,
-            &mut [part(&[]), part(identity.as_bytes()), timeouts, attributes, part(trailer)],
-        );
-    }
-
-    /// Sends `parts`, the first of which is left for the header.
-    fn send(&self, unique: u64, error: i32, parts: &mut [libc::iovec]) {
-        let len = size_of::<OutHeader>() + parts.iter().map(|part| part.iov_len).sum::<usize>();
-        let header = OutHeader { len: len as u32, error, unique };
+impl Kernel for Device {
+    fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
+        let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
+        let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
+        let header = OutHeader::before(parts.iter().map(|part| part.iov_len).sum(), error, unique);
         parts[0] = part(header.as_bytes());
-        // SAFETY: every part points at memory that the caller keeps alive. They are not slices
-        // because a signal handler may store to the timeouts.
-        if unsafe { libc::writev(self.fd.as_raw_fd(), parts.as_ptr(), parts.len() as _) } < 0 {
-            let error = io::Error::last_os_error();
-            // ENOENT: the connection has been aborted, which `receive` is about to report.
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::warn!("the kernel refused a reply: {error}");
-            }
+        match write(self.fd.get_ref(), &parts) {
+            // The connection has been aborted, which `receive` is about to report.
+            Ok(()) | Err(Errno::NOENT) => {}
+            Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
         }
     }
 
-    /// Expires a file's attributes and ACLs, and voids those in replies still in flight.
-    /// Returns false if the kernel has no such inode, or not yet.
-    pub fn expire_attributes(&self, inode: Inode) -> bool {
+    fn expire_attributes(&self, inode: NodeId) -> bool {
         let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
-        notify(self.fd.get_ref(), abi::NOTIFY_INVALIDATE_INODE, body.as_bytes(), 0) != Err(Errno::NOENT)
+        let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
+        let fd = self.fd.get_ref();
+        was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
     }
+
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
+        self.notifier.start(notification).boxed_local()
+    }
+
+    fn has_request(&self) -> bool {
+        events(self.fd.get_ref()) == PollFlags::IN
+    }
+
+    fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
+        self.procfs.credentials(thread, uid, gid)
+    }
+
+    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
+        procfs::has_run(thread).boxed_local()
+    }
+
+    fn page_bytes(&self) -> u64 {
+        rustix::param::page_size() as u64
+    }
+}
+
+/// Sends a notification, and waits for it. False if the kernel had nothing by that name.
+pub(super) fn notify(fd: impl AsFd, notification: &Notification) -> bool {
+    let (bytes, unreadable) = notification.to_bytes();
+    let nothing = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable };
+    match (notification, write(&fd, &[part(&bytes), nothing])) {
+        // The size is raised before either can happen.
+        (Notification::RaiseSize(..), Err(Errno::FAULT | Errno::NOMEM)) => true,
+        (Notification::Prune(_), Err(_)) => false,
+        (_, outcome) => was_found(fd, outcome),
+    }
+}
+
+/// Stops the node if the kernel has refused a notification, since it then keeps what it must not.
+fn was_found(fd: impl AsFd, outcome: Result<(), Errno>) -> bool {
+    match outcome {
+        Ok(()) => true,
+        Err(Errno::NOENT) => false,
+        // Once the connection has ended, kernels refuse any notification, each with its own error.
+        Err(_) if events(fd).contains(PollFlags::ERR) => false,
+        Err(errno) => panic!("the kernel refused to drop something from its caches: {errno}"),
+    }
+}
+
+fn events(fd: impl AsFd) -> PollFlags {
+    let mut wanted = [PollFd::new(&fd, PollFlags::IN)];
+    while poll(&mut wanted, Some(&Timespec::default())) == Err(Errno::INTR) {}
+    wanted[0].revents()
 }
 
 fn part(bytes: &[u8]) -> libc::iovec {
     libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() }
 }
 
-/// Sends a notification, followed by `unreadable` bytes that fault when the kernel gets to them.
-pub(super) fn notify(fd: impl AsFd, code: i32, body: &[u8], unreadable: usize) -> Result<(), Errno> {
-    let header =
-        OutHeader { len: (size_of::<OutHeader>() + body.len() + unreadable) as u32, error: code, unique: 0 };
-    let nothing = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable };
-    let parts = [part(header.as_bytes()), part(body), nothing];
+/// The parts are not slices, because a signal handler may store to one, and another may be unreadable.
+fn write(fd: impl AsFd, parts: &[libc::iovec]) -> Result<(), Errno> {
     // SAFETY: the kernel only reads the parts, and turns a bad address into `EFAULT`.
     match unsafe { libc::writev(fd.as_fd().as_raw_fd(), parts.as_ptr(), parts.len() as _) } {
         0.. => Ok(()),

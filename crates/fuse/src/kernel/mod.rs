@@ -1,11 +1,64 @@
-//! The kernel's edge: the FUSE wire format, the device, and the mount itself. Knows nothing of
+//! The kernel's edge: the FUSE wire format, the device, `/proc`, and the mount itself. Knows nothing of
 //! the file system behind it. All of this crate's `unsafe` is here.
 
 pub mod abi;
-pub mod caller;
 pub mod device;
+pub mod handshake;
 pub mod mountpoint;
-pub mod notifier;
+pub mod notification;
+mod notifier;
+pub mod procfs;
+pub mod reply;
 pub mod request;
 mod timeouts;
 pub mod watchdog;
+
+use std::ops::Range;
+
+use futures::future::LocalBoxFuture;
+use rustix::io::Errno;
+
+use self::abi::NodeId;
+use self::notification::Notification;
+use self::reply::Reply;
+
+/// All that the adapter can do to a kernel, or learn from it. A simulation puts a model behind this.
+pub trait Kernel {
+    /// Answers the request with this number. Its sender acts on the answer when it next runs.
+    fn reply(&self, unique: u64, reply: Result<Reply, Errno>);
+
+    /// Marks an inode's attributes invalid, and raises its `attr_version`, so that the kernel discards those in
+    /// the reply to any request that it has already made (`fuse_reverse_inval_inode`). This never blocks.
+    /// False if the kernel has no such inode, or not yet.
+    fn expire_attributes(&self, inode: NodeId) -> bool;
+
+    /// Starts a notification that may wait for a lock in the kernel, and that runs on even if the future is
+    /// dropped. The result is false if the kernel had nothing by that name.
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool>;
+
+    /// Whether a request is waiting to be received.
+    fn has_request(&self) -> bool;
+
+    /// The credentials of `thread`, which is waiting for a reply and has called itself this user and group.
+    /// `None` if they cannot be learned.
+    fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;
+
+    /// Ready once `thread` has acted on the replies that it has been sent so far. Never, if that cannot be told.
+    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
+
+    /// The size of a page.
+    fn page_bytes(&self) -> u64 {
+        4096
+    }
+}
+
+/// What a request does not say of its sender.
+#[derive(Clone, Debug, Default)]
+pub struct Credentials {
+    /// The supplementary groups.
+    pub groups: Vec<u32>,
+    /// The effective capabilities, as a mask.
+    pub capabilities: u64,
+    /// The users and the groups over whose files those hold, if it is in a user namespace of its own.
+    pub mapped_ids: Option<[Vec<Range<u64>>; 2]>,
+}

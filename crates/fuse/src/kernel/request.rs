@@ -2,23 +2,21 @@
 //!
 //! A request too short for its opcode gives `EINVAL`, never a panic.
 
-use allmend_env::{Instant, now};
 use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
 
-use super::abi::{InHeader, Inode, Opcode};
+use super::abi::{InHeader, NodeId, Opcode};
 
 pub struct Request {
     pub header: InHeader,
-    pub arrived: Instant,
     arguments: Bytes,
 }
 
 impl Request {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
-        Some(Self { header, arrived: now(), arguments: Bytes::copy_from_slice(arguments) })
+        Some(Self { header, arguments: Bytes::copy_from_slice(arguments) })
     }
 
     /// `None` for one that this program does not know.
@@ -26,8 +24,8 @@ impl Request {
         Opcode::from_number(self.header.opcode)
     }
 
-    pub fn inode(&self) -> Inode {
-        Inode(self.header.node)
+    pub fn inode(&self) -> NodeId {
+        NodeId(self.header.node)
     }
 
     /// The next fixed-size argument, which stays to be taken.

@@ -132,6 +132,17 @@ pub(super) enum Step {
     Draining(Level),
     /// The [`Holder`](crate::Holder) is making its changes durable, to go down to this level.
     Surrendering(Level),
+    /// In the middle of that, the holder lets callers have the lock again, at its old level.
+    Lending(Level),
+    /// Waiting for the guards of those callers, before the surrender goes on.
+    Reclaiming(Level),
+}
+
+impl Step {
+    /// Whether the holder has been asked to surrender, and has not finished.
+    pub(super) fn is_with_holder(self) -> bool {
+        matches!(self, Self::Surrendering(_) | Self::Lending(_) | Self::Reclaiming(_))
+    }
 }
 
 impl Entry {
@@ -160,7 +171,8 @@ impl Entry {
         let limit = self.giving().map_or(self.level, |giving| match giving.step {
             Step::Deciding | Step::Draining(_) if early => self.level,
             Step::Deciding => giving.recall.keep,
-            Step::Draining(keep) | Step::Surrendering(keep) => keep,
+            Step::Lending(_) => self.level,
+            Step::Draining(keep) | Step::Surrendering(keep) | Step::Reclaiming(keep) => keep,
         });
         limit.covers(mode)
     }

@@ -206,7 +206,7 @@ impl Lock<'_> {
 
     /// Raises the level by a grant that has come, unless a surrender is still under way.
     fn accept_grant(&mut self) {
-        if self.entry.giving().is_some_and(|giving| matches!(giving.step, Step::Surrendering(_))) {
+        if self.entry.giving().is_some_and(|giving| giving.step.is_with_holder()) {
             return;
         }
         let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
@@ -241,9 +241,24 @@ impl Lock<'_> {
                 self.step_to(Step::Surrendering(keep));
                 self.books.jobs.push(Job { key: self.key, held, keep: keep.mode() });
             }
-            Step::Draining(_) | Step::Surrendering(_) => return false,
+            Step::Reclaiming(keep) if self.entry.is_drained_to(keep) => {
+                self.step_to(Step::Surrendering(keep));
+                self.books.has_reclaimed = true;
+            }
+            Step::Draining(_) | Step::Surrendering(_) | Step::Lending(_) | Step::Reclaiming(_) => {
+                return false;
+            }
         }
         true
+    }
+
+    /// Starts or ends a loan in the middle of a surrender.
+    pub(super) fn set_lent(&mut self, is_lent: bool) {
+        match (self.entry.giving().map(|giving| giving.step), is_lent) {
+            (Some(Step::Surrendering(keep)), true) => self.step_to(Step::Lending(keep)),
+            (Some(Step::Lending(keep)), false) => self.step_to(Step::Reclaiming(keep)),
+            _ => unreachable!("a lock is lent only by its surrender, and once at a time"),
+        }
     }
 
     fn step_to(&mut self, step: Step) {

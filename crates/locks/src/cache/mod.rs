@@ -72,6 +72,8 @@ struct Books {
     released_in: BTreeSet<Partition>,
     /// The surrenders that are ready to be carried out.
     jobs: Vec<Job>,
+    /// Whether a lock that was lent has come back since this was last taken.
+    has_reclaimed: bool,
     line: Line,
     heat: Heat,
 }
@@ -235,6 +237,18 @@ impl Cache {
 
     pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
         std::mem::take(&mut self.books.jobs)
+    }
+
+    pub(crate) fn set_lent(&mut self, post: &mut Post, key: Key, is_lent: bool) {
+        self.update(post, key, |lock| lock.set_lent(is_lent));
+    }
+
+    pub(crate) fn is_reclaiming(&mut self, key: Key) -> bool {
+        self.guarded(key).giving().is_some_and(|giving| matches!(giving.step, entry::Step::Reclaiming(_)))
+    }
+
+    pub(crate) fn take_has_reclaimed(&mut self) -> bool {
+        std::mem::take(&mut self.books.has_reclaimed)
     }
 
     pub(crate) fn surrendered(&mut self, post: &mut Post, key: Key, value: Option<Bytes>) {

@@ -133,13 +133,7 @@ impl Client {
         };
         // The node's own sweep may delete an unlinked file, which no program could tell.
         let valid_until = if attr.links == 0 { Instant::ZERO } else { attr.valid_until };
-        if attr.is_outline {
-            reached("a directory's permissions were known without its holder");
-        }
-        let links = known
-            .plot
-            .filter(|_| !attr.is_outline)
-            .map(|plot| Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links)));
+        let links = known.plot.map(|plot| Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links)));
         let seen: Vec<_> = links.into_iter().chain([Op::File(known.ident, seen)]).collect();
         self.mount.kernel.remember(
             span.kernel_epoch,

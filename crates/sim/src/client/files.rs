@@ -108,15 +108,23 @@ impl Client {
             let (_, target) = self.look(file, "readlink", self.fs.readlink(file.id)).await?;
             assert!(target == link_target(file.ident), "{file:?} points to the wrong place");
         }
-        let getattr = async {
-            match self.fs.outline(file.id).filter(|_| one_in(2)) {
-                Some(outline) => Ok(outline),
-                None => self.fs.getattr(file.id).await,
-            }
-        };
-        let (span, attr) = self.look(file, "getattr", getattr).await?;
+        if one_in(2) {
+            self.permissions(file).await?;
+        }
+        let (span, attr) = self.look(file, "getattr", self.fs.getattr(file.id)).await?;
         self.saw_attr(span, &attr);
         Some(attr)
+    }
+
+    async fn permissions(&self, file: Known) -> Option<()> {
+        if self.fs.remembered_permissions(file.id).is_some() {
+            allmend_env::reached("a directory's permissions were known without its holder");
+        }
+        let (span, found) = self.look(file, "permissions", self.fs.permissions(file.id)).await?;
+        let seen =
+            File::SeesAttr { size: None, permissions: found.mode & 0o7777, gid: found.gid, modified: None };
+        self.saw(span, Op::File(file.ident, seen));
+        Some(())
     }
 
     pub(super) async fn setattr(&self) -> Option<()> {
@@ -264,7 +272,12 @@ impl Client {
             WriteAt::Offset(_) | WriteAt::Within(_) => File::Write(*offset, noise),
             WriteAt::End => File::Append(Some(*offset), noise),
         };
-        let write = self.fs.write(&open.handle, at, noise.bytes(), one_in(2));
+        let caller: &dyn allmend_fs::Caller =
+            if one_in(2) { &allmend_fs::User { uid: 1, gid: 1 } } else { &allmend_fs::Root };
+        let write = async {
+            let (offset, growth) = self.fs.write_for(&open.handle, at, noise.bytes(), caller).await?;
+            growth.announce(&self.fs).await.map(|()| offset)
+        };
         let (_, offset) = self.alter(open.known, op, write, landed).await?;
         assert!(!matches!(at, WriteAt::Offset(asked) if asked != offset), "a write went elsewhere");
         Some(())

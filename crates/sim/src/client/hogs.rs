@@ -90,7 +90,7 @@ impl Client {
                 self.fs.allocate(file, Allocate::Reserve { keep_size: true }, block * BLOCK, BLOCK).await?;
             }
             self.fs.setattr(files[0].file(), SetAttr { size: Some(0), ..SetAttr::default() }).await?;
-            self.fs.write(&files[0], WriteAt::Offset(8192), b"x", false).await?;
+            self.fs.write(&files[0], WriteAt::Offset(8192), b"x").await?;
             self.fs.unlink(yard, format!("{name}b").as_bytes()).await.map(drop)
         };
         unless_full(self.call("shred", shred).await?.1)

@@ -73,7 +73,7 @@ impl Client {
 
     async fn lookup_entry(&self, place: Place) -> Option<(FileId, Option<Known>)> {
         let name = self.spell(place);
-        let lookup = self.fs.lookup_for(place.dir.id, &name, || one_in(4));
+        let lookup = self.fs.lookup(place.dir.id, &name);
         let (span, answer) = self.call(("lookup", place.name()), lookup).await?;
         match answer {
             Ok(Lookup::Found(entry)) => return Some((entry.file, self.saw_entry(span, place, &entry))),
@@ -187,8 +187,11 @@ impl Client {
     pub(super) async fn create(&mut self, place: Place) -> Option<Rc<Open>> {
         let ident = self.farm.registry.new_ident(Kind::Regular, Some(place.plot));
         let truncates = one_in(8);
-        let if_exists =
-            if one_in(2) && !truncates { IfExists::Fail } else { IfExists::Open { truncate: truncates } };
+        let if_exists = if one_in(2) && !truncates {
+            IfExists::Fail
+        } else {
+            IfExists::Open { rights: 0, truncate: truncates }
+        };
         let make = Names::Make(place.name(), ident);
         let (kernel, name) = (&self.mount.kernel, self.spell(place));
         let create = async {

@@ -174,7 +174,7 @@ fn writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_holder() 
         let log = asker.run(async |fs| put(fs, fs.root(), "log", b"").await.unwrap()).await;
         sim::on_failpoint(|_, name| (name == "fs.swap.holder_before_answer").then_some(Fault::Pause));
         let append = async |fs: &Fs, file| {
-            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"more", false).await.unwrap();
+            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"more").await.unwrap();
         };
         let a = asker.run(async move |fs| find(fs, dir, "a").await.unwrap()).await;
         asker.run(async move |fs| append(fs, a).await).await;

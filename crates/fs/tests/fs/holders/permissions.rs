@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sleep;
-use allmend_fs::{Error, Rename};
+use allmend_fs::{Error, Rename, User};
 
 use super::{BEFORE, held_directory, state};
 use crate::rig::*;
@@ -13,10 +13,11 @@ fn a_caller_without_the_right_takes_no_name_through_a_holder() {
     on_volume(256 * MIB, async |rig| {
         let (holder, asker, dir) = held_directory(rig).await;
         let attempts = asker.run(async move |fs| {
-            let none = &|_| false;
-            assert!(matches!(fs.remove_for(dir, b"a", false, none).await, Err(Error::NotPermitted)));
-            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, [none; 2]).await;
-            assert!(matches!(renamed, Err(Error::NotPermitted)));
+            fs.permissions(dir).await.unwrap();
+            let stranger = &User { uid: 7, gid: 7 };
+            assert!(matches!(fs.remove_for(dir, b"a", false, stranger).await, Err(Error::Denied)));
+            let renamed = fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Replace, stranger).await;
+            assert!(matches!(renamed, Err(Error::Denied)));
             assert!(!fs.take_busy_holders().is_empty());
         });
         attempts.await;
@@ -29,8 +30,9 @@ fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
     on_volume(256 * MIB, async |rig| {
         let (holder, asker, dir) = held_directory(rig).await;
         let remember = asker.run(async move |fs| {
-            fs.getattr(dir).await.unwrap();
-            assert!(fs.outline(dir).is_some());
+            while fs.remembered_permissions(dir).is_none() {
+                fs.permissions(dir).await.unwrap();
+            }
         });
         remember.await;
         let remove = holder.run(async move |fs| {
@@ -42,6 +44,6 @@ fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
             }
         });
         remove.await;
-        assert!(asker.run(async move |fs| fs.outline(dir)).await.is_none());
+        assert!(asker.run(async move |fs| fs.remembered_permissions(dir)).await.is_none());
     });
 }

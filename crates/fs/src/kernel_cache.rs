@@ -1,0 +1,71 @@
+//! What the file system needs of the cache above it, which is the kernel's.
+
+use allmend_format::FileId;
+use allmend_locks::{Key, Locks, Mode};
+use futures::future::LocalBoxFuture;
+
+/// A cache above the file system, which must forget what a lock covers before the lock goes.
+pub trait KernelCache {
+    /// Writes back and forgets what it may not have under the lock that `file` keeps. Without any lock, that is
+    /// the attributes and the contents; of a directory, those are its names.
+    fn recall(&self, file: FileId, recall: Recall) -> LocalBoxFuture<'static, ()>;
+
+    /// Forgets one name in `dir`. This can wait for an unanswered call in `dir`, but for no longer than a lease.
+    fn recall_name(&self, dir: FileId, _name: &[u8]) -> LocalBoxFuture<'static, ()> {
+        self.recall(dir, Recall::in_place())
+    }
+
+    /// Another node has extended `file`, which is open here, to `size`.
+    fn extended(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// Whether programs may be storing to pages of `file`, which the file system does not see.
+    fn is_mapped(&self, _file: FileId) -> bool {
+        false
+    }
+
+    /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
+    fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// The path from the volume's root by which `file` was last reached, for people to read.
+    fn path(&self, _file: FileId) -> Option<Vec<u8>> {
+        None
+    }
+}
+
+/// A lock that is being downconverted. Calls that need more than it keeps wait, except in [`Recall::serving`].
+pub struct Recall {
+    /// What the node has had.
+    pub held: Mode,
+    /// What it keeps.
+    pub keep: Option<Mode>,
+    lock: Option<(Locks, Key)>,
+}
+
+impl Recall {
+    pub(crate) fn of(locks: &Locks, key: Key, held: Mode, keep: Option<Mode>) -> Self {
+        Self { held, keep, lock: Some((locks.clone(), key)) }
+    }
+
+    /// For a file whose attributes or names change without its lock leaving this node.
+    pub fn in_place() -> Self {
+        Self { held: Mode::Shared, keep: None, lock: None }
+    }
+
+    /// Whether it is one of those, which leave a regular file's contents alone.
+    pub fn is_in_place(&self) -> bool {
+        self.lock.is_none()
+    }
+
+    /// Runs `work`, which may have to wait for calls on the file, and lets those calls have the lock meanwhile.
+    /// Returns when they have let go of it. Their answers carry no validity unless the node keeps the lock shared.
+    pub async fn serving(&self, work: impl Future<Output = ()>) {
+        match &self.lock {
+            Some((locks, key)) => locks.lend(*key, work).await,
+            None => work.await,
+        }
+    }
+}

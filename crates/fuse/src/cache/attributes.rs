@@ -1,0 +1,219 @@
+//! Telling the kernel a file's attributes, so that no `stat` can show old ones.
+//!
+//! `fuse_change_attributes_common` marks an inode's attributes valid *before* it stores them, and `stat` reads
+//! them without a lock. A reply that changes them can therefore show the old ones to another thread, under its
+//! own timeout or under an earlier one that is still running. So a change reaches the inode in three steps:
+//!
+//! 1. While an earlier timeout may be running, the kernel is made to discard the reply. The `stat` that asked
+//!    still gets the truth, since `fuse_do_getattr` fills it in from the reply itself.
+//! 2. Then the new attributes are stored, without a timeout.
+//! 3. Once they have stood for a while they get one, in a reply that changes nothing.
+//!
+//! The kernel itself acts on the mode, the owner and a size that has shrunk. A reply that changes those must
+//! be stored, so it waits out the earlier timeout instead of step 1. That is why timeouts are short. Nothing is
+//! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, sleep_until};
+use allmend_format::BLOCK_BYTES;
+use allmend_format::inode::FileKind;
+use allmend_fs::{Attr, Entry};
+
+use super::inodes::{File, Inode};
+use super::{Cache, count};
+use crate::kernel::abi;
+use crate::kernel::reply::Timeout;
+
+const TIMEOUT: Duration = Duration::from_millis(20);
+
+/// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
+const ROUNDING_MAX: Duration = Duration::from_millis(20);
+
+/// How long steps 1 and 2 allow for a caller to act on its reply. One that is later still meets the race only if
+/// a third thread looks within the same few nanoseconds.
+const LATE_MAX: Duration = Duration::from_millis(200);
+
+pub(super) const RETRY: Duration = Duration::from_millis(1);
+
+/// The transfer size that `stat` recommends. Every write is a round trip, so bigger than a page.
+const PREFERRED_TRANSFER_BYTES: u32 = 128 << 10;
+
+/// What one inode has been told.
+pub struct Attributes {
+    told: Cell<abi::Attr>,
+    /// From when `told` may get a timeout. `None` until it has been sent in a reply that the kernel may store.
+    settled_from: Cell<Option<Instant>>,
+    /// Whether `told` has a change that the kernel acts on, and has not settled.
+    must_be_stored: Cell<bool>,
+    /// When the last timeout ends, if its caller has run at once.
+    timeout_end: Cell<Instant>,
+    /// Whether a timeout has been granted since they were last expired.
+    has_timeout: Cell<bool>,
+    /// The inode was made from attributes that were made up, so it never gets a timeout.
+    pub is_placeholder: bool,
+}
+
+impl Attributes {
+    /// For an inode that the kernel is about to make from `attr`.
+    pub fn new(attr: abi::Attr) -> Self {
+        Self {
+            told: attr.into(),
+            settled_from: Some(Instant::ZERO).into(),
+            must_be_stored: false.into(),
+            timeout_end: Instant::ZERO.into(),
+            has_timeout: false.into(),
+            is_placeholder: false,
+        }
+    }
+
+    pub fn told(&self) -> abi::Attr {
+        self.told.get()
+    }
+
+    pub(super) fn has_timeout(&self) -> bool {
+        self.has_timeout.get()
+    }
+
+    /// Notes that the kernel has marked them invalid.
+    pub(super) fn expired(&self) {
+        self.has_timeout.set(false);
+    }
+
+    /// Notes that the inode may hold something else than `told`.
+    pub(super) fn unsettle(&self) {
+        self.settled_from.set(None);
+    }
+
+    fn timeout_may_be_running(&self) -> bool {
+        self.timeout_end.get() != Instant::ZERO && now() < self.timeout_end.get() + LATE_MAX
+    }
+}
+
+impl Cache {
+    /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`. The reply must follow at once.
+    pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        let (state, new) = (&inode.attributes, to_wire(attr));
+        let old = state.told.replace(new);
+        let has_shrunk = attr.kind == FileKind::Regular && inode.size.tell(new.size);
+        if new != old {
+            state.unsettle();
+        }
+        if has_shrunk || (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
+            state.must_be_stored.set(true);
+        }
+        let must_raise =
+            attr.kind == FileKind::Regular && inode.is_size_in_use() && inode.size.may_be_below(new.size);
+        if must_raise {
+            Box::pin(self.raise_size(inode, new.size)).await;
+        } else if state.settled_from.get().is_some_and(|settled| settled <= now()) {
+            state.must_be_stored.set(false);
+            inode.size.settle(new.size);
+            return (new, self.grant(state, attr.valid_until));
+        }
+        if state.must_be_stored.get() {
+            if now() < state.timeout_end.get() {
+                Box::pin(sleep_until(state.timeout_end.get())).await;
+            }
+            if inode.is_size_in_use() {
+                // A notification would make the kernel discard this reply.
+                inode.file.receipts.add(self.receipts.expect(thread));
+            }
+        } else if state.timeout_may_be_running() {
+            self.try_expire(inode);
+            return (new, Timeout::NONE);
+        }
+        if state.told() == new && !must_raise {
+            state.settled_from.update(|settled| settled.or(Some(now() + LATE_MAX)));
+        }
+        (new, Timeout::NONE)
+    }
+
+    /// The attributes for the reply to a `LOOKUP` that has none. The kernel is made to discard them if they
+    /// could do harm: a size may have been raised since it was told.
+    pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
+        if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
+            self.try_expire(inode);
+        }
+        (inode.attributes.told(), Timeout::NONE)
+    }
+
+    /// The attributes for a reply that the kernel stores whenever `thread` runs, whatever has happened by then.
+    pub fn tell_firmly(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        let new = to_wire(attr);
+        inode.attributes.told.set(new);
+        inode.attributes.unsettle();
+        if attr.kind == FileKind::Regular {
+            inode.size.set(new.size);
+            inode.file.receipts.add(self.receipts.expect(thread));
+        }
+        (new, Timeout::NONE)
+    }
+
+    /// Ends the timeouts of a file's attributes, because it has changed or its lock is going.
+    ///
+    /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
+    /// went through, and only once the caller runs again. By then another node may have seen the change.
+    pub async fn expire_attributes(&self, file: &File) {
+        if !file.any_inode(|inode| inode.attributes.has_timeout()) {
+            return;
+        }
+        for inode in file.inodes() {
+            // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
+            // yet to act on the reply that names it. Only asking again can tell.
+            while inode.attributes.has_timeout() && !self.try_expire(&inode) && self.is_known(&inode) {
+                Box::pin(sleep(RETRY)).await;
+            }
+        }
+    }
+
+    pub(super) fn try_expire(&self, inode: &Inode) -> bool {
+        count(&self.counters.attributes_expired);
+        inode.size.cross_reads();
+        let is_expired = self.kernel.expire_attributes(inode.id);
+        if is_expired {
+            inode.attributes.expired();
+        }
+        is_expired
+    }
+
+    fn grant(&self, state: &Attributes, valid_until: Instant) -> Timeout {
+        if state.is_placeholder || valid_until <= now() {
+            return Timeout::NONE;
+        }
+        state.has_timeout.set(true);
+        state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
+        Timeout { length: TIMEOUT, deadline: valid_until }
+    }
+}
+
+/// For the inode of a file whose lock is withheld. The kernel keeps a directory locked during a lookup, so the
+/// lookup must not wait. The call that follows does, and no call goes by these: they only let an `execve` get as
+/// far as its `OPEN`.
+pub fn placeholder(found: &Entry, uid: u32) -> Attributes {
+    let mode = found.kind.mode_bits() | 0o111;
+    let attr = abi::Attr { ino: found.file.block().0, mode, nlink: 1, uid, ..Default::default() };
+    Attributes { is_placeholder: true, ..Attributes::new(attr) }
+}
+
+pub fn to_wire(attr: &Attr) -> abi::Attr {
+    abi::Attr {
+        ino: attr.file.block().0,
+        size: attr.size,
+        blocks: attr.blocks.saturating_mul(BLOCK_BYTES as u64 / 512),
+        atime: attr.accessed.seconds(),
+        mtime: attr.modified.seconds(),
+        ctime: attr.changed.seconds(),
+        atime_ns: attr.accessed.nanos(),
+        mtime_ns: attr.modified.nanos(),
+        ctime_ns: attr.changed.nanos(),
+        mode: attr.kind.mode_bits() | attr.permissions,
+        nlink: attr.links,
+        uid: attr.uid,
+        gid: attr.gid,
+        rdev: attr.device,
+        blksize: PREFERRED_TRANSFER_BYTES,
+        flags: 0,
+    }
+}

@@ -1,0 +1,196 @@
+//! The kernel's inodes: one for each (parent, name, file).
+//!
+//! Given one inode under two names, the kernel draws conclusions that another node can make false: that a rename
+//! from one to the other has nothing to do (`vfs_rename`), that removing one leaves a link fewer
+//! (`fuse_entry_unlinked`), or that a directory must be moved (`d_splice_alias`). So a file that turns up under
+//! another name gets another inode, an *alias*. What concerns the file is done to all of its inodes.
+//!
+//! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::{Rc, Weak};
+
+use allmend_format::FileId;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::attributes::Attributes;
+use super::dentries::Dentries;
+use super::pages::{Filled, Pages};
+use super::receipts::Receipts;
+use super::size::Size;
+use crate::kernel::abi::{Attr, NodeId};
+
+/// A name in one of the kernel's directories.
+pub type Name = (NodeId, Bytes);
+
+/// One of the kernel's inodes.
+pub struct Inode {
+    pub id: NodeId,
+    pub file: Rc<File>,
+    pub attributes: Attributes,
+    pub size: Size,
+    pub(super) filled: Filled,
+    /// The open descriptors, and of those the ones that can write and the ones of running programs.
+    pub opens: Cell<u32>,
+    pub writers: Cell<u32>,
+    pub executions: Cell<u32>,
+    /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
+    names: RefCell<Vec<Name>>,
+    /// The replies that have named it, less those that the kernel has forgotten.
+    lookups: Cell<u64>,
+}
+
+/// What all the inodes of one file share.
+pub struct File {
+    pub id: FileId,
+    inodes: RefCell<Vec<Weak<Inode>>>,
+    /// The replies that must take effect before the kernel is told anything newer about its size.
+    pub(super) receipts: Receipts,
+    pub(super) pages: OnceCell<Box<Pages>>,
+    pub(super) dentries: OnceCell<Box<Dentries>>,
+}
+
+impl Inode {
+    pub fn is_forgotten(&self) -> bool {
+        self.lookups.get() == 0
+    }
+
+    pub fn parent(&self) -> Option<NodeId> {
+        self.names.borrow().last().map(|(parent, _)| *parent)
+    }
+
+    /// Whether the kernel would lose nothing by dropping it.
+    pub(super) fn is_bare(&self) -> bool {
+        !self.attributes.has_timeout() && self.filled.is_empty() && self.opens.get() == 0
+    }
+}
+
+impl File {
+    pub fn inodes(&self) -> Vec<Rc<Inode>> {
+        self.inodes.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn any_inode(&self, condition: impl Fn(&Inode) -> bool) -> bool {
+        self.inodes.borrow().iter().filter_map(Weak::upgrade).any(|inode| condition(&inode))
+    }
+
+    pub fn has_aliases(&self) -> bool {
+        self.inodes.borrow().len() > 1
+    }
+}
+
+#[derive(Default)]
+pub struct Inodes {
+    by_id: FxHashMap<NodeId, Rc<Inode>>,
+    by_name: FxHashMap<Name, Rc<Inode>>,
+    files: FxHashMap<FileId, Rc<File>>,
+    last_id: u64,
+}
+
+impl Inodes {
+    pub fn new(root: FileId) -> Self {
+        let mut inodes = Self::default();
+        assert_eq!(inodes.add(root, Attributes::new(Attr::default())).id, NodeId::ROOT);
+        inodes
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<Rc<Inode>> {
+        self.by_id.get(&id).cloned()
+    }
+
+    pub fn file(&self, id: FileId) -> Option<Rc<File>> {
+        self.files.get(&id).cloned()
+    }
+
+    /// The inode that the kernel knows as `name`, if that is of `file`.
+    pub fn find(&self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
+        self.by_name.get(name).filter(|inode| inode.file.id == file).cloned()
+    }
+
+    /// Makes an inode for a reply, which is counted. It has no name yet.
+    pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
+        let new_file = || {
+            let (inodes, receipts, pages, dentries) = Default::default();
+            Rc::new(File { id, inodes, receipts, pages, dentries })
+        };
+        self.last_id += 1;
+        let inode = Rc::new(Inode {
+            id: NodeId(self.last_id),
+            file: self.files.entry(id).or_insert_with(new_file).clone(),
+            size: Size::new(attributes.told().size),
+            attributes,
+            filled: Filled::default(),
+            opens: Cell::default(),
+            writers: Cell::default(),
+            executions: Cell::default(),
+            names: RefCell::new(Vec::with_capacity(1)),
+            lookups: Cell::new(1),
+        });
+        inode.file.inodes.borrow_mut().push(Rc::downgrade(&inode));
+        self.by_id.insert(inode.id, inode.clone());
+        inode
+    }
+
+    /// Counts another reply that names `inode`.
+    pub fn repeat(&self, inode: &Inode) {
+        assert!(!inode.is_forgotten(), "the kernel would get an inode that requests cannot find");
+        inode.lookups.update(|lookups| lookups + 1);
+    }
+
+    pub fn give_name(&mut self, name: Name, inode: Rc<Inode>) {
+        self.take_name(&name);
+        inode.names.borrow_mut().push(name.clone());
+        self.by_name.insert(name, inode);
+    }
+
+    pub fn take_name(&mut self, name: &Name) -> Option<Rc<Inode>> {
+        let inode = self.by_name.remove(name)?;
+        inode.names.borrow_mut().retain(|other| other != name);
+        Some(inode)
+    }
+
+    /// Follows the kernel, which moves the dentries that it has looked up. If another node had put other files
+    /// under those names meanwhile, the next lookup shows that, and replaces the inodes.
+    pub fn rename(&mut self, from: Name, to: Name, is_exchange: bool) {
+        let (moved, other) = (self.take_name(&from), self.take_name(&to));
+        for (name, inode) in [(to, moved), (from, other.filter(|_| is_exchange))] {
+            if let Some(inode) = inode {
+                self.give_name(name, inode);
+            }
+        }
+    }
+
+    /// Returns the inode if that was the last that the kernel knew of it.
+    pub(super) fn forget(&mut self, id: NodeId, lookups: u64) -> Option<Rc<Inode>> {
+        let inode = self.get(id).filter(|_| id != NodeId::ROOT)?;
+        inode.lookups.update(|count| count.saturating_sub(lookups));
+        if !inode.is_forgotten() {
+            return None;
+        }
+        for name in inode.names.borrow().iter() {
+            self.by_name.remove(name);
+        }
+        let mut aliases = inode.file.inodes.borrow_mut();
+        aliases.retain(|alias| alias.as_ptr() != Rc::as_ptr(&inode));
+        if aliases.is_empty() {
+            self.files.remove(&inode.file.id);
+        }
+        self.by_id.remove(&id)
+    }
+
+    /// The names last used on the way from the root to `file`.
+    pub(super) fn path(&self, file: FileId) -> Option<Vec<u8>> {
+        let (mut inode, mut path) = (self.file(file)?.inodes().pop()?, Vec::new());
+        while inode.id != NodeId::ROOT && path.len() < libc::PATH_MAX as usize {
+            let (parent, name) = inode.names.borrow().last()?.clone();
+            path = [b"/", &name[..], &path].concat();
+            inode = self.get(parent)?;
+        }
+        (inode.id == NodeId::ROOT).then(|| if path.is_empty() { b"/".to_vec() } else { path })
+    }
+}

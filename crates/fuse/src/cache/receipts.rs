@@ -1,0 +1,113 @@
+//! Knowing that a reply has taken effect.
+//!
+//! The kernel acts on a reply in the thread that asked, whenever that next runs. Some replies it applies however
+//! late that is: a dentry's timeout (`fuse_change_entry_timeout`), and the size in the reply to a `SETATTR`
+//! (`fuse_do_setattr`). A notification that overtook one of those would be undone by it.
+//!
+//! So such a reply gets a *receipt*, and the notification waits for it. Nearly always the receipt is the same
+//! thread's next request. Failing that, the scheduler's record shows that the thread has run.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::{Instant, now, timeout};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+use crate::kernel::Kernel;
+
+/// A thread that cannot get a processor holds up the cluster for no longer than this.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// The wait for a thread that has no id in our PID namespace, and so can give no sign.
+const WAIT_FOR_UNSEEN: Duration = Duration::from_millis(200);
+
+/// The evidence that one reply has taken effect.
+pub struct Receipt {
+    thread: u32,
+    /// By when it has, or will be taken to have.
+    due: Cell<Instant>,
+    arrival: Notify,
+}
+
+impl Receipt {
+    pub fn due(&self) -> Instant {
+        self.due.get()
+    }
+
+    pub fn is_in(&self) -> bool {
+        self.due() <= now()
+    }
+
+    pub async fn wait(&self, kernel: &dyn Kernel) {
+        if self.is_in() {
+            return;
+        }
+        let sign = async {
+            tokio::select! {
+                biased;
+                () = self.arrival.notified() => {}
+                () = kernel.has_run(self.thread) => {}
+            }
+        };
+        let _ = timeout(self.due().saturating_duration_since(now()), sign).await;
+        self.arrive();
+    }
+
+    fn arrive(&self) {
+        self.due.update(|due| due.min(now()));
+        self.arrival.notify_waiters();
+    }
+}
+
+/// The receipts that are awaited, by thread.
+#[derive(Default)]
+pub struct Awaited(RefCell<FxHashMap<u32, Weak<Receipt>>>);
+
+impl Awaited {
+    /// The receipt for the reply that `thread` is about to be sent, in this turn of the event loop.
+    pub fn expect(&self, thread: u32) -> Rc<Receipt> {
+        let mut awaited = self.0.borrow_mut();
+        if let Some(receipt) = awaited.get(&thread).and_then(Weak::upgrade).filter(|receipt| !receipt.is_in())
+        {
+            return receipt;
+        }
+        let due = now() + if thread == 0 { WAIT_FOR_UNSEEN } else { WAIT_MAX };
+        let receipt = Rc::new(Receipt { thread, due: due.into(), arrival: Notify::new() });
+        if awaited.len() == awaited.capacity() {
+            awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.is_in()));
+        }
+        if thread != 0 {
+            awaited.insert(thread, Rc::downgrade(&receipt));
+        }
+        receipt
+    }
+
+    /// A request of `thread` has arrived, so it has done with its earlier ones.
+    pub fn heard_from(&self, thread: u32) {
+        if let Some(receipt) = self.0.borrow_mut().remove(&thread).and_then(|receipt| receipt.upgrade()) {
+            receipt.arrive();
+        }
+    }
+}
+
+/// The receipts that concern one file.
+#[derive(Default)]
+pub struct Receipts(RefCell<Vec<Rc<Receipt>>>);
+
+impl Receipts {
+    pub fn add(&self, receipt: Rc<Receipt>) {
+        let mut receipts = self.0.borrow_mut();
+        receipts.retain(|receipt| !receipt.is_in());
+        receipts.push(receipt);
+    }
+
+    /// Waits for those that have been added so far.
+    pub async fn wait(&self, kernel: &dyn Kernel) {
+        let receipts = self.0.borrow().clone();
+        for receipt in receipts {
+            receipt.wait(kernel).await;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The sender of a request, for the file system to check once it has the file locked.
+//!
+//! A request names only a user and one group. Further groups and capabilities are looked up when they decide
+//! something, once for each request. They are never remembered, since a thread may change them at any time.
+
+use std::cell::OnceCell;
+
+use allmend_fs::{Caller, Capability};
+
+use super::Adapter;
+use crate::kernel::abi::InHeader;
+use crate::kernel::request::Request;
+use crate::kernel::{Credentials, Kernel};
+
+pub struct Sender<'a> {
+    kernel: &'a dyn Kernel,
+    header: InHeader,
+    credentials: OnceCell<Option<Credentials>>,
+    /// Whether it has `CAP_FSETID`, if the request says so.
+    pub keeps_set_id: Option<bool>,
+}
+
+impl Sender<'_> {
+    fn credentials(&self) -> Option<&Credentials> {
+        let InHeader { thread, uid, gid, .. } = self.header;
+        self.credentials.get_or_init(|| self.kernel.credentials(thread, uid, gid)).as_ref()
+    }
+}
+
+impl Caller for Sender<'_> {
+    fn uid(&self) -> u32 {
+        self.header.uid
+    }
+
+    fn is_in_group(&self, gid: u32) -> Option<bool> {
+        if gid == self.header.gid { Some(true) } else { Some(self.credentials()?.groups.contains(&gid)) }
+    }
+
+    fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
+        if let (Capability::Fsetid, Some(is_capable)) = (capability, self.keeps_set_id) {
+            return is_capable;
+        }
+        // Where nothing more can be learned, only root is taken to be privileged.
+        let Some(credentials) = self.credentials() else { return self.header.uid == 0 };
+        let is_mapped = |(ranges, id): (&Vec<std::ops::Range<u64>>, u32)| {
+            capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
+        };
+        credentials.capabilities >> capability as u32 & 1 != 0
+            && credentials.mapped_ids.as_ref().is_none_or(|maps| maps.iter().zip([uid, gid]).all(is_mapped))
+    }
+}
+
+impl Adapter {
+    pub(super) fn sender(&self, request: &Request) -> Sender<'_> {
+        Sender {
+            kernel: &*self.cache.kernel,
+            header: request.header,
+            credentials: OnceCell::new(),
+            keeps_set_id: None,
+        }
+    }
+}

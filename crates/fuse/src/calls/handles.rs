@@ -1,0 +1,224 @@
+//! Opening, syncing and closing files.
+//!
+//! Readers of quiet files use the page cache, which outlives their descriptors. Writers bypass it wherever the
+//! kernel allows, as do readers of files that another node is changing.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use allmend_fs::{Attr, Claim, EXECUTE, Handle, Locker, READ, WRITE};
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+
+use super::{Adapter, Answer, errno};
+use crate::cache::inodes::Inode;
+use crate::cache::pages::WHOLE_FILE;
+use crate::kernel::abi::{self, FlushIn, OpenIn, OpenOut, ReleaseIn, opened};
+use crate::kernel::reply::Reply;
+use crate::kernel::request::Request;
+
+/// What is open, by the number that the kernel was given for it.
+#[derive(Default)]
+pub struct Handles {
+    open: RefCell<FxHashMap<u64, Open>>,
+    last: Cell<u64>,
+}
+
+pub enum Open {
+    File(Rc<OpenFile>),
+    Directory(Rc<OpenDirectory>),
+}
+
+pub struct OpenFile {
+    pub handle: Handle,
+    counted: Counted,
+    /// The failures of mapped pages that a sync through it has reported, or that are not its to report.
+    failures_seen: Cell<u64>,
+}
+
+pub struct OpenDirectory {
+    _counted: Counted,
+    /// Where the listing under way has been found to end.
+    pub end: Cell<Option<u64>>,
+}
+
+/// One descriptor's share in its inode's counts.
+struct Counted {
+    inode: Rc<Inode>,
+    rights: u32,
+    is_mapper: bool,
+}
+
+impl Counted {
+    fn new(inode: &Rc<Inode>, rights: u32) -> Self {
+        let counted = Self { inode: inode.clone(), rights, is_mapper: false };
+        counted.counts().for_each(|count| count.update(|count| count + 1));
+        counted
+    }
+
+    fn counts(&self) -> impl Iterator<Item = &Cell<u32>> {
+        let Inode { opens, writers, executions, .. } = &*self.inode;
+        let counts = [(opens, READ | WRITE | EXECUTE), (writers, WRITE), (executions, EXECUTE)];
+        counts.into_iter().filter(|(_, rights)| self.rights & rights != 0).map(|(count, _)| count)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.counts().for_each(|count| count.update(|count| count - 1));
+        if self.is_mapper {
+            self.inode.file.pages().remove_mapper();
+        }
+    }
+}
+
+impl Handles {
+    pub fn len(&self) -> usize {
+        self.open.borrow().len()
+    }
+
+    fn add(&self, open: Open, flags: u32) -> OpenOut {
+        self.last.update(|handle| handle + 1);
+        self.open.borrow_mut().insert(self.last.get(), open);
+        OpenOut { handle: self.last.get(), flags, ..Default::default() }
+    }
+
+    pub fn add_directory(&self, inode: &Rc<Inode>) -> OpenOut {
+        let directory = OpenDirectory { _counted: Counted::new(inode, READ), end: Cell::new(None) };
+        self.add(Open::Directory(Rc::new(directory)), opened::KEEP_CACHE)
+    }
+
+    pub fn directory(&self, handle: u64) -> Result<Rc<OpenDirectory>, Errno> {
+        match self.open.borrow().get(&handle) {
+            Some(Open::Directory(directory)) => Ok(directory.clone()),
+            _ => Err(Errno::BADF),
+        }
+    }
+
+    /// The inodes that may have dirty pages. A mapping keeps its descriptor open.
+    pub fn mapped_inodes(&self) -> Vec<Rc<Inode>> {
+        let mapped = |open: &Open| match open {
+            Open::File(file) if file.counted.is_mapper => Some(file.counted.inode.clone()),
+            _ => None,
+        };
+        self.open.borrow().values().filter_map(mapped).collect()
+    }
+
+    pub fn close_all(&self) {
+        self.open.take();
+    }
+}
+
+/// The rights that it takes to open a file with these flags.
+pub fn rights_for(flags: u32) -> u32 {
+    match flags as libc::c_int & libc::O_ACCMODE {
+        _ if flags & abi::OPEN_FOR_EXEC != 0 => EXECUTE,
+        libc::O_RDONLY => READ,
+        libc::O_WRONLY => WRITE,
+        _ => READ | WRITE,
+    }
+}
+
+impl Adapter {
+    pub(super) fn handle(&self, handle: u64) -> Result<Rc<OpenFile>, Errno> {
+        match self.handles.open.borrow().get(&handle) {
+            Some(Open::File(file)) => Ok(file.clone()),
+            _ => Err(Errno::BADF),
+        }
+    }
+
+    pub(super) async fn open(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
+        let OpenIn { flags, .. } = request.take()?;
+        let rights = rights_for(flags);
+        if rights & WRITE != 0 {
+            self.expect_not_running(inode).await?;
+        } else if rights == EXECUTE {
+            self.expect_no_alias(inode, |other| other.writers.get() > 0).await?;
+        }
+        let (handle, attr) =
+            self.fs.open_for(inode.file.id, rights, &self.sender(request)).await.map_err(errno)?;
+        let opened = self.opened(inode, handle, &attr, flags).await;
+        self.cache.raise_sizes(&inode.file, attr.size).await;
+        Ok(Reply::small(opened))
+    }
+
+    /// Records a descriptor, and decides whether it uses the page cache.
+    pub(super) async fn opened(&self, inode: &Rc<Inode>, handle: Handle, attr: &Attr, flags: u32) -> OpenOut {
+        let mut counted = Counted::new(inode, rights_for(flags));
+        let is_writable = counted.rights & WRITE != 0;
+        let is_direct = match self.cache.features.maps_direct_files {
+            true => is_writable || attr.contended,
+            // Older kernels refuse to share a mapping of a file that bypasses the page cache.
+            false => counted.rights == WRITE || is_writable && flags as libc::c_int & libc::O_APPEND != 0,
+        };
+        if counted.rights == READ | WRITE && (self.cache.features.maps_direct_files || !is_direct) {
+            Box::pin(self.cache.add_mapper(&inode.file)).await;
+            counted.is_mapper = true;
+        }
+        let mut flags = opened::KEEP_CACHE;
+        flags |= if is_direct { opened::DIRECT_IO } else { 0 };
+        // Kernels before 5.16 report every close, whatever they are told.
+        flags |= if is_writable || self.fs.has_locks(inode.file.id) { 0 } else { opened::NOFLUSH };
+        let file = OpenFile { handle, counted, failures_seen: inode.file.failures_reported().into() };
+        self.handles.add(Open::File(Rc::new(file)), flags)
+    }
+
+    pub(super) async fn expect_not_running(&self, inode: &Inode) -> Result<(), Errno> {
+        self.expect_no_alias(inode, |other| other.executions.get() > 0).await
+    }
+
+    /// The kernel keeps writers and running programs apart only within one inode.
+    async fn expect_no_alias(&self, inode: &Inode, is_busy: fn(&Inode) -> bool) -> Result<(), Errno> {
+        let is_refused = || inode.file.any_inode(|other| other.id != inode.id && is_busy(other));
+        if is_refused() {
+            Box::pin(self.cache.hear_backlog()).await;
+        }
+        if is_refused() { Err(Errno::TXTBSY) } else { Ok(()) }
+    }
+
+    pub(super) fn release(&self, request: &mut Request) -> Answer {
+        let ReleaseIn { handle, .. } = request.take()?;
+        let closed = self.handles.open.borrow_mut().remove(&handle);
+        closed.map(|_| Reply::Empty).ok_or(Errno::BADF)
+    }
+
+    /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.
+    pub(super) async fn flush(&self, request: &mut Request) -> Answer {
+        let FlushIn { handle, lock_owner, .. } = request.take()?;
+        let open = self.handle(handle)?;
+        let answer = match open.counted.rights & WRITE {
+            0 => Ok(Reply::Empty),
+            // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
+            _ => self.confirm(&open, self.fs.flush(&open.handle), |_| {}).await,
+        };
+        _ = self.fs.unlock(&open.handle, Locker::Fcntl(lock_owner), Claim::WHOLE_FILE);
+        answer
+    }
+
+    pub(super) async fn fsync(&self, request: &mut Request) -> Answer {
+        let open = self.handle(request.take()?)?;
+        self.confirm(&open, self.fs.fsync(&open.handle), |count| open.failures_seen.set(count)).await
+    }
+
+    /// Runs `commit` once the kernel's pages are written back, and reports what failed of either.
+    /// If that is pages, `reported` gets the count of their failures.
+    async fn confirm(
+        &self,
+        open: &OpenFile,
+        commit: impl Future<Output = allmend_fs::Result<()>>,
+        reported: impl FnOnce(u64),
+    ) -> Answer {
+        let inode = &open.counted.inode;
+        // The kernel has seen to those of the inode that the call has come through.
+        if inode.file.is_mapped() {
+            self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id != inode.id).await;
+        }
+        commit.await.map_err(errno)?;
+        let is_writable = open.counted.rights & WRITE != 0;
+        let failure =
+            is_writable.then(|| inode.file.pages().report_failure(open.failures_seen.get())).flatten();
+        let Some((errno, count)) = failure else { return Ok(Reply::Empty) };
+        reported(count);
+        Err(errno)
+    }
+}

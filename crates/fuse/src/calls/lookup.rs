@@ -1,0 +1,153 @@
+//! Looking a name up, and choosing the inode that the kernel gets for it.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use allmend_env::{Instant, failpoint, timeout};
+use allmend_format::inode::FileKind;
+use allmend_fs::{Attr, Error, Handle, READ, WRITE};
+use rustix::io::Errno;
+
+use super::caller::Sender;
+use super::names::in_directory;
+use super::{Adapter, Answer};
+use crate::cache::inodes::{Inode, Name};
+use crate::cache::{Attributes, placeholder, to_wire};
+use crate::kernel::reply::{Entry, Reply, Timeout};
+use crate::kernel::request::Request;
+
+/// How long the attributes of a directory that is new to the kernel are waited for.
+const PATIENCE: Duration = Duration::from_millis(30);
+
+/// What a lookup has found.
+struct Found {
+    entry: allmend_fs::Entry,
+    /// For a caller that is retrying.
+    handle: Option<Handle>,
+    /// Whether it is a FIFO, a socket or a device that the caller may not use.
+    is_forbidden: bool,
+}
+
+impl Adapter {
+    pub(super) async fn lookup(&self, parent: &Inode, request: &mut Request) -> Answer {
+        let name = (parent.id, request.take_name()?);
+        failpoint("fuse.lookup.begin").await;
+        let (sender, thread) = (self.sender(request), request.header.thread);
+        let is_retrying = self.retries.is_retrying(request);
+        let Found { entry, handle, is_forbidden } = self.find(parent, &name, &sender, is_retrying).await?;
+        if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
+            return Ok(Reply::Entry(self.isolate(&attr)));
+        }
+        let inode = self.inode_for(&name, &entry, request.header.uid);
+        if let Some(handle) = handle {
+            self.hold(request, inode.id, handle);
+        }
+        let (attributes, valid_until) = match &entry.attr {
+            None => (self.cache.tell_nothing(&inode), entry.valid_until),
+            Some(attr) => {
+                let mut told = pin!(self.cache.tell(&inode, attr, thread));
+                match futures::poll!(&mut told) {
+                    Poll::Ready(attributes) => (attributes, entry.valid_until),
+                    // The name may be recalled meanwhile.
+                    Poll::Pending => (told.await, Instant::ZERO),
+                }
+            }
+        };
+        let dentry = match entry.kind {
+            FileKind::Directory => self.cache.grant_dentry(parent, &name.1, valid_until, thread),
+            _ => Timeout::NONE,
+        };
+        Ok(Reply::Entry(Entry::new(inode.id, dentry, attributes)))
+    }
+
+    async fn find(
+        &self,
+        parent: &Inode,
+        name: &Name,
+        sender: &Sender<'_>,
+        holds: bool,
+    ) -> Result<Found, Errno> {
+        let mut vanished = None;
+        loop {
+            let entry = self.fs.lookup_for(parent.file.id, &name.1, sender).await.map_err(in_directory)?;
+            let entry = entry.ok_or(Errno::NOENT)?;
+            let is_known = || self.cache.inodes.borrow().find(name, entry.file).is_some();
+            let is_enough = match entry.kind {
+                FileKind::Regular => true,
+                FileKind::Directory => entry.attr.is_some() || is_known(),
+                // The kernel never asks again for a link's length.
+                FileKind::Symlink => entry.attr.is_some(),
+                _ => false,
+            };
+            if is_enough && !holds {
+                return Ok(Found { entry, handle: None, is_forbidden: false });
+            }
+            match Box::pin(self.complete(entry, sender, holds)).await {
+                Err(Error::Stale) if vanished.replace(entry.file) != Some(entry.file) => {}
+                // A name outlives its file only on a damaged volume.
+                Err(Error::Stale) => return Err(Errno::IO),
+                found => return found.map_err(in_directory),
+            }
+        }
+    }
+
+    /// Adds to `entry` what takes a further wait. The name may be recalled meanwhile, so nothing has any validity.
+    async fn complete(
+        &self,
+        entry: allmend_fs::Entry,
+        sender: &Sender<'_>,
+        holds: bool,
+    ) -> Result<Found, Error> {
+        let (handle, attr) = match entry.kind {
+            _ if holds => self.fs.open(entry.file).await.map(|(handle, attr)| (Some(handle), Some(attr)))?,
+            FileKind::Directory => {
+                (None, timeout(PATIENCE, self.fs.getattr(entry.file)).await.ok().transpose()?)
+            }
+            _ => (None, Some(self.fs.getattr(entry.file).await?)),
+        };
+        let rights = match entry.kind {
+            FileKind::Regular | FileKind::Directory | FileKind::Symlink => 0,
+            FileKind::Socket => WRITE,
+            _ => READ | WRITE,
+        };
+        let is_forbidden =
+            rights != 0 && self.fs.permissions(entry.file).await?.check(sender, rights).is_err();
+        let attr = attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr });
+        Ok(Found {
+            entry: allmend_fs::Entry { attr, valid_until: Instant::ZERO, ..entry },
+            handle,
+            is_forbidden,
+        })
+    }
+
+    /// The inode that the kernel knows under `name`, or a new one. The reply is counted.
+    fn inode_for(&self, name: &Name, found: &allmend_fs::Entry, uid: u32) -> Rc<Inode> {
+        let mut inodes = self.cache.inodes.borrow_mut();
+        // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
+        let is_outgrown = |inode: &Inode| {
+            inode.attributes.is_placeholder
+                && found.kind == FileKind::Regular
+                && found.attr.is_some()
+                && inode.opens.get() == 0
+        };
+        if let Some(inode) = inodes.find(name, found.file).filter(|inode| !is_outgrown(inode)) {
+            inodes.repeat(&inode);
+            return inode;
+        }
+        let attributes =
+            found.attr.map_or_else(|| placeholder(found, uid), |attr| Attributes::new(to_wire(&attr)));
+        let inode = inodes.add(found.file, attributes);
+        inodes.give_name(name.clone(), inode.clone());
+        inode
+    }
+
+    /// The kernel opens a FIFO, a socket or a device without asking us, so we cannot refuse that. Instead a caller
+    /// who may not use one gets an inode of its own, which is connected to nothing.
+    fn isolate(&self, attr: &Attr) -> Entry {
+        let attributes = to_wire(&Attr { device: 0, ..*attr });
+        let inode = self.cache.inodes.borrow_mut().add(attr.file, Attributes::new(attributes));
+        Entry::new(inode.id, Timeout::NONE, (attributes, Timeout::NONE))
+    }
+}

@@ -1,0 +1,167 @@
+//! Reading and changing the contents of files, in step with the kernel's pages (`cache/pages.rs`).
+
+use std::ops::Range;
+
+use allmend_env::failpoint;
+use allmend_fs::{Allocate, Seek, WriteAt};
+use rustix::io::Errno;
+
+use super::handles::OpenFile;
+use super::{Adapter, Answer, errno};
+use crate::cache::inodes::Inode;
+use crate::cache::pages::WHOLE_FILE;
+use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
+use crate::kernel::notification::Notification;
+use crate::kernel::reply::Reply;
+use crate::kernel::request::Request;
+
+impl Adapter {
+    pub(super) async fn read(&self, inode: &Inode, request: &mut Request) -> Answer {
+        let TransferIn { handle, offset, size, flags, .. } = request.take()?;
+        let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
+        failpoint("fuse.read.begin").await;
+        if flags & abi::TRANSFER_LOCK_OWNER == 0 {
+            return self.fill(inode, &open, bytes).await;
+        }
+        if inode.file.is_mapped() {
+            // From Linux 6.6, `fuse_direct_io` has written back the dirty pages of its own inode.
+            let is_unseen = |other: &Inode| other.id != inode.id || !self.cache.features.maps_direct_files;
+            self.cache.drop_pages(&inode.file, bytes, is_unseen).await;
+        }
+        self.fs.read(&open.handle, offset, size as usize).await.map(Reply::Data).map_err(errno)
+    }
+
+    /// Reads `bytes` into the page cache.
+    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>) -> Answer {
+        let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
+        let fill = self.cache.begin_read(inode, bytes.clone()).await;
+        let data = match inode.file.is_mapped() {
+            true => self.fs.read_to_modify(&open.handle, bytes.start, length).await,
+            false => self.fs.read(&open.handle, bytes.start, length).await,
+        };
+        let data = data.map_err(errno)?;
+        if data.len() < length {
+            let end = bytes.start + data.len() as u64;
+            // A read that was crossed would leave zeros past the end. One of several pages is a read-ahead, whose
+            // failure no caller sees: the kernel asks again for the one page that it needs.
+            let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
+            if is_crossed && length as u64 > self.cache.kernel.page_bytes() {
+                return Err(Errno::AGAIN);
+            }
+            inode.size.read_ended_at(end);
+        }
+        fill.finish();
+        Ok(Reply::Data(data))
+    }
+
+    pub(super) async fn write(&self, inode: &Inode, request: &mut Request) -> Answer {
+        let TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let (open, data) = (self.handle(handle)?, request.take_bytes(size)?);
+        let (file, end) = (&inode.file, offset + u64::from(size));
+        let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
+        if flags & abi::WRITE_CACHE != 0 {
+            return file
+                .pages()
+                .write_back(self.write_mapped(inode, &open, offset, &data))
+                .await
+                .and(written);
+        }
+
+        let has = |flag| file_flags as libc::c_int & flag != 0;
+        let at = if has(libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
+        let mut sender = self.sender(request);
+        sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
+        let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
+        let _resizing = (!is_direct).then(|| inode.size.resizing());
+        let write = self.fs.write_for(&open.handle, at, &data, &sender);
+        let outcome = if is_direct {
+            let _turn = self.cache.hold_off_fills(file).await;
+            let bytes = match at {
+                WriteAt::End if file.has_pages() => {
+                    self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX
+                }
+                _ => offset..end,
+            };
+            self.cache.drop_pages(file, bytes, |_| true).await;
+            write.await
+        } else {
+            let fill = self.cache.begin_write(inode, offset..end).await;
+            let outcome = write.await;
+            fill.finish();
+            if !outcome.as_ref().is_ok_and(|(start, _)| *start == offset) {
+                // The kernel has put the bytes in its pages, but they were refused, or `O_APPEND` was set after
+                // opening. The last of those pages may be locked until we answer.
+                let last = (end - 1) / self.cache.kernel.page_bytes() * self.cache.kernel.page_bytes();
+                self.cache.drop_pages(file, offset.min(last)..last, |_| true).await;
+                drop(self.cache.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE)));
+            }
+            outcome
+        };
+        // Even one that finds the volume full may have cleared the set-ID bits.
+        self.cache.expire_attributes(file).await;
+        let (start, growth) = outcome.map_err(errno)?;
+        inode.size.raised_to(end);
+        self.cache.raise_sizes(file, start + u64::from(size)).await;
+        growth.announce(&self.fs).await.map_err(errno)?;
+        if has(libc::O_DSYNC) {
+            self.fs.sync_own(&open.handle).await.map_err(errno)?;
+        }
+        written
+    }
+
+    /// Writes back a page that was dirtied through a mapping. That never extends the file.
+    async fn write_mapped(
+        &self,
+        inode: &Inode,
+        open: &OpenFile,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<(), Errno> {
+        failpoint("fuse.write_mapped.before_write").await;
+        self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
+        self.cache.expire_attributes(&inode.file).await;
+        Ok(())
+    }
+
+    pub(super) async fn allocate(&self, inode: &Inode, request: &mut Request) -> Answer {
+        const PUNCH: libc::c_int = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let FallocateIn { handle, offset, length, mode, .. } = request.take()?;
+        let how = match mode {
+            0 | libc::FALLOC_FL_KEEP_SIZE => Allocate::Reserve { keep_size: mode != 0 },
+            PUNCH => Allocate::Punch,
+            _ => return Err(Errno::OPNOTSUPP),
+        };
+        let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
+        let _resizing = (mode == 0).then(|| inode.size.resizing());
+        failpoint("fuse.allocate.begin").await;
+        let mut _turn = None;
+        if how == Allocate::Punch {
+            _turn = Some(self.cache.hold_off_fills(file).await);
+            self.cache.drop_pages(file, offset..end, |_| true).await;
+        }
+        let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
+        // A full volume leaves a part done.
+        self.cache.expire_attributes(file).await;
+        allocated.map_err(errno)?;
+        if mode == 0 {
+            inode.size.raised_to(end);
+            self.cache.raise_sizes(file, end).await;
+        }
+        Ok(Reply::Empty)
+    }
+
+    pub(super) async fn seek(&self, inode: &Inode, request: &mut Request) -> Answer {
+        let LseekIn { handle, offset, whence, .. } = request.take()?;
+        let what = match whence {
+            libc::SEEK_DATA => Seek::Data,
+            libc::SEEK_HOLE => Seek::Hole,
+            _ => return Err(Errno::INVAL),
+        };
+        let open = self.handle(handle)?;
+        if inode.file.is_mapped() {
+            // A dirty page may lie in a hole.
+            self.cache.drop_pages(&inode.file, offset..u64::MAX, |_| true).await;
+        }
+        self.fs.seek(&open.handle, what, offset).await.map(Reply::small).map_err(errno)
+    }
+}

@@ -1,0 +1,84 @@
+//! The first request of a connection, which settles the features.
+//!
+//! Three are left out on purpose. `POSIX_ACL` would have the kernel check permissions. `WRITEBACK_CACHE` would
+//! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`.
+
+use std::io;
+
+use rustix::io::Errno;
+use zerocopy::IntoBytes;
+
+use super::Kernel;
+use super::abi::{self, InitIn, InitOut, Opcode, feature};
+use super::reply::Reply;
+use super::request::Request;
+
+/// Coherence depends on each of these.
+const REQUIRED: u64 = feature::ASYNC_READ
+    | feature::POSIX_LOCKS
+    | feature::FLOCK_LOCKS
+    | feature::BIG_WRITES
+    | feature::DONT_MASK
+    | feature::AUTO_INVAL_DATA
+    | feature::PARALLEL_DIROPS
+    | feature::MAX_PAGES
+    | feature::HANDLE_KILLPRIV_V2;
+const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::ASYNC_DIO | feature::CACHE_SYMLINKS;
+const WANTED: u64 = IN_OLDEST_KERNEL
+    | feature::INIT_EXT
+    | feature::HAS_EXPIRE_ONLY
+    | feature::DIRECT_IO_ALLOW_MMAP
+    | feature::HAS_SYNCFS;
+
+/// What the kernel can do beyond Linux 5.14.
+#[derive(Clone, Copy, Debug)]
+pub struct Features {
+    /// Whether a dentry can be expired without detaching what is mounted on it, or unhashing it.
+    pub expires_dentries: bool,
+    /// Whether a descriptor that bypasses the page cache can be mapped shared.
+    pub maps_direct_files: bool,
+}
+
+/// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
+pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
+    let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
+    let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
+    let (answer, features) = agree(&mut request, oldest_kernel, kernel.page_bytes())
+        .map_err(|_| io::Error::other("this kernel's FUSE is too old; use Linux 5.14 or later"))?;
+    kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
+    Ok(Features {
+        expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
+        maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
+    })
+}
+
+pub(super) fn agree(
+    request: &mut Request,
+    oldest_kernel: bool,
+    page_bytes: u64,
+) -> Result<(InitOut, u64), Errno> {
+    let offer: InitIn = request.take()?;
+    let mut offered = u64::from(offer.flags);
+    if offered & feature::INIT_EXT != 0 {
+        offered |= u64::from(request.take::<u32>()?) << 32;
+    }
+    if offer.major != abi::MAJOR || offer.minor < abi::MINOR_OLDEST || !offered & REQUIRED != 0 {
+        return Err(Errno::PROTO);
+    }
+    let features = offered & if oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
+    let answer = InitOut {
+        major: abi::MAJOR,
+        minor: abi::MINOR,
+        max_readahead: offer.max_readahead,
+        flags: features as u32,
+        flags_high: (features >> 32) as u32,
+        // A read-ahead that the kernel held back would lock pages that we have not heard of.
+        max_background: u16::MAX,
+        congestion_threshold: u16::MAX,
+        max_write: abi::TRANSFER_BYTES_MAX as u32,
+        max_pages: (abi::TRANSFER_BYTES_MAX as u64 / page_bytes) as u16,
+        time_granularity_ns: 1,
+        ..Default::default()
+    };
+    Ok((answer, features))
+}

@@ -1,0 +1,96 @@
+//! Replies, and how they are laid out.
+
+use std::time::Duration;
+
+use allmend_env::{Instant, now};
+use bytes::Bytes;
+use rustix::io::Errno;
+use zerocopy::{Immutable, IntoBytes};
+
+use super::abi::{Attr, NodeId, OpenOut, OutHeader};
+
+/// What a request is answered with, unless that is an error.
+pub enum Reply {
+    /// Success, and nothing more.
+    Empty,
+    /// A short structure and its length, which spares an allocation.
+    Small([u8; 24], usize),
+    /// Any other bytes.
+    Data(Bytes),
+    /// Attributes, and how long the kernel may cache them.
+    Attributes(Attr, [Timeout; 1]),
+    /// What a name stands for.
+    Entry(Entry),
+    /// The same, for a file that has been opened too.
+    Created(Entry, OpenOut),
+}
+
+/// What a name stands for.
+pub struct Entry {
+    /// The node id, and a generation of zero, since node ids are never reused.
+    identity: [u64; 2],
+    /// For the dentry, and for the attributes.
+    timeouts: [Timeout; 2],
+    attributes: Attr,
+}
+
+/// How long the kernel may keep something: for `length`, but not past `deadline`.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeout {
+    pub length: Duration,
+    pub deadline: Instant,
+}
+
+impl Timeout {
+    pub const NONE: Self = Self { length: Duration::ZERO, deadline: Instant::ZERO };
+
+    /// The words that stand for `timeouts` in a reply, if they start no later than `start`.
+    pub(super) fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
+        let left = |timeout: &Self| timeout.length.min(timeout.deadline.saturating_duration_since(start));
+        let pair = |first: u32, second: u32| -> u64 { zerocopy::transmute!([first, second]) };
+        match (timeouts.first().map(left), timeouts.get(1).map(left)) {
+            (None, _) => ([0; 3], 0),
+            (Some(one), None) => ([one.as_secs(), pair(one.subsec_nanos(), 0), 0], 2),
+            (Some(one), Some(two)) => {
+                ([one.as_secs(), two.as_secs(), pair(one.subsec_nanos(), two.subsec_nanos())], 3)
+            }
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(inode: NodeId, dentry: Timeout, (attributes, timeout): (Attr, Timeout)) -> Self {
+        Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
+    }
+}
+
+impl Reply {
+    pub(crate) fn small<T: IntoBytes + Immutable>(value: T) -> Self {
+        let mut bytes = [0; 24];
+        bytes[..size_of::<T>()].copy_from_slice(value.as_bytes());
+        Self::Small(bytes, size_of::<T>())
+    }
+
+    /// What comes before the timeouts, the timeouts, and the two parts that follow them.
+    pub(super) fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
+        match self {
+            Self::Empty => (&[], &[], [&[], &[]]),
+            Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),
+            Self::Data(data) => (data, &[], [&[], &[]]),
+            Self::Attributes(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
+            Self::Entry(it) => (it.identity.as_bytes(), &it.timeouts, [it.attributes.as_bytes(), &[]]),
+            Self::Created(it, opened) => {
+                (it.identity.as_bytes(), &it.timeouts, [it.attributes.as_bytes(), opened.as_bytes()])
+            }
+        }
+    }
+
+    /// The whole message that answers request `unique` now, for a kernel that takes it without delay.
+    pub fn to_bytes(unique: u64, reply: &Result<Self, Errno>) -> Vec<u8> {
+        let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Self::Empty).parts();
+        let (words, count) = Timeout::encode(timeouts, now());
+        let body = [head, words[..count].as_bytes(), first, second].concat();
+        let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
+        [OutHeader::before(body.len(), error, unique).as_bytes(), &body].concat()
+    }
+}
