@@ -1,0 +1,16 @@
+//! No write is lost and no answer is wrong, whichever system call asks and however the node is confined.
+//!
+//! Each test is a scenario that counts its wrong answers, and a local file system gives none. Most are races, so they
+//! are short by default. `ALLMEND_TEST_LONG=1` runs each for minutes, on every [kind](rig::Kind) of mount, and
+//! `ALLMEND_TEST_KINDS=Ordinary,Local` chooses the kinds. Add `--nocapture` to see the counts of those that pass.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod attributes;
+mod mappings;
+mod names;
+mod rig;
+mod rights;
+mod sizes;
+mod syncing;

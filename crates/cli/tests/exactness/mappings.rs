@@ -1,0 +1,212 @@
+//! A store to a shared mapping is a write like any other: everybody sees it, and it undoes nobody else's.
+//!
+//! Each file has two names, because the kernel may keep separate pages for each.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::time::Duration;
+
+use crate::common::{Mapping, in_parallel};
+use crate::rig::{PAGE, Rig, beside, judge, read_write, tries};
+
+/// A node, and which of the file's names is used there.
+type Place = (usize, &'static str);
+
+const FIRST: Place = (0, "file");
+const OTHER_NAME: Place = (0, "link");
+const OTHER_NODE: Place = (1, "file");
+const OTHER_NODE_AND_NAME: Place = (1, "link");
+
+/// How many records share a page. Each is one byte, and byte 0 is not among them.
+const RECORDS: usize = 100;
+
+/// A new file of zeros, with both names.
+struct Shared<'a> {
+    rig: &'a Rig,
+    number: usize,
+}
+
+impl<'a> Shared<'a> {
+    fn new(rig: &'a Rig, number: usize, len: usize) -> Self {
+        let shared = Self { rig, number };
+        // Inline data, written blocks and holes take different paths.
+        match number % 3 {
+            0 => fs::write(shared.path(FIRST), vec![0; len]).unwrap(),
+            1 => fs::write(shared.path(FIRST), vec![0; len + 2 * PAGE]).unwrap(),
+            _ => File::create(shared.path(FIRST)).unwrap().set_len((len + 2 * PAGE) as u64).unwrap(),
+        }
+        fs::hard_link(shared.path(FIRST), shared.path(OTHER_NAME)).unwrap();
+        shared
+    }
+
+    fn path(&self, (node, name): Place) -> std::path::PathBuf {
+        self.rig.path(node, format!("{name}{}", self.number))
+    }
+
+    fn map(&self, place: Place, len: usize) -> Mapping {
+        Mapping::new(&read_write(&self.path(place)), len, true)
+    }
+
+    /// What a node reads that has taken no part.
+    fn contents(&self) -> Vec<u8> {
+        fs::read(self.path((2, "file"))).unwrap()
+    }
+}
+
+/// One thread keeps changing byte 0 through a mapping, while `writer` fills in records by `pwrite`, `fsync` and
+/// `close`, and `reader` only reads.
+fn write_beside_a_mapping(writer: Place, reader: Option<Place>) {
+    judge(3, |rig| {
+        for number in 0..tries(300, 20_000) / RECORDS {
+            let file = Shared::new(rig, number, 1 + RECORDS);
+            let (mapping, stored) = (file.map(FIRST, 1), AtomicU8::new(0));
+            let step = |thread| {
+                if thread == 0 {
+                    let last = stored.fetch_add(1, SeqCst);
+                    rig.check(mapping.get(0) == last, || "a store was undone".into());
+                    mapping.set(0, last.wrapping_add(1));
+                } else if let Some(reader) = reader {
+                    fs::read(file.path(reader)).unwrap();
+                }
+                std::thread::sleep(Duration::from_micros(if reader.is_some() { 500 } else { 20 }));
+            };
+            beside(2, step, || {
+                for record in 1..=RECORDS {
+                    let output = File::options().read(record % 2 == 0).write(true).open(file.path(writer));
+                    let output = output.unwrap();
+                    output.write_all_at(&[1], record as u64).unwrap();
+                    output.sync_all().unwrap();
+                }
+            });
+            drop(mapping);
+            let found = file.contents();
+            rig.check(found[0] == stored.load(SeqCst), || "the last store was lost".into());
+            (1..=RECORDS).for_each(|record| rig.check_eq(found[record], 1, "a synced and closed record"));
+        }
+    });
+}
+
+#[test]
+fn a_mapping_undoes_no_write_of_its_own_node_while_another_reads() {
+    write_beside_a_mapping(FIRST, Some(OTHER_NODE));
+}
+
+#[test]
+fn a_mapping_undoes_no_write_of_its_own_node_when_that_is_alone() {
+    write_beside_a_mapping(FIRST, None);
+}
+
+#[test]
+fn a_mapping_undoes_no_write_through_another_name() {
+    write_beside_a_mapping(OTHER_NAME, None);
+    write_beside_a_mapping(OTHER_NAME, Some(OTHER_NODE));
+}
+
+#[test]
+fn a_mapping_undoes_no_write_of_another_node() {
+    write_beside_a_mapping(OTHER_NODE, None);
+    write_beside_a_mapping(OTHER_NODE_AND_NAME, Some(OTHER_NAME));
+}
+
+#[test]
+fn stores_and_writes_that_race_through_the_same_fresh_pages_all_stay() {
+    const PAGES: usize = 64;
+    judge(3, |rig| {
+        for number in 0..tries(12, 320) {
+            let writer = [FIRST, OTHER_NAME, FIRST, OTHER_NODE][number % 4];
+            let file = Shared::new(rig, number, PAGES * PAGE);
+            let (mapping, output) = (file.map(FIRST, PAGES * PAGE), read_write(&file.path(writer)));
+            in_parallel(2, |thread| {
+                (0..PAGES).for_each(|page| match thread {
+                    0 => mapping.set(page * PAGE + 1000, 1),
+                    _ => output.write_all_at(&[2], (page * PAGE + 3000) as u64).unwrap(),
+                });
+            });
+            drop((mapping, output));
+            for page in file.contents().chunks(PAGE).take(PAGES) {
+                rig.check_eq([page[1000], page[3000]], [1, 2], format_args!("with the writer at {writer:?}"));
+            }
+        }
+    });
+}
+
+#[test]
+fn two_mappings_of_one_page_do_not_undo_each_others_synced_stores() {
+    judge(3, |rig| {
+        for number in 0..tries(600, 60_000) / RECORDS {
+            let places = [FIRST, [OTHER_NODE, OTHER_NAME, OTHER_NODE_AND_NAME][number / 2 % 3]];
+            let file = Shared::new(rig, number, RECORDS);
+            in_parallel(2, |side| {
+                let mapping = file.map(places[side], RECORDS);
+                for record in (side..RECORDS).step_by(2) {
+                    mapping.set(record, 1);
+                    mapping.sync();
+                }
+            });
+            for record in &file.contents()[..RECORDS] {
+                rig.check_eq(*record, 1, format_args!("a synced store, at {places:?}"));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_store_is_seen_at_once_without_msync() {
+    judge(2, |rig| {
+        for (number, other) in [OTHER_NODE, OTHER_NAME, OTHER_NODE_AND_NAME].into_iter().enumerate() {
+            let (file, places) = (Shared::new(rig, number, PAGE), [FIRST, other]);
+            let mappings = places.map(|place| file.map(place, PAGE));
+            let readers = places.map(|place| File::open(file.path(place)).unwrap());
+            let writers = places.map(|place| read_write(&file.path(place)));
+            let read = |file: &File| {
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, 9).unwrap();
+                byte[0]
+            };
+            for round in 0..tries(96, 9600) {
+                // Each side has two turns running, so its second store finds the page as the look left it.
+                let (here, there, value) = (round / 2 % 2, 1 - round / 2 % 2, (round % 255 + 1) as u8);
+                let change = if round / 16 % 3 < 2 {
+                    mappings[here].set(9, value);
+                    "store"
+                } else {
+                    writers[here].write_all_at(&[value], 9).unwrap();
+                    "write"
+                };
+                let (look, seen) = match round / 4 % 4 {
+                    0 => ("a mapping", mappings[there].get(9)),
+                    1 => ("a read-only descriptor", read(&readers[there])),
+                    2 => ("a writable descriptor", read(&writers[there])),
+                    _ => ("a fresh open", read(&File::open(file.path(places[there])).unwrap())),
+                };
+                rig.check(seen == value, || format!("{look} missed a {change}, at {places:?}"));
+            }
+        }
+    });
+}
+
+#[test]
+fn mappings_that_count_on_one_page_without_any_call_lose_no_step() {
+    judge(3, |rig| {
+        for (number, other) in [OTHER_NODE, OTHER_NAME].into_iter().enumerate() {
+            let (file, places, steps) = (Shared::new(rig, number, PAGE), [FIRST, other], tries(500, 40_000));
+            let step = |_| {
+                fs::read(file.path((2, "link"))).unwrap();
+                std::thread::sleep(Duration::from_millis(2));
+            };
+            let count = |side| {
+                let mapping = file.map(places[side], PAGE);
+                for step in 0..steps {
+                    rig.check(mapping.get(side) == step as u8, || {
+                        format!("a store was undone, at {places:?}")
+                    });
+                    mapping.set(side, (step + 1) as u8);
+                    std::thread::sleep(Duration::from_micros(100));
+                }
+            };
+            beside(1, step, || in_parallel(2, count));
+            rig.check_eq(&file.contents()[..2], &[steps as u8; 2], format_args!("the end, at {places:?}"));
+        }
+    });
+}

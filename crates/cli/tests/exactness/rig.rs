@@ -1,0 +1,239 @@
+//! Runs a scenario on each kind of mount, and fails with the count of its wrong answers on each.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Debug, Display};
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
+use rustix::process::{Gid, Uid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+
+use crate::common::{Farm, Setup, in_parallel, wait_until};
+
+pub const PAGE: usize = 4096;
+
+/// How the nodes are started.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Ordinary,
+    /// With nothing that is newer than Linux 5.14.
+    OldestKernel,
+    /// Each in a PID namespace of its own, where requests come from process 0. Such a node may refuse to mount.
+    PidNamespace,
+    /// The same with a `/proc` of that namespace, as in a container that exports its mount.
+    Container,
+    /// Without `CAP_SYS_PTRACE`.
+    NoPtrace,
+    /// No nodes at all, but one local directory. This shows that a scenario asks for nothing impossible.
+    Local,
+}
+
+const KINDS: [Kind; 6] =
+    [Kind::Ordinary, Kind::OldestKernel, Kind::PidNamespace, Kind::Container, Kind::NoPtrace, Kind::Local];
+
+fn is_long() -> bool {
+    std::env::var_os("ALLMEND_TEST_LONG").is_some()
+}
+
+/// How often to try something, by default and in a long run.
+pub fn tries(short: usize, long: usize) -> usize {
+    if is_long() { long } else { short }
+}
+
+/// What a scenario is given: the mounts, and a place to count its answers.
+pub struct Rig {
+    mounts: Vec<PathBuf>,
+    answers: AtomicUsize,
+    wrong: Mutex<BTreeMap<String, usize>>,
+}
+
+impl Rig {
+    pub fn path(&self, node: usize, path: impl AsRef<Path>) -> PathBuf {
+        self.mounts[node].join(path)
+    }
+
+    /// Counts one answer. Wrong ones with the same description are added up.
+    pub fn check(&self, is_right: bool, describe: impl FnOnce() -> String) {
+        self.count_right(1);
+        if !is_right {
+            *self.wrong.lock().unwrap().entry(describe()).or_default() += 1;
+        }
+    }
+
+    pub fn check_eq<T: PartialEq + Debug>(&self, found: T, expected: T, what: impl Display) {
+        self.check(found == expected, || format!("{what}: {found:?} instead of {expected:?}"));
+    }
+
+    /// For loops so tight that a shared counter would slow them.
+    pub fn count_right(&self, answers: usize) {
+        self.answers.fetch_add(answers, SeqCst);
+    }
+
+    pub fn answers(&self) -> usize {
+        self.answers.load(SeqCst)
+    }
+}
+
+impl Display for Rig {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let wrong = self.wrong.lock().unwrap();
+        write!(out, "{} wrong of {}", wrong.values().sum::<usize>(), self.answers())?;
+        wrong.iter().take(60).try_for_each(|(what, count)| write!(out, "\n{count:>8} x {what}"))
+    }
+}
+
+/// Plays `scenario` on so many nodes.
+pub fn judge(nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_on(&[Kind::Ordinary], nodes, scenario);
+}
+
+/// The same, and even a short run includes nodes that cannot inspect their callers.
+pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_on(&[Kind::Ordinary, Kind::PidNamespace, Kind::Container, Kind::NoPtrace], nodes, scenario);
+}
+
+fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
+    let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
+        Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
+        Err(_) => is_long() || usual.contains(kind),
+    };
+    let (mut report, mut is_exact) = (String::new(), true);
+    for kind in KINDS.into_iter().filter(is_chosen) {
+        let Some(rig) = play(kind, nodes, &scenario) else {
+            report += &format!("{kind:?}: refused to mount\n");
+            continue;
+        };
+        report += &format!("{}, {kind:?}: {rig}\n", std::thread::current().name().unwrap_or_default());
+        is_exact &= rig.answers() > 0 && rig.wrong.lock().unwrap().is_empty();
+    }
+    assert!(is_exact && !report.is_empty(), "\n{report}");
+    print!("{report}");
+}
+
+/// Returns nothing if the nodes refuse to mount in a PID namespace, and say so.
+fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Option<Rig> {
+    let play_on = |mounts: Vec<PathBuf>| {
+        set_mode(&mounts[0], 0o755);
+        let rig = Rig { mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
+        scenario(&rig);
+        rig
+    };
+    if kind == Kind::Local {
+        let dir = tempfile::tempdir().unwrap();
+        return Some(play_on(vec![dir.path().to_owned(); nodes]));
+    }
+    let mut setup = Setup::default();
+    setup.time_limit *= tries(1, 20) as u32;
+    let farm = Farm::with(0, setup);
+    let has_namespace = matches!(kind, Kind::PidNamespace | Kind::Container);
+    if kind == Kind::Container {
+        (0..nodes).for_each(|index| share(&farm.path(index, "")));
+    }
+    let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |command| confine(kind, command))).collect();
+    for node in &nodes {
+        wait_until("a node to mount or end", || {
+            node.exit_status().is_some() || node.log().contains(" mounted ")
+        });
+        if has_namespace && node.exit_status().is_some() && node.log().contains("PID namespace") {
+            return None;
+        }
+        node.wait_until_mounted();
+    }
+    let rig = play_on(nodes.iter().map(|node| node.root().to_owned()).collect());
+    if has_namespace {
+        // `unshare` passes no signal on.
+        for node in &nodes {
+            unmount(node.root(), UnmountFlags::DETACH).unwrap();
+            assert!(node.wait().success(), "{}", node.log());
+        }
+    }
+    farm.finish();
+    Some(rig)
+}
+
+/// Lets what is mounted on `dir` in another mount namespace show in this one.
+fn share(dir: &Path) {
+    fs::create_dir_all(dir).unwrap();
+    mount_bind(dir, dir).unwrap();
+    mount_change(dir, MountPropagationFlags::SHARED).unwrap();
+}
+
+/// Changes a node's command line, which is `setpriv --pdeathsig KILL PROGRAM...`.
+fn confine(kind: Kind, command: &mut Command) {
+    let before_program: &[&str] = match kind {
+        Kind::Ordinary | Kind::Local => return,
+        Kind::OldestKernel => {
+            command.arg("--oldest-kernel");
+            return;
+        }
+        Kind::PidNamespace => &["unshare", "--pid", "--fork", "--kill-child"],
+        Kind::Container => &["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=unchanged"],
+        Kind::NoPtrace => &["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"],
+    };
+    let mut confined = Command::new(command.get_program());
+    confined.args(command.get_args().take(2)).args(before_program).args(command.get_args().skip(2));
+    confined.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    *command = confined;
+}
+
+/// Runs `work`, while each of `threads` threads repeats `step` with its own number.
+pub fn beside<T>(threads: usize, step: impl Fn(usize) + Sync, work: impl FnOnce() -> T) -> T {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let (is_stopped, started) = (AtomicBool::new(false), AtomicUsize::new(0));
+    std::thread::scope(|scope| {
+        let _stop = Stop(&is_stopped);
+        for thread in 0..threads {
+            let (step, is_stopped, started) = (&step, &is_stopped, &started);
+            scope.spawn(move || {
+                started.fetch_add(1, SeqCst);
+                while !is_stopped.load(SeqCst) {
+                    step(thread);
+                }
+            });
+        }
+        wait_until("the threads to start", || started.load(SeqCst) == threads);
+        work()
+    })
+}
+
+/// Keeps the processor for a moment, which differs from round to round so that a race is met at each of its steps.
+pub fn stagger(round: usize, longest: Duration) {
+    let (began, delay) = (std::time::Instant::now(), longest * (round * 37 % 101) as u32 / 100);
+    while began.elapsed() < delay {
+        std::hint::spin_loop();
+    }
+}
+
+/// Makes this thread a user without privileges for good. His own group has the same number.
+pub fn become_user(user: u32, groups: &[u32]) {
+    set_thread_groups(&groups.iter().map(|group| Gid::from_raw(*group)).collect::<Vec<_>>()).unwrap();
+    set_thread_gid(Gid::from_raw(user)).unwrap();
+    set_thread_uid(Uid::from_raw(user)).unwrap();
+}
+
+pub fn as_user<T: Send>(user: u32, groups: &[u32], work: impl Fn() -> T + Sync) -> T {
+    let on_new_thread = |_| {
+        become_user(user, groups);
+        work()
+    };
+    in_parallel(1, on_new_thread).remove(0)
+}
+
+pub fn read_write(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+pub fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+}
