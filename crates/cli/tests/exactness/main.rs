@@ -7,7 +7,9 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod access;
 mod attributes;
+mod crashes;
 mod mappings;
 mod names;
 mod rig;

@@ -11,7 +11,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, Result};
 
-use crate::common::in_parallel;
+use crate::common::{Farm, in_parallel};
 use crate::rig::{as_user, become_user, judge_confined, read_write, set_mode, stagger, tries};
 
 const USER: u32 = 7000;
@@ -42,7 +42,7 @@ const OWNERS_ACTS: [(&str, Act); 8] = [
     }),
 ];
 
-fn times(tv_nsec: sys::Nsecs) -> Timestamps {
+pub fn times(tv_nsec: sys::Nsecs) -> Timestamps {
     let time = Timespec { tv_sec: 0, tv_nsec };
     Timestamps { last_access: time, last_modification: time }
 }
@@ -167,4 +167,18 @@ fn a_strangers_change_of_contents_clears_set_group_id() {
             }
         }
     });
+}
+
+#[test]
+fn a_program_runs_only_for_those_who_may_execute_it_now() {
+    let farm = Farm::new(2);
+    let outcomes = farm.shell(
+        "cp /bin/true 0/program; chown 7001:7100 0/program
+         for mode in 755 744 711 754 750 644 705; do
+             chmod $mode 0/program
+             if setpriv --reuid 7000 --regid 7000 --groups 7100 env 1/program 2> /dev/null; then echo $mode; fi
+         done",
+    );
+    assert_eq!(outcomes, "755\n711\n754\n750\n");
+    farm.finish();
 }
