@@ -21,7 +21,7 @@ const SWITCHES: [(&str, MountFlags, bool); 7] = [
 ];
 
 /// What `mount` passes back from the kernel's table, and cannot change.
-const FIXED: [&str; 5] = ["remount", "user_id", "group_id", "default_permissions", "allow_other"];
+const FIXED: [&str; 4] = ["remount", "user_id", "group_id", "allow_other"];
 
 /// The flags that the Allmend mount at `dir` keeps unless an option changes them.
 pub fn flags_at(dir: &Path) -> Result<MountFlags> {
@@ -58,5 +58,12 @@ pub fn remount(dir: &Path, flags: MountFlags) -> Result<()> {
         }
         Err(Errno::PERM) => bail!("only root can remount {shown}; use sudo"),
         outcome => outcome.with_context(|| format!("cannot remount {shown}; unmount it and mount it again")),
+    }?;
+    if flags.contains(MountFlags::RDONLY) {
+        // Most kernels tell the node nothing of a remount. A sync of its root makes all that it has done durable.
+        let synced = std::fs::File::open(dir).and_then(|root| root.sync_all());
+        synced
+            .with_context(|| format!("{shown} is read-only now, but its last changes may not be durable"))?;
     }
+    Ok(())
 }

@@ -49,8 +49,8 @@ pub struct Attributes {
     must_be_stored: Cell<bool>,
     /// When the last timeout ends, if its caller has run at once.
     timeout_end: Cell<Instant>,
-    /// Whether a timeout has been granted since they were last expired.
-    has_timeout: Cell<bool>,
+    /// Whether a timeout has been granted since they were last expired, or a reply sent that must not come late.
+    needs_expiry: Cell<bool>,
     /// The inode was made from attributes that were made up, so it never gets a timeout.
     pub is_placeholder: bool,
 }
@@ -63,7 +63,7 @@ impl Attributes {
             settled_from: Some(Instant::ZERO).into(),
             must_be_stored: false.into(),
             timeout_end: Instant::ZERO.into(),
-            has_timeout: false.into(),
+            needs_expiry: false.into(),
             is_placeholder: false,
         }
     }
@@ -72,13 +72,13 @@ impl Attributes {
         self.told.get()
     }
 
-    pub(super) fn has_timeout(&self) -> bool {
-        self.has_timeout.get()
+    pub(super) fn needs_expiry(&self) -> bool {
+        self.needs_expiry.get()
     }
 
     /// Notes that the kernel has marked them invalid.
     pub(super) fn expired(&self) {
-        self.has_timeout.set(false);
+        self.needs_expiry.set(false);
     }
 
     /// Notes that the inode may hold something else than `told`.
@@ -103,6 +103,10 @@ impl Cache {
         if has_shrunk || (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
             state.must_be_stored.set(true);
         }
+        if inode.reads_pages.get() && inode.opens.get() > 0 {
+            // If the kernel stored this reply after the lock had gone, that would cross a read.
+            state.needs_expiry.set(true);
+        }
         let must_raise =
             attr.kind == FileKind::Regular && inode.is_size_in_use() && inode.size.may_be_below(new.size);
         if must_raise {
@@ -116,10 +120,8 @@ impl Cache {
             if now() < state.timeout_end.get() {
                 Box::pin(sleep_until(state.timeout_end.get())).await;
             }
-            if inode.is_size_in_use() {
-                // A notification would make the kernel discard this reply.
-                inode.file.receipts.add(self.receipts.expect(thread));
-            }
+            // A notification would make the kernel discard this reply, or be undone by it.
+            inode.file.receipts.add(self.receipts.expect(thread));
         } else if state.timeout_may_be_running() {
             self.try_expire(inode);
             return (new, Timeout::NONE);
@@ -156,13 +158,13 @@ impl Cache {
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
     /// went through, and only once the caller runs again. By then another node may have seen the change.
     pub async fn expire_attributes(&self, file: &File) {
-        if !file.any_inode(|inode| inode.attributes.has_timeout()) {
+        if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
             return;
         }
         for inode in file.inodes() {
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
-            while inode.attributes.has_timeout() && !self.try_expire(&inode) && self.is_known(&inode) {
+            while inode.attributes.needs_expiry() && !self.try_expire(&inode) && self.is_known(&inode) {
                 Box::pin(sleep(RETRY)).await;
             }
         }
@@ -182,7 +184,7 @@ impl Cache {
         if state.is_placeholder || valid_until <= now() {
             return Timeout::NONE;
         }
-        state.has_timeout.set(true);
+        state.needs_expiry.set(true);
         state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
         Timeout { length: TIMEOUT, deadline: valid_until }
     }

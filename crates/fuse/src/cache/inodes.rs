@@ -31,6 +31,8 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub(super) filled: Filled,
+    /// Whether it has ever been read, or opened to be read, through the page cache.
+    pub reads_pages: Cell<bool>,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -62,7 +64,7 @@ impl Inode {
 
     /// Whether the kernel would lose nothing by dropping it.
     pub(super) fn is_bare(&self) -> bool {
-        !self.attributes.has_timeout() && self.filled.is_empty() && self.opens.get() == 0
+        !self.attributes.needs_expiry() && self.filled.is_empty() && self.opens.get() == 0
     }
 }
 
@@ -125,6 +127,7 @@ impl Inodes {
             size: Size::new(attributes.told().size),
             attributes,
             filled: Filled::default(),
+            reads_pages: Cell::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),

@@ -281,7 +281,7 @@ impl Cache {
     pub(super) async fn take_back_contents(&self, file: &File, recall: &Recall) {
         let is_wanted = |inode: &Inode| {
             !inode.filled.is_empty()
-                || recall.keep.is_none() && inode.opens.get() > 0 && inode.attributes.has_timeout()
+                || recall.keep.is_none() && inode.opens.get() > 0 && inode.attributes.needs_expiry()
         };
         if !file.any_inode(is_wanted) {
             return;

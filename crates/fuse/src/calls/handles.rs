@@ -155,6 +155,7 @@ impl Adapter {
             Box::pin(self.cache.add_mapper(&inode.file)).await;
             counted.is_mapper = true;
         }
+        inode.reads_pages.update(|reads| reads || !is_direct);
         let mut flags = opened::KEEP_CACHE;
         flags |= if is_direct { opened::DIRECT_IO } else { 0 };
         // Kernels before 5.16 report every close, whatever they are told.

@@ -34,6 +34,7 @@ impl Adapter {
     /// Reads `bytes` into the page cache.
     async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>) -> Answer {
         let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
+        inode.reads_pages.set(true);
         let fill = self.cache.begin_read(inode, bytes.clone()).await;
         let data = match inode.file.is_mapped() {
             true => self.fs.read_to_modify(&open.handle, bytes.start, length).await,
@@ -42,13 +43,18 @@ impl Adapter {
         let data = data.map_err(errno)?;
         if data.len() < length {
             let end = bytes.start + data.len() as u64;
-            // A read that was crossed would leave zeros past the end. One of several pages is a read-ahead, whose
-            // failure no caller sees: the kernel asks again for the one page that it needs.
-            let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
-            if is_crossed && length as u64 > self.cache.kernel.page_bytes() {
+            // A read that was crossed would leave zeros past the end. One that begins there would lower the size
+            // only that far, and cross the read that has the true end.
+            let may_mislead = inode.size.crossings() != crossings || data.is_empty() && end > 0;
+            // One of several pages is a read-ahead, whose failure no caller sees: the kernel asks again for the one
+            // page that it needs.
+            if may_mislead && inode.size.may_be_above(end) && length as u64 > self.cache.kernel.page_bytes() {
                 return Err(Errno::AGAIN);
             }
-            inode.size.read_ended_at(end);
+            if data.is_empty() {
+                inode.size.cross_reads();
+            }
+            inode.size.lowered_to(end);
         }
         fill.finish();
         Ok(Reply::Data(data))
