@@ -59,9 +59,8 @@ pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
-pub use rights::{AllRights, Rights};
-pub use space::Unmapping;
 pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
+pub use space::Unmapping;
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

@@ -5,11 +5,17 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
 use allmend_env::sleep;
 
 use super::Credentials;
+use super::mountpoint::{propagates, serves_others};
+
+/// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
+const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
 const POLL: Duration = Duration::from_millis(1);
 
@@ -19,16 +25,23 @@ pub struct Procfs {
 }
 
 impl Procfs {
-    /// Fails if `/proc` would show other processes under our callers' ids, or would hide them.
-    pub fn open(serves_others: bool) -> io::Result<Self> {
+    /// Fails if `/proc` would hide the callers of a mount on `dir`, or show other processes under their ids.
+    pub fn open(dir: &Path) -> io::Result<Self> {
         let status = read("self", "status").unwrap_or_default();
         // One id for each PID namespace from that of `/proc` down to ours.
         let is_ours = numbers(&status, "NSpid:").is_some_and(|ids| ids.len() == 1);
-        if !is_ours || serves_others && read(1, "status").is_none() {
-            return Err(io::Error::other(
-                "the node cannot learn its callers' groups, since /proc is not that of its PID namespace, or hides \
-                 other users' processes; run it in the same PID namespace as the programs that use it",
-            ));
+        let sees_all = std::fs::metadata("/proc/self/ns/pid").is_ok_and(|it| it.ino() == FIRST_PID_NAMESPACE);
+        let obstacle = match () {
+            () if !is_ours => "/proc is not that of its PID namespace",
+            () if serves_others() && read(1, "status").is_none() => "/proc hides other users' processes",
+            () if !sees_all && propagates(dir)? => "its mount would propagate out of its PID namespace",
+            () => "",
+        };
+        if !obstacle.is_empty() {
+            return Err(io::Error::other(format!(
+                "the node could not learn its callers' groups, since {obstacle}; give it the host's PID namespace, \
+                 or mount it on a private mount for programs in its own"
+            )));
         }
         Ok(Self { own_uid_map: read("self", "uid_map").unwrap_or_default() })
     }
