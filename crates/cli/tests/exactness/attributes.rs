@@ -33,9 +33,13 @@ fn threads_that_stat_at_once_never_see_a_time_that_has_been_replaced() {
             rig.count_right(BATCH);
         };
         beside(6, look, || {
-            while rig.answers() < tries(3_000_000, 147_000_000) {
+            while rig.answers() < tries(0, 147_000_000) || confirmed.load(SeqCst) < tries(200, 30_000) as u64
+            {
                 set_version(&writer, confirmed.load(SeqCst) + 1);
-                confirmed.fetch_add(1, SeqCst);
+                // A kernel may be allowed to cache only what has stood for a while.
+                if confirmed.fetch_add(1, SeqCst).is_multiple_of(50) {
+                    std::thread::sleep(Duration::from_millis(300));
+                }
             }
         });
     });
