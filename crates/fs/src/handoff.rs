@@ -43,6 +43,8 @@ impl Holder for Fs {
                 }
                 inode.openers.take();
             }
+            // The sweep may have deleted the file while its lock was lent.
+            let inode = inode.filter(|inode| !inode.evicted.get());
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;

@@ -22,6 +22,7 @@ use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry};
 
 use super::inodes::{File, Inode};
+use super::receipts::WAIT_MAX;
 use super::{Cache, count};
 use crate::kernel::abi;
 use crate::kernel::reply::Timeout;
@@ -135,6 +136,8 @@ impl Cache {
     /// The attributes for the reply to a `LOOKUP` that has none. The kernel is made to discard them if they
     /// could do harm: a size may have been raised since it was told.
     pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
+        // If the kernel has just dropped the inode, it makes a new one from these.
+        inode.size.lowered_to(inode.attributes.told().size);
         if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
             self.try_expire(inode);
         }
@@ -161,10 +164,15 @@ impl Cache {
         if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
             return;
         }
+        let give_up = now() + WAIT_MAX;
         for inode in file.inodes() {
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
-            while inode.attributes.needs_expiry() && !self.try_expire(&inode) && self.is_known(&inode) {
+            while inode.attributes.needs_expiry()
+                && !self.try_expire(&inode)
+                && self.is_known(&inode)
+                && now() < give_up
+            {
                 Box::pin(sleep(RETRY)).await;
             }
         }

@@ -297,8 +297,10 @@ impl Cache {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();
             passes += 1;
             let pass = async {
-                let drop_whole =
-                    |inode: &Rc<Inode>| self.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE));
+                let drop_whole = |inode: &Rc<Inode>| {
+                    inode.size.cross_reads();
+                    self.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE))
+                };
                 // A write through the page cache has pages that could not be written back under a shared lock.
                 let may_try = passes <= PASSES_MAX && (recall.held == Mode::Exclusive || !file.is_mapped());
                 if !may_try || timeout(PATIENCE, join_all(inodes.iter().map(drop_whole))).await.is_err() {
@@ -308,6 +310,9 @@ impl Cache {
                 }
             };
             let work = async {
+                if pages.phase.get() < Phase::Closed && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
+                    let _ = timeout(PATIENCE, self.let_reads_end(file)).await;
+                }
                 self.dropping(&inodes, &WHOLE_FILE, pass).await;
                 if recall.held == Mode::Exclusive {
                     self.finish_write_backs(file).await;
@@ -317,6 +322,14 @@ impl Cache {
             inodes.iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.attributes.expired());
         }
         pages.enter(Phase::Open);
+    }
+
+    /// Waits until the `read` calls under way have found the end of a file that has shrunk.
+    async fn let_reads_end(&self, file: &File) {
+        while !file.receipts.are_in() || !file.pages().locked.borrow().is_empty() {
+            file.receipts.wait(&*self.kernel).await;
+            file.pages().reads_answered().await;
+        }
     }
 
     /// Runs `drop`, and then notes which inodes it has left without pages.

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use crate::kernel::Kernel;
 
 /// A thread that cannot get a processor holds up the cluster for no longer than this.
-const WAIT_MAX: Duration = Duration::from_secs(1);
+pub(super) const WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The wait for a thread that has no id in our PID namespace, and so can give no sign.
 const WAIT_FOR_UNSEEN: Duration = Duration::from_millis(200);
@@ -101,6 +101,10 @@ impl Receipts {
         let mut receipts = self.0.borrow_mut();
         receipts.retain(|receipt| !receipt.is_in());
         receipts.push(receipt);
+    }
+
+    pub fn are_in(&self) -> bool {
+        self.0.borrow().iter().all(|receipt| receipt.is_in())
     }
 
     /// Waits for those that have been added so far.

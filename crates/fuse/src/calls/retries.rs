@@ -64,7 +64,8 @@ impl Retries {
         let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
         let is_stale = matches!(answer, Err(Errno::STALE));
         // The threads outside our PID namespace all have the id 0, so one's answer says nothing of another.
-        let may_end_call = thread != 0 && !matches!(opcode, Opcode::Lookup | Opcode::Readlink);
+        let may_end_call =
+            thread != 0 && !matches!(opcode, Opcode::Lookup | Opcode::Readlink | Opcode::Getxattr);
         let ended = if may_end_call && !threads.is_empty() { threads.remove(&thread) } else { None };
         if !is_stale {
             return answer;

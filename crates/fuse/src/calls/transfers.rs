@@ -21,7 +21,7 @@ impl Adapter {
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
-            return self.fill(inode, &open, bytes).await;
+            return self.fill(inode, &open, bytes, request.header.thread).await;
         }
         if inode.file.is_mapped() {
             // From Linux 6.6, `fuse_direct_io` has written back the dirty pages of its own inode.
@@ -32,7 +32,7 @@ impl Adapter {
     }
 
     /// Reads `bytes` into the page cache.
-    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>) -> Answer {
+    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>, thread: u32) -> Answer {
         let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
         inode.reads_pages.set(true);
         let fill = self.cache.begin_read(inode, bytes.clone()).await;
@@ -43,6 +43,7 @@ impl Adapter {
         let data = data.map_err(errno)?;
         if data.len() < length {
             let end = bytes.start + data.len() as u64;
+            self.cache.read_ended_at(inode, end, thread);
             // A read that was crossed would leave zeros past the end. One that begins there would lower the size
             // only that far, and cross the read that has the true end.
             let may_mislead = inode.size.crossings() != crossings || data.is_empty() && end > 0;
@@ -54,7 +55,6 @@ impl Adapter {
             if data.is_empty() {
                 inode.size.cross_reads();
             }
-            inode.size.lowered_to(end);
         }
         fill.finish();
         Ok(Reply::Data(data))
