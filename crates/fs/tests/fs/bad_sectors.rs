@@ -27,7 +27,7 @@ fn data_that_meets_a_bad_sector_is_kept_elsewhere_and_every_node_finds_it() {
         for turn in 1..4 {
             let overwrite = nodes[turn % 2].run(async move |fs| {
                 let (handle, _) = fs.open(file).await.unwrap();
-                fs.write(&handle, WriteAt::Offset(0), &noise(turn as u64, 16 * 4096), false).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &noise(turn as u64, 16 * 4096)).await.unwrap();
                 fs.fsync(&handle).await.unwrap();
             });
             overwrite.await;
@@ -49,7 +49,7 @@ fn an_inode_whose_home_is_bad_stops_neither_its_node_nor_the_replay() {
             wear_out(rig, file.block().offset(), 4096);
             let append = writer.run(async move |fs| {
                 let (handle, _) = fs.open(file).await.unwrap();
-                fs.write(&handle, WriteAt::End, b" and new", false).await.unwrap();
+                fs.write(&handle, WriteAt::End, b" and new").await.unwrap();
                 fs.fsync(&handle).await.unwrap();
             });
             append.await;
@@ -92,7 +92,7 @@ fn a_node_that_dies_while_it_replaces_a_sector_leaves_it_old_or_new_for_everyone
             let trap = Trap::set(step, Fault::Pause);
             writer.run(async move |fs| {
                 let (handle, _) = fs.open(file).await.unwrap();
-                fs.write(&handle, WriteAt::Offset(0), &noise(1, 4096), false).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &noise(1, 4096)).await.unwrap();
                 fs.flush(&handle).await
             });
             trap.sprung().await;

@@ -33,7 +33,7 @@ fn a_write_that_was_interrupted_while_the_disk_was_away_does_not_land_later() {
         let handle = node.run(async |fs| create(fs, fs.root(), "frame").await.unwrap()).await;
         let file = handle.file();
         let write = async move |fs: &Fs| {
-            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"sound", false).await.unwrap()
+            fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"sound").await.unwrap()
         };
         other.run(write).await;
         let work = async move |fs: &Fs| {
@@ -43,8 +43,7 @@ fn a_write_that_was_interrupted_while_the_disk_was_away_does_not_land_later() {
                 sleep(Duration::from_secs(1)).await;
                 interrupt.raise();
             };
-            let (outcome, ()) =
-                tokio::join!(interrupt.scope(fs.write(&handle, WriteAt::End, b"!", false)), kill);
+            let (outcome, ()) = tokio::join!(interrupt.scope(fs.write(&handle, WriteAt::End, b"!")), kill);
             assert!(matches!(outcome, Err(Error::Interrupted)), "{outcome:?}");
             assert_eq!(contents(fs, file).await, b"sound");
         };

@@ -146,7 +146,7 @@ fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'sta
 #[test]
 fn a_salvage_does_not_undo_a_later_owners_work() {
     lose_the_release_before(async |fs, _, old| {
-        fs.write(&fs.open(old).await.unwrap().0, WriteAt::End, b"more", false).await.unwrap();
+        fs.write(&fs.open(old).await.unwrap().0, WriteAt::End, b"more").await.unwrap();
     });
     lose_the_release_before(async |fs, specimen, _| {
         _ = fs.unlink(specimen.file("/docs"), b"old").await.unwrap()
@@ -159,7 +159,7 @@ fn a_salvage_leaves_alone_a_block_that_another_file_has_reused() {
         let (_, file) = write_file(fs, specimen.file("/docs"), "new", 0).await.unwrap();
         fs.unlink(specimen.file("/docs"), b"old").await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        fs.write(&file, WriteAt::End, &[b'x'; BLOCK_BYTES], false).await.unwrap();
+        fs.write(&file, WriteAt::End, &[b'x'; BLOCK_BYTES]).await.unwrap();
         fs.flush(&file).await.unwrap();
         assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == [b'x'; BLOCK_BYTES], "no reuse");
     });

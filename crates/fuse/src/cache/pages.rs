@@ -184,9 +184,10 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
     }
 
-    /// Waits for the fills that have arrived so far.
-    pub(super) async fn reads_answered(&self) {
-        let earlier = self.locked.borrow().clone();
+    /// Waits for the `chosen` among the fills that have arrived so far.
+    pub(super) async fn reads_answered(&self, chosen: impl Fn(&Range<u64>) -> bool) {
+        let earlier: Vec<_> =
+            self.locked.borrow().iter().filter(|locked| chosen(&locked.bytes)).cloned().collect();
         self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
     }
 
@@ -293,7 +294,6 @@ impl Cache {
         failpoint("fuse.recall.before_pages").await;
         pages.enter(Phase::Draining);
         while file.any_inode(is_wanted) && !self.is_unmounted.get() {
-            file.receipts.wait(&*self.kernel).await;
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();
             passes += 1;
             let pass = async {
@@ -310,9 +310,7 @@ impl Cache {
                 }
             };
             let work = async {
-                if pages.phase.get() < Phase::Closed && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
-                    let _ = timeout(PATIENCE, self.let_reads_end(file)).await;
-                }
+                self.let_size_settle(file, &inodes).await;
                 self.dropping(&inodes, &WHOLE_FILE, pass).await;
                 if recall.held == Mode::Exclusive {
                     self.finish_write_backs(file).await;
@@ -324,12 +322,28 @@ impl Cache {
         pages.enter(Phase::Open);
     }
 
-    /// Waits until the `read` calls under way have found the end of a file that has shrunk.
-    async fn let_reads_end(&self, file: &File) {
-        while !file.receipts.are_in() || !file.pages().locked.borrow().is_empty() {
-            file.receipts.wait(&*self.kernel).await;
-            file.pages().reads_answered().await;
+    /// Waits until the kernel has done with all that it has been told of the size, and the `read` calls under way
+    /// have found the end of a file that has shrunk.
+    async fn let_size_settle(&self, file: &File, inodes: &[Rc<Inode>]) {
+        for inode in inodes {
+            inode.size.raised().await;
         }
+        let reads_end = async {
+            while !file.receipts.are_in() || !file.pages().locked.borrow().is_empty() {
+                file.pages().reads_answered(|_| true).await;
+                file.receipts.wait(&*self.kernel).await;
+            }
+        };
+        if file.pages().phase.get() < Phase::Closed && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
+            let _ = timeout(PATIENCE, reads_end).await;
+        }
+        file.receipts.wait(&*self.kernel).await;
+    }
+
+    /// For a read that has found itself past the end: lets the reads before `offset` find the true end first.
+    pub async fn let_earlier_reads_end(&self, file: &File, offset: u64) {
+        let _ = timeout(PATIENCE, file.pages().reads_answered(|bytes| bytes.start < offset)).await;
+        file.receipts.wait(&*self.kernel).await;
     }
 
     /// Runs `drop`, and then notes which inodes it has left without pages.

@@ -36,23 +36,30 @@ impl Adapter {
         let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
         inode.reads_pages.set(true);
         let fill = self.cache.begin_read(inode, bytes.clone()).await;
-        let data = match inode.file.is_mapped() {
-            true => self.fs.read_to_modify(&open.handle, bytes.start, length).await,
-            false => self.fs.read(&open.handle, bytes.start, length).await,
+        let read = async || match inode.file.is_mapped() {
+            true => self.fs.read_to_modify(&open.handle, bytes.start, length).await.map_err(errno),
+            false => self.fs.read(&open.handle, bytes.start, length).await.map_err(errno),
         };
-        let data = data.map_err(errno)?;
+        // A read that begins past the end lowers the size only that far, and crosses the read that has the true end.
+        let is_past_end =
+            |data: &[u8]| data.is_empty() && bytes.start > 0 && inode.size.may_be_above(bytes.start);
+        // One of several pages is a read-ahead, whose failure no caller sees: the kernel asks again for the one page
+        // that it needs.
+        let may_fail = length as u64 > self.cache.kernel.page_bytes();
+        let mut data = read().await?;
+        if is_past_end(&data) && !may_fail {
+            self.cache.let_earlier_reads_end(&inode.file, bytes.start).await;
+            data = read().await?;
+        }
         if data.len() < length {
             let end = bytes.start + data.len() as u64;
             self.cache.read_ended_at(inode, end, thread);
-            // A read that was crossed would leave zeros past the end. One that begins there would lower the size
-            // only that far, and cross the read that has the true end.
-            let may_mislead = inode.size.crossings() != crossings || data.is_empty() && end > 0;
-            // One of several pages is a read-ahead, whose failure no caller sees: the kernel asks again for the one
-            // page that it needs.
-            if may_mislead && inode.size.may_be_above(end) && length as u64 > self.cache.kernel.page_bytes() {
+            // A read that was crossed would leave zeros past the end.
+            let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
+            if may_fail && (is_crossed || is_past_end(&data)) {
                 return Err(Errno::AGAIN);
             }
-            if data.is_empty() {
+            if is_past_end(&data) {
                 inode.size.cross_reads();
             }
         }

@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{now, sleep};
 
 use super::Credentials;
 use super::mountpoint::{propagates, serves_others};
@@ -18,6 +18,7 @@ use super::mountpoint::{propagates, serves_others};
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
 const POLL: Duration = Duration::from_millis(1);
+const BLOCKED_MAX: Duration = Duration::from_millis(50);
 
 /// A `/proc` that shows our callers.
 pub struct Procfs {
@@ -113,26 +114,32 @@ fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
 
 /// See [`Kernel::has_run`](super::Kernel::has_run). A reply makes its thread runnable before our write returns. So
 /// it has run once it sleeps again, or is gone, or has had a whole tick on a processor.
+///
+/// An uninterruptible sleep counts only once it has lasted. It may be a wait for a page's lock, in the middle of
+/// acting on the reply (`truncate_pagecache`).
 pub async fn has_run(thread: u32) {
     if thread == 0 {
         return std::future::pending().await;
     }
-    let Some(first) = ticks_if_runnable(thread).await else { return };
+    let (began, mut first) = (now(), None);
     loop {
-        sleep(POLL).await;
-        if ticks_if_runnable(thread).await.is_none_or(|ticks| ticks >= first + 2) {
-            return;
+        match state(thread).await {
+            Some((b'R', ticks)) if ticks < *first.get_or_insert(ticks) + 2 => {}
+            Some((b'D', _)) if began.elapsed() < BLOCKED_MAX => {}
+            _ => return,
         }
+        sleep(POLL).await;
     }
 }
 
-async fn ticks_if_runnable(thread: u32) -> Option<u64> {
+/// The letter of a thread's state, and how many ticks it has had.
+async fn state(thread: u32) -> Option<(u8, u64)> {
     let look = move || {
         let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
         let after_name = stat.rsplit(|byte| *byte == b')').next()?;
         let fields: Vec<_> = str::from_utf8(after_name).ok()?.split_ascii_whitespace().collect();
-        let ticks = fields.get(11..13)?.iter().map(|ticks| ticks.parse::<u64>().ok()).sum();
-        if fields[0] == "R" { ticks } else { None }
+        let ticks = fields.get(11..13)?.iter().map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some((fields[0].bytes().next()?, ticks))
     };
     // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
     tokio::task::spawn_blocking(look).await.ok().flatten()
