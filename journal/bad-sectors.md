@@ -19,4 +19,7 @@ The table counts in sectors, not blocks, so that a commit of one sector needs no
 **Wrong guess.** We took a refused write to leave the old contents. The stand-in disk lets part of it land, as a real one may, and after all the retries often the whole. A test that only read the data
 back could therefore pass with no table at all. The tests now fail the reads too.
 
+**Checked** in the simulation, which now lets sectors go bad under inodes, data and journals while nodes die: 2,500 seeds from 72000000, with that in every storm, replaced 7,062 runs of sectors and none failed.
+With the change of view taken out, seed 72000238 fails.
+
 **Not covered:** the superblock, the view, and the control, heartbeat and keepers' sectors, which are read before any table or changed by compare-and-write.

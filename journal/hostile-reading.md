@@ -29,4 +29,4 @@ give a scenario with file and line. "List every path from an uncommitted change 
 
 **What follows.** The next hour of faults, on the mended code, failed by one call, for a cause that no reading had found: neither method replaces the other.
 No reading came back empty, so another is likely to find more. These parts have had no such reading: most of `fuse/src/cache`, the stand-in
-disk's command loop, and the monitor's display. The simulation should get sectors that stay bad, and clients of several users.
+disk's command loop, and the monitor's display. The simulation should get clients of several users.

@@ -34,6 +34,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a name was answered for by its file's lock"),
     (200, "a growth was finished"),
     (5000, "a move started again to wait for a directory above it"),
+    (5000, "a bad sector was replaced"),
     (5000, "a torn home block was rebuilt"),
     (5000, "a replay ended at a torn commit"),
     (5000, "a holder died between its commit and its answer"),

@@ -20,6 +20,7 @@ mod scenario;
 mod setup;
 mod space;
 mod watch;
+mod wear;
 
 pub use campaign::Campaign;
 pub use run::{Options, Run, run};

@@ -97,6 +97,9 @@ async fn live(farm: &Rc<Farm>) {
     })
     .await;
 
+    if farm.scenario.wears {
+        spawn(farm.clone().wear_out_sectors());
+    }
     farm.storm().await;
     tracing::info!("the faults end");
     farm.calm();

@@ -74,6 +74,8 @@ pub struct Scenario {
     /// The failpoints that begin with this are struck ten times as often.
     pub focus: &'static str,
     pub disk: Faults,
+    /// Whether sectors go bad for good.
+    pub wears: bool,
     pub network: Network,
     pub drift_ppm_max: u64,
 }
@@ -115,6 +117,7 @@ impl Scenario {
                 .filter(|_| weather != Weather::Outages),
             focus: if is_hot && !one_in(3) { "fs.swap." } else { pick(FOCUSES) },
             disk: draw_disk(weather),
+            wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {
                 latency_max: Duration::from_micros(pick(&[30, 120, 1000])),
                 spike_one_in: if weather == Weather::Storm { pick(&[0, 0, 100, 1000]) } else { 0 },
