@@ -45,7 +45,7 @@ pub struct Inode {
     /// The block's version at the last change of a file's contents. Unlike a time, nobody can set it.
     pub content_version: U64,
     /// The first key that the name in doubt may have.
-    pub doubted_key: U64,
+    pub prepared_key: U64,
     /// How often a node has had to drop writes that had returned. It wraps around.
     pub losses: U32,
     /// What `losses` was when an `fsync` last reported one.
@@ -69,7 +69,7 @@ pub enum Flag {
     Trimming = 4,
     /// Its links count a name that another node was asked to make or to remove, and that may or may
     /// not exist. A ledger lists it, and the directory has the answer.
-    InDoubt = 8,
+    PreparedLink = 8,
     /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
     Deleting = 16,
 }

@@ -11,7 +11,7 @@ use crate::names::{Consulted, Question};
 use crate::txn::Edit;
 use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
 
-/// Asks a directory's holder for the directory's attributes.
+/// Asks a directory's owner for the directory's attributes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stat;
 
@@ -31,7 +31,7 @@ impl Fs {
         self.stat(file).await.map(|(attr, _)| attr)
     }
 
-    /// The attributes of `file`, and its lock unless they came from a directory's holder.
+    /// The attributes of `file`, and its lock unless they came from a directory's owner.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
         if let Some(locked) = self.shared_at_once(file) {
             return Ok((self.attr(&locked), Some(locked)));

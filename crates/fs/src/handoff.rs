@@ -100,13 +100,6 @@ impl Fs {
         failpoint("fs.handoff.after_release").await;
     }
 
-    /// Has the kernel forget a directory that this node has changed on behalf of another.
-    pub(crate) async fn recall_directory(&self, dir: &Exclusive) {
-        if let Some(kernel) = self.kernel_cache().filter(|_| dir.is_cached_above.take()) {
-            kernel.recall(dir.id, Recall::in_place()).await;
-        }
-    }
-
     /// The value that goes along with a file's lock, to spare the next holder its reads: the length of the
     /// directory's trail, the trail, the inode, and the tree nodes that changed last.
     fn pack(&self, inode: &Inode) -> Bytes {

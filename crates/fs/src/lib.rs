@@ -3,7 +3,7 @@
 //! Every call takes the cluster locks of the inodes that it touches ([`keys`](Lock)), changes them
 //! in one transaction (`txn`) and leaves the locks cached. When another node wants one, `handoff`
 //! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
-//! which leaves two things to do here: adopting its ledger, and settling the names that it had in doubt.
+//! which leaves two things to do here: adopting its ledger, and resolving the links that it had prepared.
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!

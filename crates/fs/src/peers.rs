@@ -17,29 +17,26 @@ pub const CALL_IN: Channel = Channel(16);
 /// How much have you used?
 pub const TOTALS: Channel = Channel(17);
 
-/// For a directory's holder: what does this name stand for?
+/// For a directory's owner: what does this name stand for?
 pub const FIND: Channel = Channel(18);
 
-/// For a directory's holder: what are its attributes?
+/// For a directory's owner: what are its attributes?
 pub const STAT: Channel = Channel(19);
 
-/// For a directory's holder: which names follow?
+/// For a directory's owner: which names follow?
 pub const LIST: Channel = Channel(20);
 
-/// For a directory's holder: what is this extended attribute?
+/// For a directory's owner: what is this extended attribute?
 pub const XATTR: Channel = Channel(21);
 
-/// For a directory's holder: what does a new file inherit?
-pub const INHERIT: Channel = Channel(22);
+/// For a directory's owner: who may use it, and what does a new file inherit?
+pub const DESCRIBE: Channel = Channel(22);
 
-/// For a directory's holder: does this name in doubt exist?
-pub const NAMES: Channel = Channel(23);
+/// For a directory's owner: has this file a name here, under this hash?
+pub const IS_NAMED: Channel = Channel(23);
 
-/// For a directory's holder: change these entries.
-pub const SWAP: Channel = Channel(24);
-
-/// For a directory's holder: who may use it?
-pub const PERMISSIONS: Channel = Channel(25);
+/// For a directory's owner: change these entries.
+pub const UPDATE: Channel = Channel(24);
 
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);

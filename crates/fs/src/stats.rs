@@ -16,10 +16,10 @@ pub(crate) struct Counters {
     /// Times that the groups had too little for the calls here, and rounds of calling in that this node led.
     pub call_ins: Cell<u64>,
     pub call_in_rounds: Cell<u64>,
-    /// Times that this node became a directory's holder, and what it did for others as one.
-    pub holderships: Cell<u64>,
+    /// Times that this node became a directory's owner, and what it did for others as one.
+    pub ownerships: Cell<u64>,
     pub questions_answered: Cell<u64>,
-    pub swaps_served: Cell<u64>,
+    pub changes_served: Cell<u64>,
 }
 
 /// The counters of every layer of a node.

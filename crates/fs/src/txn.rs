@@ -245,8 +245,8 @@ impl Fs {
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
         match edit.fate {
             Fate::Unchanged => {}
-            // The call that raised the doubt will end it.
-            Fate::Listed if root.inode().has(Flag::InDoubt) => ledger.list(file),
+            // The call that prepared the link will resolve it.
+            Fate::Listed if root.inode().has(Flag::PreparedLink) => ledger.list(file),
             Fate::Listed => self.orphans.list(&mut ledger, file, root.inode().links == 0),
             Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
         }

@@ -161,8 +161,8 @@ impl Census {
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
         }
-        if inode.has(Flag::InDoubt) {
-            self.doubts.insert(number, (inode.parent, hash_in(inode.doubted_key.get())));
+        if inode.has(Flag::PreparedLink) {
+            self.doubts.insert(number, (inode.parent, hash_in(inode.prepared_key.get())));
             // A repair may move names, so it ends every doubt.
             self.flawed.insert(number);
         }

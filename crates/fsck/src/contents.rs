@@ -99,7 +99,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         if inode.has(Flag::Inline) != (self.layout == Layout::Chunks)
             || (inode.has(Flag::Trimming) && self.layout != Layout::Mappings)
             || (inode.has(Flag::Deleting) && inode.links != 0)
-            || (inode.has(Flag::InDoubt) && !self.could_have_a_name_in(inode.parent))
+            || (inode.has(Flag::PreparedLink) && !self.could_have_a_name_in(inode.parent))
         {
             self.flaw(Problem::BadItem, format_args!("it has a flag that does not suit it"));
         }

@@ -126,7 +126,7 @@ async fn file(volume: &Volume, block: &Block, out: &mut dyn Write) -> Result<()>
 
 fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     let (inode, file) = (block.inode(), block.owner().as_file());
-    let flags: Vec<_> = [Flag::Inline, Flag::Sparse, Flag::Trimming, Flag::InDoubt, Flag::Deleting]
+    let flags: Vec<_> = [Flag::Inline, Flag::Sparse, Flag::Trimming, Flag::PreparedLink, Flag::Deleting]
         .into_iter()
         .filter(|flag| inode.has(*flag))
         .collect();

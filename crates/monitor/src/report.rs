@@ -132,7 +132,7 @@ impl Reporter {
             let seconds = std::mem::replace(ended, now()).elapsed().as_secs_f64();
             let handed_on = fs.locks().take_hottest().into_iter();
             let handed_on = handed_on.filter_map(|hot| Some((Lock::from_key(hot.key)?, hot.handoffs, 0)));
-            let asked = fs.take_busy_holders().into_iter().map(|(dir, asks)| (Lock::File(dir), 0, asks));
+            let asked = fs.take_busy_owners().into_iter().map(|(dir, asks)| (Lock::File(dir), 0, asks));
             let mut counts: Vec<_> = handed_on.chain(asked).collect();
             counts.sort_by_key(|(_, handoffs, asks)| std::cmp::Reverse(handoffs + asks));
             let rates = counts.into_iter().take(LISTED_MAX).map(|(lock, handoffs, asks)| Hot {

@@ -115,7 +115,7 @@ impl Scenario {
             blows: draw_blows(weather),
             failpoint_one_in: pick(&[None, Some(150), Some(60), Some(25)])
                 .filter(|_| weather != Weather::Outages),
-            focus: if is_hot && !one_in(3) { "fs.swap." } else { pick(FOCUSES) },
+            focus: if is_hot && !one_in(3) { "fs.update." } else { pick(FOCUSES) },
             disk: draw_disk(weather),
             wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {

@@ -72,7 +72,7 @@ fn a_name_made_or_moved_here_follows_changes_elsewhere() {
 #[test]
 fn the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
     let farm = Farm::new(3);
-    let served = || (0..3).map(|node| farm.node(node).counter("/fs/swaps_served")).sum::<u64>();
+    let served = || (0..3).map(|node| farm.node(node).counter("/fs/changes_served")).sum::<u64>();
     let mut dirs = 0..;
     wait_until("holders to have made many changes", || {
         let dir = dirs.next().unwrap();

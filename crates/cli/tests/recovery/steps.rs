@@ -86,19 +86,20 @@ fn a_lock_that_has_been_given_up_is_not_replayed_over() {
 #[test]
 fn a_name_in_doubt_is_settled_when_its_asker_dies() {
     kill_at_each(
-        &["fs.swap.before_doubt_is_durable", "fs.swap.before_request", "fs.swap.after_answer"].repeat(2),
+        &["fs.update.before_prepare_is_durable", "fs.update.before_request", "fs.update.after_answer"]
+            .repeat(2),
     );
 }
 
 #[test]
 fn a_change_in_a_hot_directory_happens_once_when_its_holder_dies() {
-    kill_at_each(&["fs.swap.holder_before_durable", "fs.swap.holder_before_answer"].repeat(3));
+    kill_at_each(&["fs.update.owner_before_durable", "fs.update.owner_before_answer"].repeat(3));
 }
 
 #[test]
 fn a_name_in_doubt_is_settled_when_its_asker_and_its_holder_die_together() {
     let rig = Rig::new(5, setup());
-    for step in ["fs.swap.holder_before_durable", "fs.swap.holder_before_answer"].repeat(2) {
+    for step in ["fs.update.owner_before_durable", "fs.update.owner_before_answer"].repeat(2) {
         let trap = Trap::set(&rig.living(), &format!("{step} hold"));
         let holder = trap.wait();
         // All but one die, once the others have had time to ask as well.

@@ -1,6 +1,6 @@
 //! Locking a file and finding its inode: in the table, in what came with the lock, or on the disk.
 //!
-//! Whatever has been deleted, wholly or in part, is `Stale`. A name that was left in doubt is settled on
+//! Whatever has been deleted, wholly or in part, is `Stale`. A prepared link that was left behind is resolved on
 //! the way, except by the calls that say otherwise.
 
 use std::time::Duration;
@@ -9,19 +9,19 @@ use allmend_env::{self as env, Instant};
 use allmend_format::{Block, BlockKind, Damage, FileId};
 use allmend_locks::{Guard, Mode};
 
-use super::{Exclusive, Inode, Provisional, Shared, age};
+use super::{Exclusive, Inode, Shared, age};
 use crate::{Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
 const CONTENDED: Duration = Duration::from_secs(3);
 
 impl Fs {
-    /// Locks `file` for reading. If a name of its is in doubt, that is settled first.
+    /// Locks `file` for reading. A prepared link is resolved first.
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
         loop {
             let locked =
                 self.load_shared(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
-            if !locked.is_in_doubt() {
+            if !locked.is_prepared() {
                 return Ok(locked);
             }
             drop(locked);
@@ -29,7 +29,7 @@ impl Fs {
         }
     }
 
-    /// Loads `file` for a reader that has its lock already. A name of its may be in doubt.
+    /// Loads `file` for a reader that has its lock already. It may have a prepared link.
     pub(crate) async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
         let locked = self.load_at_once(file, guard).await?;
         self.await_durable(locked.rests_on.get()).await?;
@@ -43,34 +43,34 @@ impl Fs {
             .inodes
             .borrow()
             .get(&file)
-            .filter(|inode| !inode.has_unwritten() && !inode.is_in_doubt() && !inode.is_half_deleted())
+            .filter(|inode| !inode.has_unwritten() && !inode.is_prepared() && !inode.is_half_deleted())
             .filter(|inode| self.journal.is_durable(inode.rests_on.get()))?
             .clone();
         Some(Shared::new(inode, self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?))
     }
 
-    /// Locks `file` for changing. If a name of its is in doubt, that is settled first.
+    /// Locks `file` for changing. A prepared link is resolved first.
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
         let guard = self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?;
         let locked = self.load_exclusive(file, guard).await?;
-        self.settle_doubt(&locked).await?;
+        if locked.is_prepared() {
+            Box::pin(self.resolve_by_looking(&locked)).await?;
+        }
         Ok(locked)
     }
 
-    /// [`Fs::exclusive`], for a caller that has the lock already and waits later for what the file rests on.
-    pub(crate) async fn load_settled(
-        &self,
-        provisional: &Provisional<'_>,
-        file: FileId,
-        guard: Guard,
-    ) -> Result<Exclusive> {
-        let locked = provisional.load_exclusive(file, guard).await?;
-        self.settle_doubt(&locked).await?;
-        Ok(locked)
+    /// Resolves whatever is prepared in `file`, unless somebody else has and the file is gone. The caller holds
+    /// no inode.
+    pub(crate) async fn resolve_prepared(&self, file: FileId) -> Result<()> {
+        env::failpoint("fs.names.before_settling").await;
+        match Box::pin(self.exclusive(file)).await {
+            Ok(_) | Err(Error::Stale) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Like [`Fs::load_settled`], but a name may be left in doubt. The caller must see that settled before
-    /// it relies on the file's links.
+    /// Loads `file` for a writer that has its lock already. It may have a prepared link, which the caller must
+    /// see resolved before it relies on the file's links.
     pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
         self.load_shared(file, guard).await.map(Exclusive)

@@ -23,7 +23,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 pub(crate) use self::provisional::Provisional;
 use crate::data::{Buffer, Openers};
-use crate::names::Tenure;
+use crate::names::{KnownNames, Tenure};
 use crate::{Attr, Error, Fs, Result};
 
 /// A file whose lock this node holds.
@@ -50,11 +50,10 @@ pub(crate) struct Inode {
     contended_until: Instant,
     /// Set when the kernel is given an answer that it may cache, and cleared when it has been recalled.
     pub is_cached_above: Cell<bool>,
-    /// For a directory: what this node has done as its holder.
+    /// For a directory: what this node has done as its owner.
     pub tenure: Tenure,
-    /// The directory and the name under which this node put the file in a hot directory. Nobody can take
-    /// the name away without the file's lock, so it can be looked up without asking the directory's holder.
-    pub given_name: RefCell<Option<(FileId, Box<[u8]>)>>,
+    /// Its names in directories that other nodes own, as far as they are known.
+    pub names: KnownNames,
     /// Set while no other node has had its lock.
     pub is_private: Cell<bool>,
     /// Set once the file is known to have no capabilities, so that a write need not look for any to remove.
@@ -85,7 +84,7 @@ impl Inode {
             contended_until,
             is_cached_above: Cell::new(false),
             tenure: Tenure::default(),
-            given_name: RefCell::default(),
+            names: KnownNames::default(),
             is_private: Cell::new(false),
             lacks_capabilities: Cell::new(false),
             acl: RefCell::default(),
@@ -134,14 +133,9 @@ impl Inode {
         age(self.fields().changed)
     }
 
-    /// Whether this node gave the file `name` in the hot directory `dir`.
-    pub fn is_named(&self, dir: FileId, name: &[u8]) -> bool {
-        self.given_name.borrow().as_ref().is_some_and(|given| given.0 == dir && *given.1 == *name)
-    }
-
-    /// Whether it is not yet known if one of the file's names exists (see `names::swap`).
-    pub fn is_in_doubt(&self) -> bool {
-        self.block.borrow().inode().has(Flag::InDoubt)
+    /// Whether it is part of a change that a directory's owner decides (see `names::owner`).
+    pub fn is_prepared(&self) -> bool {
+        self.block.borrow().inode().has(Flag::PreparedLink)
     }
 
     fn is_half_deleted(&self) -> bool {
@@ -230,7 +224,7 @@ impl Fs {
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
         let is_provisional = !self.journal.is_durable(inode.rests_on.get());
-        if inode.is_recalled.get() || inode.evicted.get() || is_provisional || inode.tenure.expects_swaps() {
+        if inode.is_recalled.get() || inode.evicted.get() || is_provisional || inode.tenure.is_serving() {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);

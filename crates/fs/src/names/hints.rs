@@ -15,8 +15,8 @@ use super::entries::Target;
 /// keep pushing each other out.
 pub(crate) struct Hints(Box<[Cell<[Option<Hint>; 2]>]>);
 
-/// The hash of a directory and a name, and what they stood for.
-type Hint = (u64, Target);
+/// The hash of a directory and a name, and what they stood for, if anything.
+type Hint = (u64, Option<Target>);
 
 impl Default for Hints {
     fn default() -> Self {
@@ -27,11 +27,17 @@ impl Default for Hints {
 impl Hints {
     pub(super) fn note(&self, dir: FileId, name: &[u8], target: Option<Target>) {
         let (hash, place) = self.place(dir, name);
-        let mut others = place.get().into_iter().flatten().filter(|(noted, _)| *noted != hash);
-        place.set([target.map(|target| (hash, target)).or_else(|| others.next()), others.next()]);
+        place
+            .set([Some((hash, target)), place.get().into_iter().flatten().find(|(noted, _)| *noted != hash)]);
     }
 
+    /// What `name` stood for. `None` if it was absent, or has not been looked up.
     pub(super) fn guess(&self, dir: FileId, name: &[u8]) -> Option<Target> {
+        self.recall(dir, name).flatten()
+    }
+
+    /// What was found under `name`, if it has been looked up.
+    pub(super) fn recall(&self, dir: FileId, name: &[u8]) -> Option<Option<Target>> {
         let (hash, place) = self.place(dir, name);
         place.get().into_iter().flatten().find(|(noted, _)| *noted == hash).map(|(_, target)| target)
     }

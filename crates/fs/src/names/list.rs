@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::holder::{Consulted, Question};
+use super::owner::{Consulted, Question};
 use crate::inode::{Provisional, Shared};
 use crate::tree::Tree;
 use crate::{Fs, Listed, Result, peers};
 
-/// A holder sends about as much as `readdir` takes at a time.
+/// An owner sends about as much as `readdir` takes at a time.
 const BATCH_BYTES: usize = 48 << 10;
 
 impl Fs {
@@ -82,7 +82,7 @@ async fn list_locked(
     Ok(())
 }
 
-/// Asks a directory's holder for the names from one position on.
+/// Asks a directory's owner for the names from one position on.
 #[derive(Serialize, Deserialize)]
 pub(super) struct List {
     from: u64,

@@ -13,7 +13,7 @@ use allmend_format::FileId;
 use serde::{Deserialize, Serialize};
 
 use super::entries::{Target, check_name};
-use super::holder::Question;
+use super::owner::Question;
 use crate::inode::{Inode, Shared};
 use crate::tree::Tree;
 use crate::{Caller, EXECUTE, Entry, Error, Fs, Lookup, Result, peers};
@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_millis(30);
 /// A directory must have been left alone for this long before the kernel may keep any of its names.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
-/// Asks a directory's holder what a name stands for.
+/// Asks a directory's owner what a name stands for.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Find<'a>(pub Cow<'a, [u8]>);
 
@@ -74,9 +74,6 @@ impl Fs {
             let (found, parent) = self.answer(dir, &Find(name.into())).await?;
             self.directories.hints.note(dir, name, found);
             let Some(target) = found else {
-                if parent.is_none() {
-                    self.directories.holders.note_absent(dir, name);
-                }
                 return Ok(Lookup::Absent {
                     valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
                 });
@@ -109,12 +106,12 @@ impl Fs {
         }
     }
 
-    /// Looks up a name that this node itself gave in a hot directory, without asking the holder. The name
+    /// Looks up a name that this node itself gave in a hot directory, without asking the owner. The name
     /// cannot have gone while the file's lock has stayed here.
     fn find_given_name(&self, dir: FileId, name: &[u8]) -> Option<Entry> {
         let Target { file, kind } =
-            self.directories.holders.has(dir).then(|| self.directories.hints.guess(dir, name))??;
-        let locked = self.shared_at_once(file).filter(|locked| locked.is_named(dir, name))?;
+            self.is_owned_elsewhere(dir).then(|| self.directories.hints.guess(dir, name))??;
+        let locked = self.shared_at_once(file).filter(|locked| locked.names.has(dir, name))?;
         env::reached("a name was answered for by its file's lock");
         Some(Entry { file, kind, attr: Some(self.attr(&locked)), valid_until: Instant::ZERO })
     }

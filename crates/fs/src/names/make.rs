@@ -1,53 +1,19 @@
 //! Giving a file a name: making a new one, or linking one that exists.
 
-use allmend_cluster::Channel;
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Flag, PERMISSION_BITS};
 use allmend_format::{BLOCK_BYTES, FileId};
 use allmend_locks::Mode;
 
-use serde::{Deserialize, Serialize};
-
-use super::afar::RACES_MAX;
 use super::entries::{Target, check_name};
-use super::holder::{Question, REDIRECTS_MAX, Reach};
+use super::owner::{Asker, Description, Reach};
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{
     Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
-    acl, peers,
 };
-
-/// What a directory hands down to a file that is made in it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Heritage {
-    /// Its group, if it is set-group-id.
-    gid: Option<u32>,
-    default_acl: Option<Vec<u8>>,
-}
-
-impl Heritage {
-    pub async fn of(fs: &Fs, dir: &Shared) -> Result<Self> {
-        dir.expect_directory()?;
-        let gid = (dir.fields().mode.get() & libc::S_ISGID != 0).then(|| dir.fields().gid.get());
-        Ok(Self { gid, default_acl: Tree::of(fs, dir).xattr(acl::DEFAULT).await? })
-    }
-}
-
-/// Asks a directory's holder for the directory's [`Heritage`].
-#[derive(Serialize, Deserialize)]
-pub(super) struct Inherit;
-
-impl Question for Inherit {
-    const CHANNEL: Channel = peers::INHERIT;
-    type Answer = Heritage;
-
-    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Heritage> {
-        Heritage::of(fs, dir).await
-    }
-}
 
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
@@ -135,7 +101,7 @@ impl Fs {
         .await
     }
 
-    /// Locks `file` and `dir` in their order, with no name of either in doubt.
+    /// Locks `file` and `dir` in their order, with nothing prepared in either.
     async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
         loop {
             let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
@@ -143,12 +109,12 @@ impl Fs {
                 <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
             let child = self.load_exclusive(file, child).await?;
             let parent = self.load_exclusive(dir, parent).await?;
-            let Some(doubted) = [&child, &parent].into_iter().find(|inode| inode.is_in_doubt()) else {
+            let Some(prepared) = [&child, &parent].into_iter().find(|inode| inode.is_prepared()) else {
                 return Ok((child, parent));
             };
-            let doubted = doubted.id;
+            let prepared = prepared.id;
             drop((child, parent));
-            Box::pin(self.exclusive(doubted)).await?;
+            self.resolve_prepared(prepared).await?;
         }
     }
 
@@ -166,20 +132,30 @@ impl Fs {
             return Err(Error::NameTooLong);
         }
         let make = async |provisional: &Provisional<'_>, space: &Reservation| {
-            let mut races = 0;
+            let mut tries = 0;
             let parent = loop {
-                let redirects = if races == RACES_MAX { REDIRECTS_MAX } else { 0 };
-                if let Reach::Here(guard) = self.reach(dir, Mode::Exclusive, redirects).await? {
-                    break self.load_settled(provisional, dir, guard).await?;
+                match self.reach(dir, Mode::Exclusive, tries).await? {
+                    Reach::Here(guard) => match provisional.load_exclusive(dir, guard).await? {
+                        parent if !parent.is_prepared() => break parent,
+                        parent => {
+                            drop(parent);
+                            self.resolve_prepared(dir).await?;
+                        }
+                    },
+                    Reach::There(owner) => {
+                        let ask = async {
+                            Asker::new(self, dir, owner, caller, space).await?.make(name, new).await
+                        };
+                        if let Some(made) = Box::pin(ask).await? {
+                            return Ok(made);
+                        }
+                    }
                 }
-                if let Some((entry, child)) = Box::pin(self.make_afar(dir, name, new, caller, space)).await? {
-                    return Ok((entry, child));
-                }
-                races += 1;
+                tries += 1;
             };
             self.expect_vacant(&parent, name).await?;
-            let new = new.as_allowed(&parent.permissions(self).await?, caller)?;
-            let mut child = self.new_inode(dir, &Heritage::of(self, &parent).await?, new, space).await?;
+            let description = Description::of(self, &parent).await?;
+            let mut child = self.new_inode(dir, &description, new, caller, space).await?;
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
@@ -200,20 +176,23 @@ impl Fs {
         Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
     }
 
-    /// An edit that creates the inode for `new` in `dir`. Nothing names the file yet.
+    /// An edit that creates the inode for `new` in `dir`, if `caller` may. Nothing names the file yet.
     pub(super) async fn new_inode<'a>(
         &'a self,
         dir: FileId,
-        heritage: &Heritage,
+        description: &Description,
         new: NewFile<'_>,
+        caller: &dyn Caller,
         space: &'a Reservation,
     ) -> Result<Edit<'a>> {
+        let (new, above) = (new.as_allowed(&description.permissions, caller)?, &description.permissions);
+        let inherited_gid = (above.mode & libc::S_ISGID != 0).then_some(above.gid);
         let is_directory = new.kind == FileKind::Directory;
-        let default_acl = heritage.default_acl.as_ref().filter(|_| new.kind != FileKind::Symlink);
+        let default_acl = description.default_acl.as_ref().filter(|_| new.kind != FileKind::Symlink);
         let umask = if default_acl.is_some() || new.kind == FileKind::Symlink { 0 } else { new.umask };
-        let set_gid = if is_directory && heritage.gid.is_some() { libc::S_ISGID } else { 0 };
+        let set_gid = if is_directory && inherited_gid.is_some() { libc::S_ISGID } else { 0 };
         let (permissions, gid) =
-            (new.permissions & PERMISSION_BITS & !umask | set_gid, heritage.gid.unwrap_or(new.gid));
+            (new.permissions & PERMISSION_BITS & !umask | set_gid, inherited_gid.unwrap_or(new.gid));
 
         let claim = space.claim_block()?;
         let next = &self.serials[usize::from(!is_directory)];
@@ -266,7 +245,7 @@ impl Fs {
 impl NewFile<'_> {
     /// The file as `caller` may make it in a directory that has these permissions. As in `mode_strip_sgid`,
     /// nobody gets a set-group-ID program of a group that he is not in.
-    pub(super) fn as_allowed(mut self, dir: &Permissions, caller: &dyn Caller) -> Result<Self> {
+    fn as_allowed(mut self, dir: &Permissions, caller: &dyn Caller) -> Result<Self> {
         const SET_GID_PROGRAM: u32 = libc::S_ISGID | libc::S_IXGRP;
         dir.check_change(caller)?;
         if self.kind != FileKind::Directory

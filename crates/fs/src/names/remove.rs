@@ -3,7 +3,10 @@
 use allmend_env::failpoint;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
+use allmend_locks::Mode;
 
+use super::entries::check_name;
+use super::owner::{Asker, Reach};
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
@@ -44,9 +47,14 @@ impl Fs {
         caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<FileId> {
-        let afar = async || self.unlink_afar(dir, name, is_directory, caller, space).await;
-        if let Some(file) = self.try_afar(dir, &[name], is_directory, afar).await? {
-            return Ok(file);
+        check_name(name)?;
+        for tries in 0.. {
+            let Reach::There(owner) = self.reach(dir, Mode::Exclusive, tries).await? else { break };
+            let ask =
+                async { Asker::new(self, dir, owner, caller, space).await?.remove(name, is_directory).await };
+            if let Some(file) = Box::pin(ask).await? {
+                return Ok(file);
+            }
         }
         let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
@@ -64,7 +72,7 @@ impl Fs {
         Ok(child.id)
     }
 
-    /// What must be seen to before a transaction takes a name of `file`, or puts one in doubt.
+    /// What must be seen to before a transaction takes a name of `file`, or prepares to.
     pub(super) async fn before_losing_name(&self, file: &Exclusive) -> Result<()> {
         if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
             return self.expect_room_for_orphan(file).await;

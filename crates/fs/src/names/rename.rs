@@ -5,7 +5,10 @@
 
 use allmend_env::failpoint;
 use allmend_format::FileId;
+use allmend_locks::Mode;
 
+use super::entries::check_name;
+use super::owner::{Asker, Reach};
 use super::remove::expect_removable;
 use super::scope::Scope;
 use crate::inode::now;
@@ -32,13 +35,16 @@ impl Fs {
     /// [`Fs::rename`], for `caller`.
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
+        check_name(from).and(check_name(to))?;
         self.with_space(async |space| {
-            let afar = async || self.rename_afar(from_dir, [from, to], rule, caller, space).await;
-            if from_dir == to_dir
-                && rule != Rename::Exchange
-                && let Some(renamed) = self.try_afar(from_dir, &[from, to], false, afar).await?
-            {
-                return Ok(renamed);
+            for tries in (0..).take_while(|_| from_dir == to_dir && rule != Rename::Exchange) {
+                let Reach::There(owner) = self.reach(from_dir, Mode::Exclusive, tries).await? else { break };
+                let ask = async {
+                    Asker::new(self, from_dir, owner, caller, space).await?.rename(from, to, rule).await
+                };
+                if let Some(renamed) = Box::pin(ask).await? {
+                    return Ok(renamed);
+                }
             }
             self.provisionally(async |provisional| {
                 self.rename_locked(&self.lock_names(provisional, names).await?, names, rule, caller, space)

@@ -12,7 +12,7 @@ use allmend_format::FileId;
 use allmend_locks::{Guard, Key, Mode};
 use rustc_hash::FxHashMap;
 
-use super::entries::{Target, check_name};
+use super::entries::Target;
 use super::lineage::Lineage;
 use crate::inode::{Exclusive, Provisional, Shared};
 use crate::tree::Tree;
@@ -74,7 +74,6 @@ impl Fs {
         provisional: &Provisional<'_>,
         names: [(FileId, &[u8]); N],
     ) -> Result<Scope<N>> {
-        names.iter().try_for_each(|(_, name)| check_name(name))?;
         let mut guesses = names.map(|(dir, name)| self.directories.hints.guess(dir, name));
         let mut above = Vec::new();
         loop {
@@ -84,7 +83,8 @@ impl Fs {
             let mut keys: Vec<_> = changed.chain(read).collect();
             keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
             keys.dedup_by_key(|(key, _)| *key);
-            let were_here = names.map(|(dir, _)| self.is_here(dir));
+            let were_here =
+                names.map(|(dir, _)| self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive));
             let guards = self.lock_inodes(&keys).await?;
             let mut scope = Scope {
                 targets: [None; N],
@@ -97,27 +97,22 @@ impl Fs {
                 scope.load(provisional, dir).await?;
                 scope.inode(dir).expect_directory()?;
                 if !were_here[index] {
-                    self.hold_if_in_demand(scope.inode(dir));
+                    self.own_if_in_demand(scope.inode(dir)).await?;
                 }
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
             let is_complete = self.complete(provisional, &mut scope).await?;
-            let doubted = scope.inodes.iter().find(|inode| inode.is_in_doubt()).map(|inode| inode.id);
-            if is_complete && doubted.is_none() && self.place_in_tree(&mut scope, names, &mut above).await? {
+            let prepared = scope.inodes.iter().find(|inode| inode.is_prepared()).map(|inode| inode.id);
+            if is_complete && prepared.is_none() && self.place_in_tree(&mut scope, names, &mut above).await? {
                 for target in scope.targets.into_iter().flatten() {
-                    scope.inode(target.file).given_name.take();
+                    scope.inode(target.file).names.changed();
                 }
                 return Ok(scope);
             }
             guesses = scope.targets;
             drop(scope);
-            if let Some(file) = doubted {
-                env::failpoint("fs.names.before_settling").await;
-                match Box::pin(self.exclusive(file)).await {
-                    // Somebody else ended the doubt, and the file with it. The names will show that.
-                    Ok(_) | Err(Error::Stale) => {}
-                    Err(error) => return Err(error),
-                }
+            if let Some(file) = prepared {
+                self.resolve_prepared(file).await?;
             }
         }
     }
@@ -149,7 +144,7 @@ impl Fs {
 
     /// Takes the locks of inodes in their order.
     ///
-    /// A directory whose name is in doubt is held while its parent is waited for, whichever comes first
+    /// A directory whose link is prepared is held while its parent is waited for, whichever comes first
     /// in that order. So whoever wants two directories lets go of all from time to time.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
         let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());

@@ -1,4 +1,4 @@
-//! Orphans: files that are still to be deleted or trimmed to their size, or that have a name in doubt.
+//! Orphans: files that are still to be deleted or trimmed to their size, or that have a prepared link.
 //!
 //! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
@@ -63,7 +63,7 @@ impl Orphans {
         queue.insert(key, wait);
     }
 
-    /// Notes that a directory's holder may take the last name of `file` at any moment, before this node
+    /// Notes that a directory's owner may take the last name of `file` at any moment, before this node
     /// hears of it. A sweep of everything then waits for the file's lock, and so for the outcome. An
     /// ordinary sweep leaves the file alone for as long as it can.
     pub fn expect(&self, file: FileId) {
@@ -178,7 +178,7 @@ impl Fs {
 
     /// Trims the file, unlists it or deletes it, as far as one transaction goes.
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
-        self.settle_doubt(locked).await?;
+        self.resolve_by_looking(locked).await?;
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);

@@ -91,7 +91,7 @@ impl Fs {
                 );
                 return Err(Error::NoSpace);
             }
-            // The rest are names in doubt, which their own calls will settle.
+            // The rest are prepared links, which their own calls will resolve.
             if is_full() {
                 env::sleep(PAUSE).await;
             }

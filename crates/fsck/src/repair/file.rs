@@ -213,7 +213,7 @@ impl<'a> Draft<'a> {
             Layout::Mappings => self.fit_size(inode),
         }
         .into();
-        inode.set(Flag::InDoubt, false);
+        inode.set(Flag::PreparedLink, false);
         inode.links = census[self.number].links.into();
         inode.set(Flag::Deleting, inode.has(Flag::Deleting) && inode.links == 0);
         let holder =

@@ -132,9 +132,9 @@ fn work_that_no_ledger_lists_is_listed() {
 /// Puts in doubt a name of `/docs/note`, which has two.
 fn doubt(specimen: &Specimen, name: &str, links: u32, listed: bool) {
     specimen.edit_inode("/docs/note", |inode| {
-        inode.set(Flag::InDoubt, true);
+        inode.set(Flag::PreparedLink, true);
         (inode.parent, inode.links) = (specimen.file("/docs"), links.into());
-        inode.doubted_key.set(*DirEntry::keys(name.as_bytes(), specimen.superblock()).start());
+        inode.prepared_key.set(*DirEntry::keys(name.as_bytes(), specimen.superblock()).start());
     });
     specimen.edit_ledger(2, |page| {
         page.ledger_mut().cells[0].set(listed.then_some(Entry::Orphan(specimen.file("/docs/note"))));

@@ -144,7 +144,7 @@ fn run(change: Change, fault: Option<(usize, (Victim, Blow))>) -> Outcome {
         let (steps, hosts) = (Rc::new(Cell::new(0)), nodes.each_ref().map(|node| node.host));
         let passed = steps.clone();
         sim::on_failpoint(move |host, name| {
-            let is_step = name.starts_with("fs.swap.") || name.starts_with("journal.commit.");
+            let is_step = name.starts_with("fs.update.") || name.starts_with("journal.commit.");
             let step = (is_step && hosts[..2].contains(&host)).then(|| passed.replace(passed.get() + 1))?;
             let (_, (victim, blow)) = fault.filter(|(at, _)| *at == step)?;
             strike(victim, blow, host, hosts)

@@ -1,28 +1,28 @@
-//! When a directory gets a holder, and when the holder gives it up.
+//! When a directory gets an owner, and when the owner gives it up.
 
 use allmend_disk::Faults;
 use futures::future::join_all;
 
-use super::held_directory;
+use super::owned_directory;
 use crate::rig::*;
 
 #[test]
 fn a_node_that_makes_all_the_changes_gets_the_lock() {
     on_volume(256 * MIB, async |rig| {
-        let (holder, asker, dir) = held_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         let flood = asker.run(async move |fs| {
             for number in 0..200 {
                 create(fs, dir, &number.to_string()).await.unwrap();
             }
         });
         flood.await;
-        let stats = holder.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
-        assert!(matches!(stats["fs"]["swaps_served"].as_u64(), Some(1..50)), "{}", stats["fs"]);
+        let stats = owner.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
+        assert!(matches!(stats["fs"]["changes_served"].as_u64(), Some(1..50)), "{}", stats["fs"]);
     });
 }
 
 #[test]
-fn a_scratch_directory_on_a_slow_disk_gets_a_holder_and_keeps_it() {
+fn a_scratch_directory_on_a_slow_disk_gets_an_owner_and_keeps_it() {
     on_volume(256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
         let dir = nodes[0].run(async |fs| mkdir(fs, fs.root(), "scratch").await).await;
@@ -37,9 +37,9 @@ fn a_scratch_directory_on_a_slow_disk_gets_a_holder_and_keeps_it() {
         });
         join_all(jobs).await;
         let served = nodes.iter().map(|node| {
-            node.run(async |fs| serde_json::to_value(fs.stats()).unwrap()["fs"]["swaps_served"].as_u64())
+            node.run(async |fs| serde_json::to_value(fs.stats()).unwrap()["fs"]["changes_served"].as_u64())
         });
         let served: u64 = join_all(served).await.into_iter().flatten().sum();
-        assert!(served >= 100, "only {served} of the others' 150 changes went through a holder");
+        assert!(served >= 100, "only {served} of the others' 150 changes went through an owner");
     });
 }

@@ -6,7 +6,7 @@ use allmend_env::sim::{self, Fault};
 use allmend_fs::{Allocate, Error, FileId, Fs, Rename, Result};
 use futures::future::join_all;
 
-use super::held_directory;
+use super::owned_directory;
 use crate::rig::*;
 
 #[test]
@@ -23,26 +23,26 @@ fn of_nodes_that_claim_one_name_by_rename_one_wins() {
             assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
             assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::NotFound))).count(), 3);
         }
-        assert!(sim::reached_counts().contains_key("a directory got a holder"));
+        assert!(sim::reached_counts().contains_key("a directory got an owner"));
     });
 }
 
 #[test]
-fn of_a_holder_and_an_asker_that_remove_one_directory_one_wins() {
+fn of_an_owner_and_an_asker_that_remove_one_directory_one_wins() {
     for asker_made_it in [false, true] {
         on_volume(256 * MIB, async |rig| {
-            let (holder, asker, dir) = held_directory(rig).await;
-            let maker = if asker_made_it { &asker } else { &holder };
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let maker = if asker_made_it { &asker } else { &owner };
             maker.run(async move |fs| mkdir(fs, dir, "d").await).await;
-            let trap = Trap::set("fs.swap.before_request", Fault::Delay(Duration::from_millis(50)));
+            let trap = Trap::set("fs.update.before_request", Fault::Delay(Duration::from_millis(50)));
             let remove = async move |fs: &Fs| {
                 find(fs, dir, "d").await;
                 fs.rmdir(dir, b"d").await.is_ok()
             };
             let asked = asker.run(remove);
             trap.sprung().await;
-            holder.run(async move |fs| fs.resolve(dir, b"d").await.unwrap()).await;
-            assert_ne!(holder.run(async move |fs| fs.rmdir(dir, b"d").await.is_ok()).await, asked.await);
+            owner.run(async move |fs| fs.resolve(dir, b"d").await.unwrap()).await;
+            assert_ne!(owner.run(async move |fs| fs.rmdir(dir, b"d").await.is_ok()).await, asked.await);
         });
     }
 }
@@ -54,12 +54,12 @@ fn the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_
         fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 150 * MIB).await
     }
     on_volume(256 * MIB, async |rig| {
-        let (holder, asker, dir) = held_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         asker.run(async move |fs| reserve(fs, dir, "large").await.unwrap()).await;
-        let trap = Trap::set("fs.swap.holder_before_answer", Fault::Delay(Duration::from_secs(2)));
+        let trap = Trap::set("fs.update.owner_before_answer", Fault::Delay(Duration::from_secs(2)));
         asker.run(async move |fs| fs.unlink(dir, b"large").await.unwrap());
         trap.sprung().await;
-        assert_eq!(holder.run(async move |fs| find(fs, dir, "large").await).await, None);
-        holder.run(async move |fs| reserve(fs, dir, "next").await).await.expect("there is room");
+        assert_eq!(owner.run(async move |fs| find(fs, dir, "large").await).await, None);
+        owner.run(async move |fs| reserve(fs, dir, "next").await).await.expect("there is room");
     });
 }

@@ -1,4 +1,4 @@
-//! Hot directories, whose lock stays with a holder that makes the other nodes' changes for them.
+//! Hot directories, whose lock stays with an owner that makes the other nodes' changes for them.
 
 mod deaths;
 mod durability;
@@ -16,16 +16,16 @@ const BEFORE: &str = "a=a b=b";
 const AFTER: [&str; 4] = ["a=a b=b c=", "b=b", "b=b c=a", "b=a"];
 
 /// Two nodes, and a directory with the files `a` and `b` that the first of them holds.
-async fn held_directory(rig: &Rig) -> (Node, Node, FileId) {
-    let (holder, asker) = (rig.mount().await, rig.mount().await);
+async fn owned_directory(rig: &Rig) -> (Node, Node, FileId) {
+    let (owner, asker) = (rig.mount().await, rig.mount().await);
     let dir = asker.run(async |fs| {
         let dir = mkdir(fs, fs.root(), "hot").await;
         put(fs, dir, "a", b"a").await.unwrap();
         dir
     });
     let dir = dir.await;
-    holder.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
-    (holder, asker, dir)
+    owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
+    (owner, asker, dir)
 }
 
 /// Creates, unlinks, renames or replaces, as `kind` is 0 to 3.

@@ -1,0 +1,129 @@
+//! Who may use an owned directory, and what it hands down, known without asking its owner.
+//!
+//! Every call in a directory begins with a check of its permissions. They hardly ever change, so they have a
+//! lock of their own, [`Lock::Access`], which the askers keep while the directory's own lock is elsewhere.
+//! Whoever changes them, or frees the directory, takes it first. What an owner says of them is remembered only
+//! if that lock has been here since before the question.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use allmend_cluster::Channel;
+use allmend_format::{BlockAddr, FileId};
+use allmend_locks::{Guard, Mode};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Consulted, Question};
+use crate::inode::{Exclusive, Shared};
+use crate::tree::Tree;
+use crate::{Fs, Lock, Permissions, Result, acl, peers};
+
+/// All that a call needs of a directory besides its entries.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub permissions: Permissions,
+    /// What a new file's ACL starts from.
+    pub default_acl: Option<Vec<u8>>,
+}
+
+impl Description {
+    pub(crate) async fn of(fs: &Fs, dir: &Shared) -> Result<Self> {
+        let permissions = dir.permissions(fs).await?;
+        Ok(Self { permissions, default_acl: Tree::of(fs, dir).xattr(acl::DEFAULT).await? })
+    }
+}
+
+/// Asks a directory's owner for its [`Description`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Describe;
+
+impl Question for Describe {
+    const CHANNEL: Channel = peers::DESCRIBE;
+    type Answer = Description;
+
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Description> {
+        Description::of(fs, dir).await
+    }
+}
+
+/// What the access locks that are here cover. Each is named for a block, and covers every directory that has
+/// had it: a slow caller may still ask about one that is gone.
+#[derive(Default)]
+pub(crate) struct Accesses(RefCell<FxHashMap<BlockAddr, FxHashMap<FileId, Rc<Access>>>>);
+
+/// What is remembered of one directory.
+pub(super) struct Access {
+    pub description: Description,
+}
+
+impl Accesses {
+    pub fn forget(&self, inode: BlockAddr) {
+        self.0.borrow_mut().remove(&inode);
+    }
+}
+
+impl Fs {
+    /// Who may use `file`. This leaves an owned directory's lock where it is.
+    pub async fn permissions(&self, file: FileId) -> Result<Permissions> {
+        let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
+        match at_once.or_else(|| self.remembered_permissions(file)) {
+            Some(permissions) => Ok(permissions),
+            None if !file.is_directory() => self.shared(file).await?.permissions(self).await,
+            None => Ok(Box::pin(self.describe_directory(file)).await?.description.permissions.clone()),
+        }
+    }
+
+    /// The permissions of `dir`, if it has an owner elsewhere and this node knows them all the same.
+    pub fn remembered_permissions(&self, dir: FileId) -> Option<Permissions> {
+        Some(self.remembered_access(dir)?.description.permissions.clone())
+    }
+
+    pub(super) fn remembered_access(&self, dir: FileId) -> Option<Rc<Access>> {
+        let access = self.directories.accesses.0.borrow().get(&dir.block())?.get(&dir)?.clone();
+        let _guard = self.locks.lock_cached(Lock::Access(dir.block()).key(), Mode::Shared)?;
+        self.is_owned_elsewhere(dir).then_some(access)
+    }
+
+    /// Describes `dir`, from memory if it can, and remembers what an owner says. The caller holds no inode.
+    pub(super) async fn describe_directory(&self, dir: FileId) -> Result<Rc<Access>> {
+        if let Some(access) = self.remembered_access(dir) {
+            return Ok(access);
+        }
+        let guard = match self.is_owned_elsewhere(dir) {
+            true => Some(self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
+            false => None,
+        };
+        let (description, is_an_owners) = self
+            .provisionally(async |provisional| match self.consult(provisional, dir, &Describe).await? {
+                Consulted::Here(locked) => Ok((Description::of(self, &locked).await?, false)),
+                Consulted::There(description) => Ok((description, true)),
+            })
+            .await?;
+        let access = Rc::new(Access { description });
+        if guard.is_some() && is_an_owners {
+            let mut accesses = self.directories.accesses.0.borrow_mut();
+            accesses.entry(dir.block()).or_default().insert(dir, access.clone());
+        }
+        Ok(access)
+    }
+
+    /// Whether another node may remember the permissions of `file`. A no stands only under the file's lock.
+    pub(crate) fn may_be_remembered(&self, file: FileId) -> bool {
+        // Whoever unpacks an archive sets the mode of every directory that it has just made.
+        file.is_directory() && !self.inodes.borrow().get(&file).is_some_and(|inode| inode.is_private.get())
+    }
+
+    /// Locks `file` for a change of its owner, group, mode or ACLs.
+    pub(crate) async fn exclusive_access(&self, file: FileId) -> Result<(Exclusive, Option<Guard>)> {
+        if !self.may_be_remembered(file) {
+            let locked = self.exclusive(file).await?;
+            if !self.may_be_remembered(file) {
+                return Ok((locked, None));
+            }
+        }
+        let access = self.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
+        self.directories.accesses.forget(file.block());
+        Ok((self.exclusive(file).await?, Some(access)))
+    }
+}

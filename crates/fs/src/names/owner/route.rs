@@ -1,0 +1,233 @@
+//! Finding a directory's owner, and reading the directory wherever its lock is.
+//!
+//! An owner marks the lock *sticky*, and the lock manager then names it to whoever would be content with that.
+//! The name is only a hint, so a node that is no longer the owner says so, and the asker looks again. Whoever
+//! insists on the lock itself still gets it, which ends the ownership.
+//!
+//! An owner tells other nodes only what is durable.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use allmend_cluster::Channel;
+use allmend_format::{FileId, NodeId};
+use allmend_locks::{Guard, Mode};
+use hashlink::LruCache;
+use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::inode::{Inode, Provisional, Shared};
+use crate::{Fs, Lock, Result};
+
+/// After this many tries at owners, a call insists on the lock, under which it cannot lose a race.
+const TRIES_MAX: u32 = 8;
+
+/// The owners that this node has heard of.
+pub struct Routes(RefCell<LruCache<FileId, Route, FxBuildHasher>>);
+
+/// What this node knows of one directory's owner.
+pub(super) struct Route {
+    owner: NodeId,
+    /// How often this node has turned to it, since [`Fs::take_busy_owners`] was last called.
+    uses: u64,
+}
+
+impl Default for Routes {
+    fn default() -> Self {
+        Self(RefCell::new(LruCache::with_hasher(4096, FxBuildHasher)))
+    }
+}
+
+impl Routes {
+    pub(super) fn with<T>(&self, dir: FileId, work: impl FnOnce(&mut Route) -> T) -> Option<T> {
+        self.0.borrow_mut().get_mut(&dir).map(work)
+    }
+
+    pub(super) fn forget(&self, dir: FileId) {
+        self.0.borrow_mut().remove(&dir);
+    }
+
+    fn note(&self, dir: FileId, owner: NodeId) {
+        self.0.borrow_mut().insert(dir, Route { owner, uses: 0 });
+    }
+}
+
+/// Where a directory's lock is.
+pub enum Reach {
+    Here(Guard),
+    There(NodeId),
+}
+
+/// Something to read from a directory, on whichever node has its lock.
+pub(crate) trait Question: Serialize {
+    const CHANNEL: Channel;
+    /// Whether the answer could change when a prepared change of the directory is resolved.
+    const NEEDS_RESOLVED: bool = true;
+    type Answer: Serialize + DeserializeOwned;
+
+    /// Reads the answer from `dir`, on the node that has it locked.
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
+}
+
+/// The two ways in which a directory can be read.
+pub(crate) enum Consulted<A> {
+    /// Under its lock, which is here. The question has not been put yet.
+    Here(Shared),
+    /// By its owner.
+    There(A),
+}
+
+impl Fs {
+    /// The directories whose owners this node has turned to since the last call, and how often.
+    pub fn take_busy_owners(&self) -> Vec<(FileId, u64)> {
+        let mut routes = self.directories.routes.0.borrow_mut();
+        let used = routes.iter_mut().filter(|(_, route)| route.uses > 0);
+        used.map(|(dir, route)| (*dir, std::mem::take(&mut route.uses))).collect()
+    }
+
+    /// Whether `dir` had an owner on another node when this one last heard.
+    pub(crate) fn is_owned_elsewhere(&self, dir: FileId) -> bool {
+        self.directories.routes.0.borrow().contains_key(&dir)
+            && self.locks.holds(Lock::File(dir).key()).is_none()
+    }
+
+    /// Takes the lock of `dir`, or names the node that is thought to own it. `tries` counts how often the
+    /// caller has turned to an owner in vain.
+    pub(crate) async fn reach(&self, dir: FileId, mode: Mode, tries: u32) -> Result<Reach> {
+        match self.locks.lock_cached(Lock::File(dir).key(), mode) {
+            Some(guard) => Ok(Reach::Here(guard)),
+            None => Box::pin(self.reach_slowly(dir, mode, tries >= TRIES_MAX)).await,
+        }
+    }
+
+    async fn reach_slowly(&self, dir: FileId, mode: Mode, insists: bool) -> Result<Reach> {
+        let (key, routes) = (Lock::File(dir).key(), &self.directories.routes);
+        let held = self.locks.holds(key);
+        let follow = |route: &mut Route| {
+            route.uses += 1;
+            route.owner
+        };
+        if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)).flatten() {
+            return Ok(Reach::There(owner));
+        }
+        let taken = match insists {
+            true => Ok(self.locks.lock(key, mode).await?),
+            false => self.locks.lock_or_holder(key, mode).await?,
+        };
+        let guard = match taken {
+            Ok(guard) => guard,
+            Err(owner) => {
+                routes.note(dir, owner);
+                return Ok(Reach::There(owner));
+            }
+        };
+        routes.forget(dir);
+        if mode == Mode::Shared || held == Some(Mode::Exclusive) {
+            return Ok(Reach::Here(guard));
+        }
+        let locked = self.load_exclusive(dir, guard).await?;
+        self.own_if_in_demand(&locked).await?;
+        Ok(Reach::Here(locked.into_guard()))
+    }
+
+    /// Locks `file` to read it, unless it is a directory whose owner answers `question` instead.
+    pub(crate) async fn consult<Q: Question>(
+        &self,
+        provisional: &Provisional<'_>,
+        file: FileId,
+        question: &Q,
+    ) -> Result<Consulted<Q::Answer>> {
+        if let Some(locked) = self.shared_at_once(file) {
+            return Ok(Consulted::Here(locked));
+        }
+        if !file.is_directory() {
+            return self.shared(file).await.map(Consulted::Here);
+        }
+        Box::pin(self.consult_slowly(provisional, file, question)).await
+    }
+
+    async fn consult_slowly<Q: Question>(
+        &self,
+        provisional: &Provisional<'_>,
+        dir: FileId,
+        question: &Q,
+    ) -> Result<Consulted<Q::Answer>> {
+        for tries in 0.. {
+            match self.reach(dir, Mode::Shared, tries).await? {
+                Reach::Here(guard) => {
+                    let mut locked = provisional.load_shared(dir, guard).await?;
+                    if Q::NEEDS_RESOLVED && locked.is_prepared() {
+                        drop(locked);
+                        locked = Box::pin(self.shared(dir)).await?;
+                    }
+                    return Ok(Consulted::Here(locked));
+                }
+                Reach::There(owner) => match self.ask_owner(owner, dir, question).await {
+                    Some(answer) => return Ok(Consulted::There(answer)),
+                    None => continue,
+                },
+            }
+        }
+        unreachable!("a node that insists gets the lock")
+    }
+
+    /// Puts `question` to `owner`. `None` if that is the owner of `dir` no longer.
+    pub(super) async fn ask_owner<Q: Question>(
+        &self,
+        owner: NodeId,
+        dir: FileId,
+        question: &Q,
+    ) -> Option<Q::Answer> {
+        let answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &(dir, question)).await.flatten();
+        if answer.is_none() {
+            self.directories.routes.forget(dir);
+        }
+        answer
+    }
+
+    /// The answer to `question`. The inode comes with it if the answer was read here, and may be cached.
+    pub(crate) async fn answer<Q: Question>(
+        &self,
+        file: FileId,
+        question: &Q,
+    ) -> Result<(Q::Answer, Option<Rc<Inode>>)> {
+        self.provisionally(async |provisional| match self.consult(provisional, file, question).await? {
+            Consulted::Here(locked) => {
+                let is_durable = self.journal.is_durable(locked.rests_on.get());
+                Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
+            }
+            Consulted::There(answer) => Ok((answer, None)),
+        })
+        .await
+    }
+
+    /// The lock of `dir`, for another node's request, if this node is its owner.
+    pub(super) async fn as_owner(&self, dir: FileId, mode: Mode) -> Option<Guard> {
+        let key = Lock::File(dir).key();
+        if !self.locks.is_sticky(key) {
+            return None;
+        }
+        self.locks.lock_or_holder(key, mode).await.ok()?.ok()
+    }
+
+    /// Answers `Q` for the directories that this node owns. For any other directory the answer is `None`.
+    /// It is `None` after an error too: the asker then takes the lock, and meets the error for itself.
+    pub(super) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
+        self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
+            let guard = fs.as_owner(dir, Mode::Shared).await?;
+            fs.counters.questions_answered.update(|count| count + 1);
+            let answer = fs.provisionally(async |provisional| {
+                let locked = provisional.load_shared(dir, guard).await?;
+                provisional.rest_on(locked.last_change.get());
+                let is_clear = !(Q::NEEDS_RESOLVED && locked.is_prepared());
+                let answer = question.answer(&fs, &locked).await.ok().filter(|_| is_clear);
+                if answer.is_none() || !locked.tenure.is_worth_a_question(&locked) {
+                    locked.disown();
+                }
+                Ok(answer)
+            });
+            answer.await.ok()?
+        });
+    }
+}

@@ -1,0 +1,168 @@
+//! Updates: the one request by which a node has entries of an owned directory changed.
+//!
+//! An update carries its own conditions: the entries as they must be, and the description by which the asker has
+//! judged its caller. The owner checks them, commits, and answers once that is durable. It touches no inode but the
+//! directory's, because the asker has the files locked. So it never waits for another node.
+
+use std::borrow::Cow;
+
+use allmend_env::{self as env, failpoint};
+use allmend_format::item::DirEntry;
+use allmend_format::{FileId, NodeId};
+use allmend_locks::Mode;
+use serde::{Deserialize, Serialize};
+
+use super::Description;
+use crate::inode::{Exclusive, now};
+use crate::names::entries::Target;
+use crate::space::Reservation;
+use crate::txn::Edit;
+use crate::{Error, Fs, Result, peers};
+
+/// The change of one entry. `None` stands for an absent name.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Step<'a> {
+    pub name: Cow<'a, [u8]>,
+    pub expected: Option<Target>,
+    pub new: Option<Target>,
+}
+
+/// How an update ended. Only `Done` has changed anything.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Done,
+    /// The last step's name stands for this, which is not what was expected.
+    Found(Option<Target>),
+    /// Some other condition has failed, or the node is not the owner.
+    Declined,
+}
+
+impl Fs {
+    /// Has `owner` make `steps` in `dir`, as one.
+    ///
+    /// The first step gives a name to, or takes one from, a file that the caller has locked, and the caller knows
+    /// that it has not been made yet. So if the owner dies, a look at that name tells whether the update happened.
+    pub(super) async fn send_update(
+        &self,
+        owner: NodeId,
+        dir: FileId,
+        description: &Description,
+        steps: &[Step<'_>],
+    ) -> Result<Verdict> {
+        // That includes the resolving of any earlier link of these files, which a look would get wrong from now on.
+        failpoint("fs.update.before_prepare_is_durable").await;
+        self.journal.durable(self.journal.last()).await?;
+        failpoint("fs.update.before_request").await;
+        let verdict = self.ask(owner, peers::UPDATE, &(dir, description, steps)).await;
+        failpoint("fs.update.after_answer").await;
+        if let Some(verdict @ (Verdict::Done | Verdict::Found(_))) = verdict {
+            return Ok(verdict);
+        }
+        self.directories.routes.forget(dir);
+        let Step { name, expected, new } = &steps[0];
+        let witness = expected.or(*new).expect("a step changes something").file;
+        let key = *DirEntry::keys(name, &self.superblock).start();
+        if verdict.is_none() && self.is_named(dir, key, witness).await? == expected.is_none() {
+            env::reached("an owner died between its commit and its answer");
+            return Ok(Verdict::Done);
+        }
+        Ok(Verdict::Declined)
+    }
+
+    pub(super) fn serve_updates(&self) {
+        self.serve(peers::UPDATE, async |fs, asker, update: (FileId, Description, Vec<Step<'static>>)| {
+            let verdict = match fs.serve_update(asker, update.0, &update.1, &update.2).await {
+                // The change may yet be replayed, so this node, which is stopping, must not deny it.
+                Err(Error::Stopped) => std::future::pending().await,
+                verdict => verdict.unwrap_or(Verdict::Declined),
+            };
+            failpoint("fs.update.owner_before_answer").await;
+            verdict
+        });
+    }
+
+    async fn serve_update(
+        &self,
+        asker: NodeId,
+        dir: FileId,
+        description: &Description,
+        steps: &[Step<'_>],
+    ) -> Result<Verdict> {
+        if !self.is_sound(dir, steps) {
+            return Ok(Verdict::Declined);
+        }
+        self.room_to_free().await?;
+        let Some(guard) = self.as_owner(dir, Mode::Exclusive).await else { return Ok(Verdict::Declined) };
+        self.provisionally(async |provisional| {
+            let locked = provisional.load_exclusive(dir, guard).await?;
+            // If the directory is gone or the pool is empty, the asker takes the lock and deals with that itself.
+            let verdict =
+                self.update(asker, &locked, description, steps).await.inspect_err(|_| locked.disown());
+            provisional.rest_on(locked.last_change.get());
+            drop(locked);
+            failpoint("fs.update.owner_before_durable").await;
+            verdict
+        })
+        .await
+    }
+
+    async fn update(
+        &self,
+        asker: NodeId,
+        dir: &Exclusive,
+        description: &Description,
+        steps: &[Step<'_>],
+    ) -> Result<Verdict> {
+        dir.expect_directory()?;
+        if dir.is_prepared() || *description != Description::of(self, dir).await? {
+            return Ok(Verdict::Declined);
+        }
+        let space = Reservation::empty(&self.pool);
+        let (time, mut edit) = (now(), Edit::new(self, dir, &space));
+        for (step, steps_left) in steps.iter().zip((0..steps.len()).rev()) {
+            match edit.tree.find(&step.name).await? {
+                found if found == step.expected => edit.set_entry(&step.name, step.new, time).await?,
+                found if steps_left == 0 => return Ok(Verdict::Found(found)),
+                _ => return Ok(Verdict::Declined),
+            }
+        }
+        Ok(if self.commit_for(asker, &[dir], [edit]).await? { Verdict::Done } else { Verdict::Declined })
+    }
+
+    /// Commits `edits` of the `inodes` for `asker`, of which the first is the owned directory. False if the asker
+    /// has been given up for dead. The caller must not answer before the commit is durable.
+    pub(super) async fn commit_for<'a, E>(
+        &self,
+        asker: NodeId,
+        inodes: &[&Exclusive],
+        edits: E,
+    ) -> Result<bool>
+    where
+        E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
+    {
+        // From here on nobody is shown the old state, so the change takes effect before the asker is recovered,
+        // however long it takes. Whoever resolves a dead asker's link therefore finds it.
+        for inode in inodes {
+            self.stop_caching(inode).await;
+        }
+        if !self.cluster.may_serve(asker).await.unwrap_or(false) {
+            return Ok(false);
+        }
+        let lsn = self.commit(edits).await?;
+        inodes.iter().for_each(|inode| inode.rests_on.set(lsn));
+        inodes[0].note_served(asker);
+        self.counters.changes_served.update(|count| count + 1);
+        Ok(true)
+    }
+
+    /// Whether `steps`, which came from the network, are what a node would ask for.
+    fn is_sound(&self, dir: FileId, steps: &[Step<'_>]) -> bool {
+        let is_sound = |step: &Step| {
+            let is_possible = |target: &Target| target.file != dir && self.is_plausible(target.file);
+            DirEntry::is_name(&step.name)
+                && step.expected != step.new
+                && [step.expected, step.new].iter().flatten().all(is_possible)
+        };
+        matches!(steps.len(), 1 | 2) && steps.iter().all(is_sound)
+    }
+}
