@@ -69,7 +69,7 @@ fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
 }
 
 #[test]
-fn a_hot_directory_is_checked_without_its_holder_and_yet_shows_every_change() {
+fn a_hot_directory_is_checked_without_its_owner_and_yet_shows_every_change() {
     let farm = Farm::new(3);
     let counter = |name: &str| (0..3).map(|node| farm.node(node).counter(name)).sum::<u64>();
     let mut dirs = 0..;

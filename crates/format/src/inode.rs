@@ -40,11 +40,11 @@ pub struct Inode {
     pub changed: Time,
     /// When the file was made.
     pub born: Time,
-    /// A directory's parent; the root is its own. For a file with a name in doubt, where that name is.
+    /// A directory's parent; the root is its own. For a file with a prepared link, where its name is.
     pub parent: FileId,
     /// The block's version at the last change of a file's contents. Unlike a time, nobody can set it.
     pub content_version: U64,
-    /// The first key that the name in doubt may have.
+    /// The first key that the name of a prepared link may have.
     pub prepared_key: U64,
     /// How often a node has had to drop writes that had returned. It wraps around.
     pub losses: U32,

@@ -2,7 +2,7 @@
 //!
 //! Every block of a group's space is in exactly one place: clear in a bitmap, in one ledger's
 //! pool, or in one file. An orphan is a file with work outstanding: with no links it is to be
-//! deleted, and otherwise it is to be trimmed to its size, or has a name in doubt to be settled.
+//! deleted, and otherwise it is to be trimmed to its size, or has a prepared link to be resolved.
 
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};

@@ -63,8 +63,8 @@ pub(crate) struct Census {
     pub claims: Vec<Claim>,
     /// What each directory takes for its parent.
     pub parents: FxHashMap<FileNumber, FileId>,
-    /// For each file with a name in doubt, where that name would be: its directory and its hash.
-    pub doubts: FxHashMap<FileNumber, (FileId, u32)>,
+    /// For each file with a prepared link, where its name would be: its directory and its hash.
+    pub prepared: FxHashMap<FileNumber, (FileId, u32)>,
     /// Why the files that do not exist do not.
     pub missing: FxHashMap<FileNumber, Fault>,
     /// The files that a repair must rewrite.
@@ -162,8 +162,8 @@ impl Census {
             self.parents.insert(number, inode.parent);
         }
         if inode.has(Flag::PreparedLink) {
-            self.doubts.insert(number, (inode.parent, hash_in(inode.prepared_key.get())));
-            // A repair may move names, so it ends every doubt.
+            self.prepared.insert(number, (inode.parent, hash_in(inode.prepared_key.get())));
+            // A repair may move names, so it resolves every prepared link.
             self.flawed.insert(number);
         }
         if !is_root {

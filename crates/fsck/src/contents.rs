@@ -116,7 +116,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         self.findings
     }
 
-    /// Whether this file could have a name in doubt in `directory`. That may be long gone, so only its id
+    /// Whether this file could have a prepared link in `directory`. That may be long gone, so only its id
     /// is judged.
     fn could_have_a_name_in(&self, directory: FileId) -> bool {
         let is_an_id = directory.creator().is_some() || directory == FileId::offline(directory.block());

@@ -32,7 +32,7 @@ impl Namespace {
         if let Some(&fault) = census.missing.get(&FileNumber::ROOT) {
             census.blame(FileNumber::ROOT, Problem::BadBlock, format_args!("the root directory: {fault}"));
         }
-        settle_doubts(census);
+        resolve_prepared_links(census);
         let mut of_directories = Vec::new();
         for name in std::mem::take(&mut census.names) {
             match check_name(census, name) {
@@ -173,22 +173,22 @@ impl Tops {
     }
 }
 
-/// A file's links count its name in doubt. Takes that link off where the name does not exist, as the
+/// A file's links count its prepared link. Takes that link off where the name does not exist, as the
 /// next mount to touch the file would.
-fn settle_doubts(census: &mut Census) {
-    let mut doubts: BTreeMap<_, _> = std::mem::take(&mut census.doubts).into_iter().collect();
-    for number in doubts.keys().copied() {
+fn resolve_prepared_links(census: &mut Census) {
+    let mut prepared: BTreeMap<_, _> = std::mem::take(&mut census.prepared).into_iter().collect();
+    for number in prepared.keys().copied() {
         if !census[number].listed {
-            let detail = "it has a name in doubt, and no ledger lists it";
+            let detail = "it has a prepared link, and no ledger lists it";
             census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
         }
     }
     for name in &census.names {
-        if doubts.get(&name.file) == Some(&(census[name.directory].id, name.hash)) {
-            doubts.remove(&name.file);
+        if prepared.get(&name.file) == Some(&(census[name.directory].id, name.hash)) {
+            prepared.remove(&name.file);
         }
     }
-    for number in doubts.into_keys() {
+    for number in prepared.into_keys() {
         let file = &mut census[number];
         file.links = if file.kind == Some(FileKind::Directory) { 0 } else { file.links.saturating_sub(1) };
     }

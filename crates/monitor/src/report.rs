@@ -59,7 +59,7 @@ pub(crate) struct Hot {
     #[serde(flatten)]
     pub subject: Subject,
     pub handoffs_per_second: f64,
-    /// For a directory whose lock stays with a holder: how often other nodes turn to it.
+    /// For a directory whose lock stays with an owner: how often other nodes turn to it.
     pub asks_per_second: f64,
 }
 

@@ -30,7 +30,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a dead node's kernel repeated an answer"),
     (200, "a paused node's kernel repeated an answer"),
     (200, "a file was fetched ahead of a walk"),
-    (200, "a directory's permissions were known without its holder"),
+    (200, "a directory's permissions were known without its owner"),
     (200, "a name was answered for by its file's lock"),
     (200, "a growth was finished"),
     (5000, "a move started again to wait for a directory above it"),

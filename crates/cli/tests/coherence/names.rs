@@ -70,15 +70,15 @@ fn a_name_made_or_moved_here_follows_changes_elsewhere() {
 }
 
 #[test]
-fn the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
+fn the_owner_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
     let farm = Farm::new(3);
     let served = || (0..3).map(|node| farm.node(node).counter("/fs/changes_served")).sum::<u64>();
     let mut dirs = 0..;
-    wait_until("holders to have made many changes", || {
+    wait_until("owners to have made many changes", || {
         let dir = dirs.next().unwrap();
         let path = |node, name: &str| farm.path(node, format!("{dir}/{name}"));
         fs::create_dir(path(0, "")).unwrap();
-        // Node 1 is new to the directory, and becomes its holder by changing it just after node 0.
+        // Node 1 is new to the directory, and becomes its owner by changing it just after node 0.
         for node in [0, 1] {
             File::create(path(node, &node.to_string())).unwrap();
         }

@@ -84,7 +84,7 @@ fn a_lock_that_has_been_given_up_is_not_replayed_over() {
 }
 
 #[test]
-fn a_name_in_doubt_is_settled_when_its_asker_dies() {
+fn a_prepared_link_is_resolved_when_its_asker_dies() {
     kill_at_each(
         &["fs.update.before_prepare_is_durable", "fs.update.before_request", "fs.update.after_answer"]
             .repeat(2),
@@ -92,19 +92,19 @@ fn a_name_in_doubt_is_settled_when_its_asker_dies() {
 }
 
 #[test]
-fn a_change_in_a_hot_directory_happens_once_when_its_holder_dies() {
+fn a_change_in_a_hot_directory_happens_once_when_its_owner_dies() {
     kill_at_each(&["fs.update.owner_before_durable", "fs.update.owner_before_answer"].repeat(3));
 }
 
 #[test]
-fn a_name_in_doubt_is_settled_when_its_asker_and_its_holder_die_together() {
+fn a_prepared_link_is_resolved_when_its_asker_and_its_owner_die_together() {
     let rig = Rig::new(5, setup());
     for step in ["fs.update.owner_before_durable", "fs.update.owner_before_answer"].repeat(2) {
         let trap = Trap::set(&rig.living(), &format!("{step} hold"));
-        let holder = trap.wait();
+        let owner = trap.wait();
         // All but one die, once the others have had time to ask as well.
         let mut dead = rig.living();
-        dead.remove(dead.iter().position(|life| life.index != holder.index).unwrap());
+        dead.remove(dead.iter().position(|life| life.index != owner.index).unwrap());
         std::thread::sleep(COMMIT_TIME);
         crash(&dead);
         trap.release();

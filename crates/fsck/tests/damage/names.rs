@@ -129,8 +129,8 @@ fn work_that_no_ledger_lists_is_listed() {
     });
 }
 
-/// Puts in doubt a name of `/docs/note`, which has two.
-fn doubt(specimen: &Specimen, name: &str, links: u32, listed: bool) {
+/// Prepares a link of `/docs/note`, which has two.
+fn prepare(specimen: &Specimen, name: &str, links: u32, listed: bool) {
     specimen.edit_inode("/docs/note", |inode| {
         inode.set(Flag::PreparedLink, true);
         (inode.parent, inode.links) = (specimen.file("/docs"), links.into());
@@ -143,14 +143,14 @@ fn doubt(specimen: &Specimen, name: &str, links: u32, listed: bool) {
 }
 
 #[test]
-fn a_name_in_doubt_counts_whether_or_not_it_exists() {
+fn a_prepared_link_counts_whether_or_not_its_name_exists() {
     for (name, links) in [("again", 2), ("never-made", 3)] {
         Specimen::with(Image::unmounted(), 0, async |specimen| {
-            doubt(specimen, name, links, true);
+            prepare(specimen, name, links, true);
             assert_unchanged(&contents(specimen).await);
         });
-        assert_unchanged(&mended(&[UnlistedOrphan], |s| doubt(s, name, links, false)));
-        assert_unchanged(&mended(&[LinkCount], |s| doubt(s, name, 5 - links, true)));
+        assert_unchanged(&mended(&[UnlistedOrphan], |s| prepare(s, name, links, false)));
+        assert_unchanged(&mended(&[LinkCount], |s| prepare(s, name, 5 - links, true)));
     }
 }
 

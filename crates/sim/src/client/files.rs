@@ -118,7 +118,7 @@ impl Client {
 
     async fn permissions(&self, file: Known) -> Option<()> {
         if self.fs.remembered_permissions(file.id).is_some() {
-            allmend_env::reached("a directory's permissions were known without its holder");
+            allmend_env::reached("a directory's permissions were known without its owner");
         }
         let (span, found) = self.look(file, "permissions", self.fs.permissions(file.id)).await?;
         let seen =
