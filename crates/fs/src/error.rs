@@ -49,6 +49,9 @@ pub enum Error {
     /// The file was deleted since its id was learned. Looking its name up again settles it.
     #[error("the file no longer exists")]
     Stale,
+    /// See [`Caller::may_remove`](crate::Caller::may_remove).
+    #[error("the name stands for another directory by now")]
+    Displaced,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,
     #[error("block {block} is corrupt: {damage}")]
@@ -92,7 +95,7 @@ impl Error {
             Self::TooManyAttributes => libc::E2BIG,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
-            Self::Stale => libc::ESTALE,
+            Self::Stale | Self::Displaced => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
         }
     }

@@ -4,6 +4,7 @@
 //! made here, against [`Permissions`] that were read under the file's lock. What cannot be learned about a
 //! caller counts against it.
 
+use allmend_format::FileId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,12 @@ pub trait Caller {
 
     /// Whether it surely has `capability` over a file of this owner and group.
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool;
+
+    /// Whether the directory `victim` is one that the call may remove or replace. A kernel marks as dead the one
+    /// that it has looked up, so no other may go in its place.
+    fn may_remove(&self, _victim: FileId) -> bool {
+        true
+    }
 }
 
 /// The capabilities that bear on files, numbered as in Linux.

@@ -59,7 +59,7 @@ impl Fs {
         let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
-        expect_removable(child, is_directory)?;
+        expect_removable(child, is_directory, caller)?;
         self.before_losing_name(child).await?;
         let time = now();
         let mut edits = [Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
@@ -83,9 +83,10 @@ impl Fs {
 }
 
 /// Fails unless `file` may lose its name to a caller that expects a directory, or expects none.
-pub fn expect_removable(file: &Shared, as_directory: bool) -> Result<()> {
+pub fn expect_removable(file: &Shared, as_directory: bool, caller: &dyn Caller) -> Result<()> {
     match (file.kind() == FileKind::Directory, as_directory) {
         (true, true) if file.fields().size != 0 => Err(Error::NotEmpty),
+        (true, true) if !caller.may_remove(file.id) => Err(Error::Displaced),
         (true, false) => Err(Error::IsDirectory),
         (false, true) => Err(Error::NotDirectory),
         _ => Ok(()),

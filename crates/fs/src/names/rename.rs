@@ -91,7 +91,7 @@ impl Fs {
             }
         }
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
-            expect_removable(scope.inode(replaced.file), moved.is_directory())?;
+            expect_removable(scope.inode(replaced.file), moved.is_directory(), caller)?;
             self.before_losing_name(scope.inode(replaced.file)).await?;
         }
         // Programs publish by renaming what they have written, and expect never to see it empty.

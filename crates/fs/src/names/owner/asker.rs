@@ -186,7 +186,7 @@ impl<'a> Asker<'a> {
     /// Prepares the link of `name`, which `file` is about to lose.
     async fn prepare_removal(&self, name: &[u8], file: &Exclusive, as_directory: bool) -> Result<()> {
         self.check_removal(file).await?;
-        expect_removable(file, as_directory)?;
+        expect_removable(file, as_directory, self.caller)?;
         self.fs.before_losing_name(file).await?;
         file.disown();
         let mut edit = Edit::new(self.fs, file, self.space);
