@@ -153,6 +153,7 @@ impl Fs {
             env::spawn(self.clone().sweep_orphans()),
             env::spawn(self.clone().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().catch_up_on_extensions()),
             env::spawn(self.clone().unmap_free_space(unmapping)),
         ]);
         Ok(())

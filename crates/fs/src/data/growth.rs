@@ -4,7 +4,7 @@
 //! So a call that extends a file returns only once each of them has raised that size. They are found by their
 //! pins, and need no lock for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use allmend_format::{FileId, NodeId};
@@ -13,27 +13,35 @@ use futures::future::join_all;
 use crate::inode::Exclusive;
 use crate::{Fs, Result, peers};
 
+const CATCH_UP_BATCH: usize = 64;
+
 /// The other nodes that may have a file open. None can be added while its lock stays here exclusively.
-pub(crate) type Openers = Rc<RefCell<Vec<NodeId>>>;
+pub(crate) struct Openers {
+    nodes: RefCell<Vec<NodeId>>,
+    /// The size that all of them are known to have reached. It lags while an announcement is on its way, and
+    /// after a call that extended the file has failed.
+    size: Cell<u64>,
+}
 
 /// A new size that other nodes have yet to hear of.
 #[derive(Default)]
 #[must_use = "the call may not return before the growth is announced"]
-pub struct Growth(Option<(FileId, u64, Openers)>);
+pub struct Growth(Option<(FileId, u64, Rc<Openers>)>);
 
 impl Growth {
     /// To be taken before `file` is extended to `size`, so that nothing has to wait after the change.
     pub(crate) async fn prepare(fs: &Fs, file: &Exclusive, size: u64) -> Result<Self> {
-        if size <= file.size() {
-            return Ok(Self::default());
-        }
         let known = file.openers.borrow().clone();
         let openers = match known {
             Some(openers) => openers,
-            None => Rc::new(Box::pin(fs.locks.pinners(file.guard())).await?.into()),
+            None if size <= file.size() => return Ok(Self::default()),
+            None => {
+                let nodes = Box::pin(fs.locks.pinners(file.guard())).await?.into();
+                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: file.size().into() })).clone()
+            }
         };
-        file.openers.replace(Some(openers.clone()));
-        let is_followed = !openers.borrow().is_empty();
+        openers.size.update(|reached| reached.min(file.size()));
+        let is_followed = size > openers.size.get() && !openers.nodes.borrow().is_empty();
         Ok(Self(is_followed.then_some((file.id, size, openers))))
     }
 
@@ -48,15 +56,17 @@ impl Growth {
         let Some((file, size, openers)) = self.0 else { return Ok(()) };
         let tell = async |node| {
             if fs.ask::<bool>(node, peers::EXTENDED, &(file, size)).await != Some(true) {
-                openers.borrow_mut().retain(|opener| *opener != node);
+                openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
         };
-        let nodes = openers.borrow().clone();
+        let nodes = openers.nodes.borrow().clone();
         tokio::select! {
             biased;
-            _ = join_all(nodes.into_iter().map(tell)) => Ok(()),
-            stopped = fs.cluster.stopped() => Err(stopped.into()),
+            _ = join_all(nodes.into_iter().map(tell)) => {}
+            stopped = fs.cluster.stopped() => return Err(stopped.into()),
         }
+        openers.size.update(|reached| reached.max(size));
+        Ok(())
     }
 }
 
@@ -69,5 +79,30 @@ impl Fs {
             }
             fs.is_open(file)
         });
+    }
+
+    /// A node may die between extending a file and saying so. So whenever one has gone, this looks at the open
+    /// files whose locks are elsewhere. It runs for as long as the node does.
+    pub(crate) async fn catch_up_on_extensions(self: Rc<Self>) {
+        let mut views = self.cluster.views();
+        let mut before = views.borrow_and_update().clone();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            let has_lost_one = before.members.iter().any(|member| view.standing(member.node).is_none());
+            before = view;
+            let Some(kernel) = self.kernel_cache().filter(|_| has_lost_one) else { continue };
+            let is_elsewhere =
+                |file: &FileId| !file.is_directory() && !self.inodes.borrow().contains_key(file);
+            let files: Vec<_> = self.open_files.borrow().keys().copied().filter(is_elsewhere).collect();
+            let catch_up = async |file| {
+                if let Ok(attr) = self.getattr(file).await {
+                    kernel.extended(file, attr.size).await;
+                }
+            };
+            let Some(_turn) = self.background_turn() else { return };
+            for batch in files.chunks(CATCH_UP_BATCH) {
+                join_all(batch.iter().copied().map(&catch_up)).await;
+            }
+        }
     }
 }

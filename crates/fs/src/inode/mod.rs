@@ -61,7 +61,7 @@ pub(crate) struct Inode {
     /// The access ACL, once it has been read, and until it may have changed.
     pub acl: RefCell<Option<Option<Bytes>>>,
     /// The other nodes that have the file open, once that has been asked, and while the lock stays exclusive.
-    pub openers: RefCell<Option<Openers>>,
+    pub openers: RefCell<Option<Rc<Openers>>>,
     /// Set once the lock is on its way out. No answer may be cached from then on.
     pub is_recalled: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
