@@ -32,9 +32,9 @@ pub trait Caller {
     /// Whether it surely has `capability` over a file of this owner and group.
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool;
 
-    /// Whether the directory `victim` is one that the call may remove or replace. A kernel marks as dead the one
-    /// that it has looked up, so no other may go in its place.
-    fn may_remove(&self, _victim: FileId) -> bool {
+    /// Whether the call may remove or replace the directory `victim`, or else rename onto a name that is free. A
+    /// kernel marks as dead the directory that it has looked up, so that one must be the one to go.
+    fn may_remove(&self, _victim: Option<FileId>) -> bool {
         true
     }
 }

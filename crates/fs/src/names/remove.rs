@@ -86,7 +86,7 @@ impl Fs {
 pub fn expect_removable(file: &Shared, as_directory: bool, caller: &dyn Caller) -> Result<()> {
     match (file.kind() == FileKind::Directory, as_directory) {
         (true, true) if file.fields().size != 0 => Err(Error::NotEmpty),
-        (true, true) if !caller.may_remove(file.id) => Err(Error::Displaced),
+        (true, true) if !caller.may_remove(Some(file.id)) => Err(Error::Displaced),
         (true, false) => Err(Error::IsDirectory),
         (false, true) => Err(Error::NotDirectory),
         _ => Ok(()),

@@ -72,6 +72,7 @@ impl Fs {
             (Rename::Replace, _) if scope.encloses[1] => return Err(Error::NotEmpty),
             (Rename::Exchange, _) if scope.encloses[1] => return Err(Error::Invalid),
             (Rename::Exchange, None) => return Err(Error::NotFound),
+            (Rename::Replace, None) if !caller.may_remove(None) => return Err(Error::Displaced),
             (_, Some(other)) if other == moved => return Ok(renamed),
             _ => {}
         }

@@ -30,7 +30,7 @@ use crate::kernel::reply::Timeout;
 const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
-const ROUNDING_MAX: Duration = Duration::from_millis(20);
+pub(super) const ROUNDING_MAX: Duration = Duration::from_millis(20);
 
 /// How long steps 1 and 2 allow for a caller to act on its reply. One that is later still meets the race only if
 /// a third thread looks within the same few nanoseconds.
@@ -122,7 +122,7 @@ impl Cache {
                 Box::pin(sleep_until(state.timeout_end.get())).await;
             }
             // A notification would make the kernel discard this reply, or be undone by it.
-            inode.file.receipts.add(self.receipts.expect(thread));
+            self.await_receipt(inode, thread);
         } else if state.timeout_may_be_running() {
             self.try_expire(inode);
             return (new, Timeout::NONE);
@@ -141,6 +141,7 @@ impl Cache {
         if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
             self.try_expire(inode);
         }
+        inode.size.tell(inode.attributes.told().size);
         (inode.attributes.told(), Timeout::NONE)
     }
 
@@ -151,9 +152,17 @@ impl Cache {
         inode.attributes.unsettle();
         if attr.kind == FileKind::Regular {
             inode.size.set(new.size);
-            inode.file.receipts.add(self.receipts.expect(thread));
+            self.await_receipt(inode, thread);
         }
         (new, Timeout::NONE)
+    }
+
+    /// Lets no notification about the size overtake the reply that `thread` is about to be sent.
+    pub fn await_receipt(&self, inode: &Inode, thread: u32) {
+        inode.file.receipts.add(self.receipts.expect(thread));
+        if inode.file.is_mapped() {
+            inode.size.truncated_by(thread, inode.attributes.told().size);
+        }
     }
 
     /// Ends the timeouts of a file's attributes, because it has changed or its lock is going.

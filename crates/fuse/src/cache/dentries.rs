@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 
+use super::attributes::ROUNDING_MAX;
 use super::inodes::{File, Inode};
 use super::receipts::Receipt;
 use super::{Cache, count};
@@ -116,7 +117,7 @@ impl Cache {
         grants.push_back(Rc::new(Grant {
             parent: parent.id,
             name: name.clone(),
-            length: length.into(),
+            length: (length + ROUNDING_MAX).into(),
             receipt,
         }));
         Timeout { length, deadline: valid_until }

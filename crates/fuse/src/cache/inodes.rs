@@ -39,6 +39,8 @@ pub struct Inode {
     pub executions: Cell<u32>,
     /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
     names: RefCell<Vec<Name>>,
+    /// The directories that had that name before it, and that the kernel may still be using under it.
+    displaced: RefCell<Vec<Weak<Inode>>>,
     /// The replies that have named it, less those that the kernel has forgotten.
     lookups: Cell<u64>,
 }
@@ -132,6 +134,7 @@ impl Inodes {
             writers: Cell::default(),
             executions: Cell::default(),
             names: RefCell::new(Vec::with_capacity(1)),
+            displaced: RefCell::default(),
             lookups: Cell::new(1),
         });
         inode.file.inodes.borrow_mut().push(Rc::downgrade(&inode));
@@ -149,6 +152,20 @@ impl Inodes {
         self.take_name(&name);
         inode.names.borrow_mut().push(name.clone());
         self.by_name.insert(name, inode);
+    }
+
+    /// Gives `name` to `inode` because a lookup has found it there. A call under way may have found another.
+    pub fn displace(&mut self, name: Name, inode: Rc<Inode>) {
+        inode.displaced.replace(self.directories_called(&name).iter().map(Rc::downgrade).collect());
+        self.give_name(name, inode);
+    }
+
+    /// The directories that a call under way may have found under `name`.
+    pub fn directories_called(&self, name: &Name) -> Vec<Rc<Inode>> {
+        let Some(inode) = self.by_name.get(name) else { return Vec::new() };
+        let displaced = inode.displaced.borrow();
+        let all = displaced.iter().filter_map(Weak::upgrade).chain([inode.clone()]);
+        all.filter(|inode| inode.file.id.is_directory()).collect()
     }
 
     pub fn take_name(&mut self, name: &Name) -> Option<Rc<Inode>> {

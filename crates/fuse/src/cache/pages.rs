@@ -184,6 +184,12 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
     }
 
+    /// Whether a request may be keeping a thread from a page past `offset`.
+    pub(super) fn is_busy_past(&self, inode: &Inode, offset: u64) -> bool {
+        let is_past = |locked: &Locked| locked.inode == inode.id && locked.bytes.end > offset;
+        self.write_backs.get() > 0 || self.locked.borrow().iter().any(is_past)
+    }
+
     /// Waits for the `chosen` among the fills that have arrived so far.
     pub(super) async fn reads_answered(&self, chosen: impl Fn(&Range<u64>) -> bool) {
         let earlier: Vec<_> =
@@ -230,9 +236,10 @@ impl Cache {
     /// has kept the last page locked if it has filled only part of that, and the rest was not cached.
     pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
         let page = self.kernel.page_bytes();
-        let (whole, last) =
-            (bytes.start.next_multiple_of(page)..bytes.end / page * page, bytes.end / page * page);
-        let locked = [(whole, true), (last..bytes.end.next_multiple_of(page), false)]
+        let whole = bytes.start.next_multiple_of(page)..bytes.end / page * page;
+        let last = self.pages_of(bytes.end - 1..bytes.end);
+        let is_last_whole = whole.contains(&last.start);
+        let locked = [(whole, true), (if is_last_whole { 0..0 } else { last }, false)]
             .map(|(bytes, is_certain)| Locked { inode: inode.id, bytes, is_certain });
         let locked = locked.into_iter().filter(|locked| !locked.bytes.is_empty()).collect();
         self.begin_fill(inode, self.pages_of(bytes), locked).await

@@ -5,7 +5,7 @@
 
 use std::cell::OnceCell;
 
-use allmend_fs::{Caller, Capability};
+use allmend_fs::{Caller, Capability, FileId};
 
 use super::Adapter;
 use crate::kernel::abi::InHeader;
@@ -18,6 +18,8 @@ pub struct Sender<'a> {
     credentials: OnceCell<Option<Credentials>>,
     /// Whether it has `CAP_FSETID`, if the request says so.
     pub keeps_set_id: Option<bool>,
+    /// The directories of which the kernel may mark one dead if the call succeeds.
+    pub doomed: Vec<FileId>,
 }
 
 impl Sender<'_> {
@@ -34,6 +36,10 @@ impl Caller for Sender<'_> {
 
     fn is_in_group(&self, gid: u32) -> Option<bool> {
         if gid == self.header.gid { Some(true) } else { Some(self.credentials()?.groups.contains(&gid)) }
+    }
+
+    fn may_remove(&self, victim: Option<FileId>) -> bool {
+        self.doomed.iter().all(|doomed| Some(*doomed) == victim)
     }
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
@@ -57,6 +63,7 @@ impl Adapter {
             header: request.header,
             credentials: OnceCell::new(),
             keeps_set_id: None,
+            doomed: Vec::new(),
         }
     }
 }

@@ -51,6 +51,9 @@ struct Counted {
 
 impl Counted {
     fn new(inode: &Rc<Inode>, rights: u32) -> Self {
+        if inode.opens.get() == 0 {
+            inode.size.opened_first();
+        }
         let counted = Self { inode: inode.clone(), rights, is_mapper: false };
         counted.counts().for_each(|count| count.update(|count| count + 1));
         counted

@@ -40,7 +40,8 @@ impl Adapter {
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
             return Ok(Reply::Entry(self.isolate(&attr)));
         }
-        let inode = self.inode_for(&name, &entry, request.header.uid);
+        let is_private = entry.kind == FileKind::Directory && self.retries.is_private(request, &name);
+        let inode = self.inode_for(&name, &entry, request.header.uid, is_private);
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
@@ -122,8 +123,9 @@ impl Adapter {
         })
     }
 
-    /// The inode that the kernel knows under `name`, or a new one. The reply is counted.
-    fn inode_for(&self, name: &Name, found: &allmend_fs::Entry, uid: u32) -> Rc<Inode> {
+    /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
+    /// given one that `is_private`.
+    fn inode_for(&self, name: &Name, found: &allmend_fs::Entry, uid: u32, is_private: bool) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
         let is_outgrown = |inode: &Inode| {
@@ -132,14 +134,17 @@ impl Adapter {
                 && found.attr.is_some()
                 && inode.opens.get() == 0
         };
-        if let Some(inode) = inodes.find(name, found.file).filter(|inode| !is_outgrown(inode)) {
+        if let Some(inode) = inodes.find(name, found.file).filter(|inode| !is_private && !is_outgrown(inode))
+        {
             inodes.repeat(&inode);
             return inode;
         }
         let attributes =
             found.attr.map_or_else(|| placeholder(found, uid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
-        inodes.give_name(name.clone(), inode.clone());
+        if !is_private {
+            inodes.displace(name.clone(), inode.clone());
+        }
         inode
     }
 

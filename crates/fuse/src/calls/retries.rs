@@ -19,6 +19,7 @@ use rustix::io::Errno;
 
 use super::{Adapter, Answer};
 use crate::cache::count;
+use crate::cache::inodes::Name;
 use crate::kernel::abi::{NodeId, Opcode};
 use crate::kernel::request::Request;
 
@@ -40,6 +41,8 @@ pub struct Retries {
 
 struct Retry {
     since: Instant,
+    /// The name under which it gets a directory's inode to itself. See `Adapter::doomed`.
+    private: Option<Name>,
     /// What it has looked up last.
     found: Vec<(NodeId, Weak<Handle>)>,
 }
@@ -50,6 +53,20 @@ impl Retries {
             .borrow()
             .get(&request.header.thread)
             .is_some_and(|retry| retry.since.elapsed() < RETRY_MAX)
+    }
+
+    pub fn is_private(&self, request: &Request, name: &Name) -> bool {
+        self.threads
+            .borrow()
+            .get(&request.header.thread)
+            .is_some_and(|retry| retry.private.as_ref() == Some(name))
+    }
+
+    /// Sends a call back, to find an inode of its own under `private`, if that is given.
+    pub fn send_back(&self, request: &Request, private: Option<Name>) -> Errno {
+        let retry = Retry { since: now(), private, found: Vec::new() };
+        self.threads.borrow_mut().insert(request.header.thread, retry);
+        Errno::STALE
     }
 
     /// The files that must stay open for as long as `request` takes.
@@ -70,6 +87,7 @@ impl Retries {
         if !is_stale {
             return answer;
         }
+        let private = ended.as_ref().and_then(|retry| retry.private.clone());
         // Only a directory whose lock is on another node can be freed although it was held.
         if ended.is_some_and(|retry| retry.found.iter().any(|(inode, _)| *inode == request.inode())) {
             return Err(Errno::NOENT);
@@ -78,7 +96,7 @@ impl Retries {
         if threads.len() == threads.capacity() {
             threads.retain(|_, retry| retry.since.elapsed() < RETRY_MAX);
         }
-        threads.entry(thread).or_insert(Retry { since: now(), found: Vec::new() }).since = now();
+        threads.entry(thread).or_insert(Retry { since: now(), private, found: Vec::new() }).since = now();
         answer
     }
 }

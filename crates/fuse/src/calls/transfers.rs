@@ -113,6 +113,7 @@ impl Adapter {
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         let (start, growth) = outcome.map_err(errno)?;
+        self.cache.outlast_truncations(inode).await;
         inode.size.raised_to(end);
         self.cache.raise_sizes(file, start + u64::from(size)).await;
         growth.announce(&self.fs).await.map_err(errno)?;
@@ -157,6 +158,7 @@ impl Adapter {
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
         if mode == 0 {
+            self.cache.outlast_truncations(inode).await;
             inode.size.raised_to(end);
             self.cache.raise_sizes(file, end).await;
         }

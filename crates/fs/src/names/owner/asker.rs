@@ -105,6 +105,9 @@ impl<'a> Asker<'a> {
                 _ => {}
             }
         }
+        if target.is_none() && !self.caller.may_remove(None) {
+            return Err(Error::Displaced);
+        }
         self.check_removal(&moved).await?;
         if let Some(replaced) = &replaced {
             self.prepare_removal(to, replaced, moved.id.is_directory()).await?;
