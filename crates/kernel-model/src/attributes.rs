@@ -43,7 +43,9 @@ impl Process {
     /// `lseek` to the end.
     pub async fn seek_end(&self, file: &File) -> Result<u64> {
         let _exclusive = file.0.inode.lock.write().await;
-        self.update_attributes(file, stale::SIZE).await?;
+        let told = self.update_attributes(file, stale::SIZE).await?;
+        self.trail.borrow_mut().phantom_from =
+            told.map(|attr| attr.size).filter(|size| *size < file.0.inode.size());
         Ok(file.0.inode.size())
     }
 
@@ -93,12 +95,12 @@ impl Process {
     }
 
     /// `fuse_update_attributes`. Its callers go on with what the inode has, even if the reply was discarded.
-    pub(crate) async fn update_attributes(&self, file: &File, wanted: u8) -> Result<()> {
+    pub(crate) async fn update_attributes(&self, file: &File, wanted: u8) -> Result<Option<Attr>> {
         let inode = &file.0.inode;
         if self.is_stale(inode, if self.kernel.since(Release(5, 16)) { wanted } else { !stale::ATIME }) {
-            self.getattr(inode, Some(file).filter(|_| !inode.is_directory())).await?;
+            return self.getattr(inode, Some(file).filter(|_| !inode.is_directory())).await.map(Some);
         }
-        Ok(())
+        Ok(None)
     }
 
     /// `fuse_do_getattr`.

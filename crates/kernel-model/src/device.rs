@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 use std::rc::Rc;
 
 use allmend_env::random;
@@ -15,7 +16,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::Result;
 use crate::kernel::Kernel;
 use crate::wait::WaitQueue;
-use crate::wire::{InHeader, Opcode, OutHeader};
+use crate::wire::{InHeader, IoIn, Opcode, OutHeader};
 
 type End = Box<dyn FnOnce(Result<Vec<u8>>)>;
 
@@ -30,6 +31,20 @@ impl Request {
         let arguments = arguments.concat();
         let len = (size_of::<InHeader>() + arguments.len()) as u32;
         Self { header: InHeader { len, opcode: opcode as u32, nodeid, ..InHeader::default() }, arguments }
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let InHeader { opcode, unique, nodeid, pid, .. } = self.header;
+        let opcode = Opcode::from_number(opcode).expect("the model made it");
+        write!(f, "request {unique} of pid {pid}: {opcode:?} of node {nodeid}")?;
+        match (opcode, IoIn::read_from_prefix(&self.arguments)) {
+            (Opcode::Read | Opcode::Write, Ok((io, _))) => {
+                write!(f, ", {}+{}, flags {}", io.offset, io.size, io.io_flags)
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -88,13 +103,7 @@ impl Queue {
         self.last_unique.update(|unique| unique + 2);
         request.header.unique = self.last_unique.get();
         self.processing.borrow_mut().extend(end.map(|end| (request.header.unique, end)));
-        let InHeader { opcode, unique, nodeid, pid, .. } = request.header;
-        let (opcode, start) =
-            (Opcode::from_number(opcode), &request.arguments[..request.arguments.len().min(24)]);
-        tracing::debug!(
-            "request {unique} of pid {pid}: {opcode:?} of node {nodeid}, {}",
-            start.escape_ascii()
-        );
+        tracing::debug!("{request}");
         Some([request.header.as_bytes(), &request.arguments].concat())
     }
 
@@ -120,9 +129,24 @@ impl Device {
 
     /// The next request, or `None` once the connection has ended. Cancel-safe.
     pub async fn read(&self) -> Option<Vec<u8>> {
-        let queue = &self.0.queue;
-        queue.readers.until(|| queue.is_aborted.get() || queue.has_request()).await;
+        self.wait_for_request().await;
         self.try_read()
+    }
+
+    /// False once the connection has ended.
+    pub async fn wait_for_request(&self) -> bool {
+        self.0.queue.readers.until(|| self.is_aborted() || self.has_request()).await;
+        !self.is_aborted()
+    }
+
+    /// Whether every request has been answered.
+    pub fn is_idle(&self) -> bool {
+        !self.has_request() && self.0.queue.processing.borrow().is_empty()
+    }
+
+    /// Whether the connection has ended.
+    pub fn is_aborted(&self) -> bool {
+        self.0.queue.is_aborted()
     }
 
     /// The next request, if one is waiting.
@@ -132,7 +156,7 @@ impl Device {
 
     /// Whether a request is waiting.
     pub fn has_request(&self) -> bool {
-        self.0.queue.has_request()
+        !self.is_aborted() && self.0.queue.has_request()
     }
 
     /// Writes a reply, or a notification that cannot block. Panics if it would.

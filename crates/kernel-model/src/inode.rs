@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use allmend_env::{random, sleep};
+use allmend_env::random;
 use tokio::sync::RwLock;
 
 use crate::device::Queue;
@@ -46,15 +46,18 @@ pub struct Cached {
 pub struct Inodes {
     queue: Rc<Queue>,
     table: RefCell<BTreeMap<u64, Weak<Inode>>>,
-    last_told: RefCell<BTreeMap<u64, Attr>>,
     attr_version: Cell<u64>,
     evictions: Cell<u64>,
 }
 
 impl Inodes {
     pub fn new(queue: Rc<Queue>) -> Rc<Self> {
-        let (table, last_told) = Default::default();
-        Rc::new(Self { queue, table, last_told, attr_version: Cell::new(1), evictions: Cell::new(0) })
+        Rc::new(Self {
+            queue,
+            table: RefCell::default(),
+            attr_version: Cell::new(1),
+            evictions: Cell::new(0),
+        })
     }
 
     /// `fuse_ilookup`.
@@ -64,10 +67,6 @@ impl Inodes {
 
     pub fn all(&self) -> Vec<Rc<Inode>> {
         self.table.borrow().values().filter_map(Weak::upgrade).collect()
-    }
-
-    pub fn last_told(&self, nodeid: u64) -> Option<Attr> {
-        self.last_told.borrow().get(&nodeid).copied()
     }
 
     /// `fuse_init_inode`: it has its type, size and times from the start, whatever becomes of the rest.
@@ -150,6 +149,9 @@ impl Inode {
     pub fn update(&self, change: impl FnOnce(&mut Cached)) {
         let mut cached = self.cached.get();
         change(&mut cached);
+        if cached.attr.size != self.cached.get().attr.size {
+            tracing::debug!("node {} has the size {}", self.nodeid, cached.attr.size);
+        }
         self.cached.set(cached);
         self.half_stored.set(None);
     }
@@ -177,7 +179,6 @@ impl Inode {
     pub fn note_told(&self, attr: Attr) {
         tracing::debug!("node {} is told {attr:?}", self.nodeid);
         assert_eq!((attr.mode ^ self.attr().mode) & libc::S_IFMT, 0, "node {} changed its type", self.nodeid);
-        self.inodes.last_told.borrow_mut().insert(self.nodeid, attr);
     }
 
     /// `fuse_change_attributes_common`, and the store of the size that follows it.
@@ -228,7 +229,7 @@ impl Kernel {
             let has_old_expiry = self.since(Release(6, 13)) && random().is_multiple_of(2);
             let expiry = if has_old_expiry { old.expiry } else { expiry };
             inode.half_stored.set(Some(Cached { attr: old.attr, expiry, stale: 0 }));
-            sleep(delay / 100).await;
+            self.stay_off_processor(delay / 100).await;
             inode.half_stored.set(None);
         }
         if inode.is_directory() {

@@ -2,7 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::Host;
@@ -12,7 +14,7 @@ use zerocopy::{FromZeros, IntoBytes};
 use crate::dcache::{Dcache, Dentry};
 use crate::device::{Device, Queue, Request};
 use crate::inode::{Inode, Inodes};
-use crate::process::{Credentials, Process};
+use crate::process::{Credentials, Process, Thread};
 use crate::wire::{Attr, InitIn, InitOut, Opcode, ROOT, init};
 use crate::{PAGE, Result};
 
@@ -38,6 +40,9 @@ pub struct Settings {
     /// Whether a thread may be delayed between marking attributes valid and storing them, while others
     /// read them without the lock (`fuse_change_attributes_common`).
     pub tears_attributes: bool,
+    /// Whether a thread may be delayed between finding its pages and reading the size (`filemap_read`). Nothing that
+    /// a server does can reach a page that has been found.
+    pub splits_reads: bool,
 }
 
 impl Settings {
@@ -50,6 +55,7 @@ impl Settings {
             preempt_one_in: 0,
             preempt_max: Duration::ZERO,
             tears_attributes: false,
+            splits_reads: false,
         }
     }
 }
@@ -69,7 +75,9 @@ pub struct Kernel {
     pub(crate) rename_lock: tokio::sync::Mutex<()>,
     pub(crate) agreed: Cell<Option<InitOut>>,
     host: Host,
-    processes: RefCell<BTreeMap<u32, Weak<Cell<Credentials>>>>,
+    /// Whether the task that is being polled waits for the processor, and not for an event.
+    pub(crate) is_preempted: Cell<bool>,
+    threads: RefCell<BTreeMap<u32, Rc<Thread>>>,
 }
 
 impl Kernel {
@@ -89,7 +97,8 @@ impl Kernel {
             rename_lock: tokio::sync::Mutex::new(()),
             agreed: Cell::new(None),
             host,
-            processes: RefCell::default(),
+            is_preempted: Cell::new(false),
+            threads: RefCell::default(),
         });
         kernel.send_init();
         kernel
@@ -134,20 +143,21 @@ impl Kernel {
 
     /// Starts a process with one thread, whose working directory is the root of the mount.
     pub fn process(self: &Rc<Self>, credentials: Credentials) -> Process {
-        let (mut processes, credentials) = (self.processes.borrow_mut(), Rc::new(Cell::new(credentials)));
-        let pid = 1000 + processes.len() as u32;
-        processes.insert(pid, Rc::downgrade(&credentials));
-        Process::new(self.clone(), pid, credentials)
+        let (mut threads, thread) = (self.threads.borrow_mut(), Rc::new(Thread::default()));
+        let pid = 1000 + threads.len() as u32;
+        thread.credentials.set(credentials);
+        threads.insert(pid, thread.clone());
+        Process::new(self.clone(), pid, thread)
     }
 
     /// What `/proc` would say of a process.
     pub fn credentials_of(&self, pid: u32) -> Option<Credentials> {
-        Some(self.processes.borrow().get(&pid)?.upgrade()?.get())
+        Some(self.threads.borrow().get(&pid)?.credentials.get())
     }
 
-    /// The attributes that the server last sent for `nodeid`, whether or not the kernel took them.
-    pub fn last_told(&self, nodeid: u64) -> Option<Attr> {
-        self.inodes.last_told(nodeid)
+    /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].
+    pub fn is_runnable(&self, pid: u32) -> bool {
+        self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())
     }
 
     /// Memory is short: drops one in `one_in` of the unused dentries and of the clean, idle pages.
@@ -199,8 +209,18 @@ impl Kernel {
     /// A point at which the thread may lose the processor.
     pub(crate) async fn preempt(&self) {
         if let Some(delay) = self.draw_delay() {
-            sleep(delay).await;
+            self.stay_off_processor(delay).await;
         }
+    }
+
+    pub(crate) async fn stay_off_processor(&self, delay: Duration) {
+        let mut timer = pin!(sleep(delay));
+        poll_fn(|context| {
+            let poll = timer.as_mut().poll(context);
+            self.is_preempted.set(poll.is_pending());
+            poll
+        })
+        .await;
     }
 
     pub(crate) fn draw_delay(&self) -> Option<Duration> {

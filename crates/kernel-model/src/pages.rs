@@ -20,6 +20,9 @@ pub struct Page {
     /// The mappings that can load from it without a fault, and those that can also store.
     pub readers: RefCell<BTreeSet<u64>>,
     pub writers: RefCell<BTreeSet<u64>>,
+    /// Where a short `READ` ended that the kernel did not take for the end of the file. The zeros from there on are
+    /// *phantoms*: they lie below `i_size`, but were never in the file.
+    pub phantom_from: Cell<Option<u64>>,
     is_cached: Cell<bool>,
     is_locked: Cell<bool>,
     unlocked: WaitQueue,
@@ -96,6 +99,7 @@ impl Pages {
                 is_dirty: Cell::new(false),
                 readers: RefCell::default(),
                 writers: RefCell::default(),
+                phantom_from: Cell::new(None),
                 is_cached: Cell::new(true),
                 is_locked: Cell::new(true),
                 unlocked: WaitQueue::default(),
@@ -163,9 +167,12 @@ impl Kernel {
         }
     }
 
-    /// `truncate_pagecache_range`. Dirty pages are thrown away, and a page that is cut gets zeros.
+    /// `truncate_pagecache_range`. Dirty pages are thrown away, also those that have come since it began, and a page
+    /// that is cut gets zeros.
     pub(crate) async fn truncate_pages(&self, inode: &Inode, bytes: Range<u64>) {
-        for page in inode.pages.within(touched_by(bytes.clone())) {
+        let mut indexes = touched_by(bytes.clone());
+        while let Some(page) = inode.pages.within(indexes.clone()).into_iter().next() {
+            indexes.start = page.index + 1;
             let _locked = page.lock().await;
             self.wait_for_page_writeback(inode, &page).await;
             match page.part_of(&bytes) {

@@ -1,6 +1,8 @@
 //! A process: who it is, how it sends a request, and what its last call came across.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 
 use rustix::io::Errno;
@@ -10,6 +12,7 @@ use zerocopy::FromBytes;
 use crate::Result;
 use crate::device::Request;
 use crate::kernel::Kernel;
+use crate::pages::Page;
 use crate::wire::Opcode;
 
 /// Who a process is. User 0 has every capability, and the others have none.
@@ -35,6 +38,9 @@ pub struct Trail {
     pub paths: [Vec<Step>; 2],
     /// Whether the request that makes the call's change was sent.
     pub sent_change: bool,
+    /// Where a reply had said that the file ends, if the kernel discarded that and the call went by a larger size:
+    /// after a short `READ` (`fuse_read_update_size`), or after the `GETATTR` of a seek.
+    pub phantom_from: Option<u64>,
 }
 
 /// The lookup of one name.
@@ -62,12 +68,31 @@ pub struct Process {
     pub(crate) kernel: Rc<Kernel>,
     pub(crate) trail: RefCell<Trail>,
     pid: u32,
-    credentials: Rc<Cell<Credentials>>,
+    thread: Rc<Thread>,
+}
+
+/// What the rest of the kernel knows of a process.
+#[derive(Default)]
+pub(crate) struct Thread {
+    pub credentials: Cell<Credentials>,
+    pub is_runnable: Cell<bool>,
 }
 
 impl Process {
-    pub(crate) fn new(kernel: Rc<Kernel>, pid: u32, credentials: Rc<Cell<Credentials>>) -> Self {
-        Self { kernel, trail: RefCell::default(), pid, credentials }
+    pub(crate) fn new(kernel: Rc<Kernel>, pid: u32, thread: Rc<Thread>) -> Self {
+        Self { kernel, trail: RefCell::default(), pid, thread }
+    }
+
+    /// Runs one of its calls, and notes for [`Kernel::is_runnable`] when that goes to sleep or returns.
+    pub async fn run<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        poll_fn(|context| {
+            self.kernel.is_preempted.set(false);
+            let poll = call.as_mut().poll(context);
+            self.thread.is_runnable.update(|was| was && self.kernel.is_preempted.get());
+            poll
+        })
+        .await
     }
 
     /// Its number, which its requests carry.
@@ -77,17 +102,24 @@ impl Process {
 
     /// Who it is.
     pub fn credentials(&self) -> Credentials {
-        self.credentials.get()
+        self.thread.credentials.get()
     }
 
     /// `setfsuid` and `setfsgid`.
     pub fn set_credentials(&self, credentials: Credentials) {
-        self.credentials.set(credentials);
+        self.thread.credentials.set(credentials);
     }
 
-    /// The trail of its last call that had a path.
+    /// The trail of its last call.
     pub fn take_trail(&self) -> Trail {
         self.trail.take()
+    }
+
+    /// Notes that the call is using `page` up to the offset `end`.
+    pub(crate) fn note_phantoms(&self, page: &Page, end: u64) {
+        let mut trail = self.trail.borrow_mut();
+        let found = page.phantom_from.get().map(|from| from.max(page.start())).filter(|from| *from < end);
+        trail.phantom_from = trail.phantom_from.or(found);
     }
 
     pub(crate) fn lock_owner(&self) -> u64 {
@@ -109,10 +141,11 @@ impl Process {
         if matches!(opcode, Create | Mkdir | Link | Unlink | Rmdir | Rename | Rename2 | Setattr | Open) {
             self.trail.borrow_mut().sent_change = true;
         }
-        let (wake, woken) = oneshot::channel();
-        self.kernel
-            .queue
-            .send_in_background(self.request(opcode, nodeid, arguments), |reply| _ = wake.send(reply));
+        let ((wake, woken), thread) = (oneshot::channel(), self.thread.clone());
+        self.kernel.queue.send_in_background(self.request(opcode, nodeid, arguments), move |reply| {
+            thread.is_runnable.set(true);
+            _ = wake.send(reply);
+        });
         let reply = woken.await.unwrap_or(Err(Errno::CONNABORTED));
         self.kernel.preempt().await;
         reply

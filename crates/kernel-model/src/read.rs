@@ -94,16 +94,20 @@ impl Process {
                 Err(_) => break,
                 Ok(pages) => pages,
             };
-            self.kernel.preempt().await;
+            if self.kernel.settings.splits_reads {
+                self.kernel.preempt().await;
+            }
             let size = inode.size();
             for page in pages {
                 let part = page.part_of(&(bytes.start..bytes.end.min(size).max(bytes.start)));
                 bytes.start += part.len() as u64;
+                self.note_phantoms(&page, bytes.start);
                 read.extend_from_slice(&page.bytes.borrow()[part]);
             }
             if bytes.start >= size {
                 break;
             }
+            self.kernel.preempt().await;
         }
         Ok(read)
     }
@@ -151,7 +155,8 @@ impl Process {
         let head = transfer(file, bytes.clone());
         let end = move |reply: Result<Vec<u8>>| {
             if let Ok(read) = reply {
-                note_read(&inode, &bytes, read.len(), asked);
+                let phantom_from = note_read(&inode, &bytes, read.len(), asked);
+                locked.iter().for_each(|page| page.0.phantom_from.set(phantom_from));
                 let parts = read.chunks(PAGE as usize).chain(std::iter::repeat(&[][..]));
                 locked.iter().zip(parts).for_each(|(page, part)| page.0.fill(part));
             }
@@ -179,7 +184,7 @@ impl Process {
         let read = self.send(Opcode::Read, inode.nodeid, &[transfer(file, bytes.clone()).as_bytes()]).await;
         note_accessed(inode);
         let read = read?;
-        note_read(inode, &bytes, read.len(), asked);
+        page.phantom_from.set(note_read(inode, &bytes, read.len(), asked));
         page.fill(&read);
         Ok(())
     }
@@ -192,7 +197,8 @@ pub(crate) fn transfer(file: &File, bytes: Range<u64>) -> IoIn {
 }
 
 /// `fuse_short_read`: a short read lowers the size, unless anything has touched the inode since it was sent.
-fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) {
+/// Returns where it ended if the size stays above that.
+fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) -> Option<u64> {
     let end = asked_for.start + count as u64;
     assert!(end <= asked_for.end, "the server sent more than was asked for");
     if end < asked_for.end.min(inode.size())
@@ -202,6 +208,7 @@ fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) 
         inode.bump_version();
         inode.update(|cached| cached.attr.size = end);
     }
+    (end < asked_for.end.min(inode.size())).then_some(end)
 }
 
 /// `fuse_invalidate_atime`, after which a `stat` has to ask.

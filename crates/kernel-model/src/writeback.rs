@@ -88,7 +88,8 @@ impl Writeback {
 
     /// `mapping_set_error`.
     fn note_failure(&self, errno: Errno) {
-        self.failure.set(Some(if errno == Errno::NOSPC { errno } else { Errno::IO }));
+        let errno = if errno == Errno::NOSPC { errno } else { Errno::IO };
+        self.failure.set(Some(errno));
         self.failures.update(|(count, _)| (count + 1, Some(errno)));
     }
 

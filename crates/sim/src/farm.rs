@@ -20,6 +20,7 @@ use crate::registry::Registry;
 use crate::scenario::Scenario;
 use crate::setup::Layout;
 use crate::space::Budget;
+use crate::syscalls::Syscalls;
 use crate::{dice, watch};
 
 /// How long anything may take once the faults have stopped. A recovery is promised within 30 s.
@@ -33,6 +34,7 @@ pub struct Farm {
     pub mounts: RefCell<Vec<Rc<Mount>>>,
     pub layout: OnceCell<Layout>,
     pub history: History,
+    pub syscalls: Syscalls,
     pub registry: Registry,
     pub budget: Budget,
     /// Every advisory lock that was ever asked for.
@@ -67,6 +69,7 @@ impl Farm {
             mounts: RefCell::default(),
             layout: OnceCell::new(),
             history: History::default(),
+            syscalls: Syscalls::default(),
             registry: Registry::default(),
             budget: Budget::default(),
             lock_requests: RefCell::default(),
@@ -102,6 +105,7 @@ impl Farm {
 
     /// Holds the whole history to the model.
     pub fn check_history(&self) -> Result<(), String> {
+        self.syscalls.interpret(self)?;
         let mounts = self.mounts.borrow();
         for mount in mounts.iter() {
             // There is no telling which file an unanswered `O_TRUNC` found.

@@ -4,6 +4,9 @@
 //! strike, and a `kernel` repeats what it may cache. Every answer goes into the `history`, which
 //! must be one that the `model` allows. `watch` checks locks and fences meanwhile, `space` judges
 //! each `ENOSPC`, and `run` sees to it that all calls end and that `fsck` is clean.
+//!
+//! With [`Options::syscalls`], programs take the clients' place, and make `syscalls` through a model of Linux and the
+//! real FUSE adapter.
 
 mod campaign;
 mod client;
@@ -19,6 +22,7 @@ mod run;
 mod scenario;
 mod setup;
 mod space;
+mod syscalls;
 mod watch;
 mod wear;
 

@@ -28,6 +28,9 @@ struct Args {
     /// Have the nodes make this mistake, to see it caught
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
+    /// Have programs make system calls, through a model of the kernel and the real FUSE adapter
+    #[arg(long)]
+    syscalls: bool,
     /// Run only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -39,7 +42,10 @@ struct Args {
 fn main() -> ExitCode {
     let args = Args::parse();
     if let Some(seed) = args.replay {
-        let run = allmend_sim::run(seed, &Options { plant: args.plant, log: Some(args.log) });
+        let run = allmend_sim::run(
+            seed,
+            &Options { plant: args.plant, syscalls: args.syscalls, log: Some(args.log) },
+        );
         println!("seed {seed}, trace {:016x}: {}", run.trace, run.failure.as_deref().unwrap_or("passed"));
         return ExitCode::from(u8::from(run.failure.is_some()));
     }
@@ -47,7 +53,8 @@ fn main() -> ExitCode {
     // Each failure gets one line here, and its replay says the rest.
     std::panic::set_hook(Box::new(|_| {}));
     let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from)).unwrap_or(1);
-    let (start, options) = (Instant::now(), Options { plant: args.plant, log: None });
+    let (start, options) =
+        (Instant::now(), Options { plant: args.plant, syscalls: args.syscalls, log: None });
     let campaign =
         Campaign::run(args.from..args.from + args.seeds, threads, &options, |seed, run, so_far| {
             if let Some(failure) = &run.failure {

@@ -19,6 +19,7 @@ use crate::history::{Death, Moment};
 use crate::kernel::Kernel;
 use crate::registry::Known;
 use crate::scenario::Weather;
+use crate::syscalls::Machine;
 
 pub struct Mount {
     pub number: usize,
@@ -32,6 +33,8 @@ pub struct Mount {
     /// By when they began.
     pub calls_under_way: RefCell<BTreeSet<(u64, String)>>,
     pub clients: Cell<usize>,
+    /// Where programs make system calls, from when it is mounted until the process ends.
+    pub machine: RefCell<Option<Rc<Machine>>>,
     fs: RefCell<Option<Rc<Fs>>>,
     is_leaving: Cell<bool>,
     told_to_leave: Notify,
@@ -61,6 +64,7 @@ impl Mount {
             known: RefCell::default(),
             calls_under_way: RefCell::default(),
             clients: Cell::new(0),
+            machine: RefCell::default(),
             fs: RefCell::default(),
             is_leaving: Cell::new(false),
             told_to_leave: Notify::new(),
@@ -76,6 +80,7 @@ impl Mount {
         });
         host.enter(|| {
             env::at_process_exit(move || {
+                exiting.machine.take();
                 exiting.fs.take();
                 exiting.ended_at.send_replace(Some(sim::elapsed()));
             })
@@ -92,16 +97,26 @@ impl Mount {
             }
         };
         tracing::info!("mount {} is node {}", self.number, fs.cluster().me());
-        fs.set_kernel_cache(self.kernel.clone());
+        let machine = farm.scenario.workload.is_some().then(|| Machine::boot(farm, self, &fs));
+        if machine.is_none() {
+            fs.set_kernel_cache(self.kernel.clone());
+        }
+        self.machine.replace(machine.clone());
         self.joined.set(Some((fs.cluster().me(), fs.cluster().view().number)));
         self.fs.replace(Some(fs.clone()));
         self.clients.set(farm.scenario.clients_per_node);
-        let clients: Vec<_> =
-            (0..self.clients.get()).map(|_| env::spawn(Client::new(farm, self, &fs).run())).collect();
+        let start = |_| match &machine {
+            Some(machine) => machine.start_program(farm),
+            None => env::spawn(Client::new(farm, self, &fs).run()),
+        };
+        let clients: Vec<_> = (0..self.clients.get()).map(start).collect();
         let leave = async {
             self.told_to_leave.notified().await;
             join_all(clients).await;
             self.kernel.clear();
+            if let Some(machine) = &machine {
+                machine.unmount().await;
+            }
             let left = fs.unmount().await;
             assert!(matches!(left, Ok(()) | Err(allmend_fs::Error::Stopped)), "an unmount failed: {left:?}");
             left

@@ -23,6 +23,8 @@ const FULL_SLACK_BLOCKS: u64 = 8;
 pub struct Options {
     /// A mistake for the nodes to make.
     pub plant: Option<Bug>,
+    /// Whether programs make system calls, through a model of the kernel and the real FUSE adapter.
+    pub syscalls: bool,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }
@@ -53,7 +55,8 @@ pub fn run(seed: u64, options: &Options) -> Run {
     let mut sim = Sim::new(seed);
     options.plant.into_iter().for_each(sim::plant);
     options.log.iter().for_each(|filter| sim.print_log(filter));
-    let farm = Farm::new(Scenario::draw(seed));
+    let farm =
+        Farm::new(if options.syscalls { Scenario::draw_for_syscalls(seed) } else { Scenario::draw(seed) });
     tracing::info!("{:?}", farm.scenario);
     let ended = catch_unwind(AssertUnwindSafe(|| sim.block_on(live(&farm)))).map_err(|panic| {
         let text =
@@ -118,11 +121,16 @@ async fn live(farm: &Rc<Farm>) {
         on_any_node(farm, "the growth is finished", async |_, _, fs| fs.grow(None).await.ok()).await;
     }
     let files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
-        Client::new(&farm, &mount, &fs).read_everything().await
+        let Some(machine) = mount.machine.borrow().clone() else {
+            return Client::new(&farm, &mount, &fs).read_everything().await;
+        };
+        let files = machine.read_everything(&farm).await?;
+        fs.sync().await.ok().map(|()| farm.layout().files + files)
     })
     .await;
-    let exhausts =
-        farm.scenario.volume_bytes < 1024 * MIB && (farm.scenario.free_blocks.is_some() || one_in(4));
+    let exhausts = farm.scenario.workload.is_none()
+        && farm.scenario.volume_bytes < 1024 * MIB
+        && (farm.scenario.free_blocks.is_some() || one_in(4));
     if exhausts {
         // Or the last crash might undo what took the space.
         for mount in farm.running() {

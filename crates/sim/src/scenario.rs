@@ -9,6 +9,7 @@ use allmend_fs::Unmapping;
 use crate::client::{self, Activity};
 use crate::dice::{between, one_in, pick, skewed, weighted};
 use crate::faults::Blow;
+use crate::syscalls::Workload;
 
 pub const MIB: u64 = 1 << 20;
 pub const BLOCK: u64 = 4096;
@@ -61,6 +62,8 @@ pub struct Scenario {
     /// How many names that never change each common directory has, to give its tree some depth.
     pub fixed_names: usize,
     pub activities: Vec<(u64, Activity)>,
+    /// If set, programs make system calls in the clients' place.
+    pub workload: Option<Workload>,
     /// Clients work in rushes, all at once. This many start before the faults end.
     pub rushes: u64,
     /// How many things a client does in one, on average.
@@ -81,6 +84,27 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// The races at the kernel's edge need few nodes, few names and room on the volume. Half of the seeds have mild
+    /// weather, since a node that is recovering races nobody.
+    pub fn draw_for_syscalls(seed: u64) -> Self {
+        let (is_about_names, is_mild) = (one_in(2), one_in(2));
+        let suits = |it: &Self| {
+            it.nodes <= 4 && it.free_blocks.is_none() && (!is_mild || it.weather == Weather::Outages)
+        };
+        let scenario = std::iter::repeat_with(|| Self::draw(seed)).find(suits).expect("the draws never end");
+        Self {
+            workload: Some(Workload::draw(is_about_names)),
+            clients_per_node: pick(&[1, 2, 2, 3]),
+            growths: 0,
+            wears: false,
+            commons: if is_about_names { pick(&[1, 2]) } else { 1 },
+            plots: pick(&[1, 1, 1, 2]),
+            names_per_dir: if is_about_names { pick(&[2, 2, 3]) } else { pick(&[1, 1, 2]) },
+            fixed_names: 0,
+            ..scenario
+        }
+    }
+
     pub fn draw(seed: u64) -> Self {
         let sizes = [(300, 2..=2), (380, 3..=3), (270, 4..=5), (40, 6..=9), (8, 10..=20), (2, 21..=64)];
         let nodes = between(weighted(&sizes)).max(if one_in(5000) { 64 } else { 0 }) as usize;
@@ -108,6 +132,7 @@ impl Scenario {
             name_bytes: pick(&[8, 8, 120, 255]),
             fixed_names: weighted(&[(12, 0), (4, 12), (1, 60)]),
             activities: client::draw_activities(is_hot, free_blocks),
+            workload: None,
             rushes: between(4..=if nodes > 9 { 8 } else { 20 }),
             rush_length: pick(&[3, 6, 12]),
             rest_ms: pick(&[30, 600, 600, 1500]),

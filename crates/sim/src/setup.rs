@@ -6,8 +6,10 @@ use crate::farm::Farm;
 use crate::model::{Kind, file};
 use crate::registry::{Known, recipe};
 use crate::scenario::BLOCK;
+use crate::syscalls::FIRST_MODE;
 
 pub struct Layout {
+    pub root: FileId,
     pub commons: Vec<Common>,
     /// The directory for files that only take up space.
     pub yard: FileId,
@@ -40,6 +42,9 @@ pub async fn lay_out(farm: &Farm, fs: &Fs) -> Result<Layout> {
         let known = farm.registry.recognise(&fs.getattr(made.file).await?);
         commons.push(Common { known, fixed_names: Vec::new() });
     }
+    for common in commons.iter().filter(|_| scenario.workload.is_some()) {
+        fs.setattr(common.known.id, SetAttr { permissions: Some(FIRST_MODE), ..SetAttr::default() }).await?;
+    }
     commons.remove(crate::dice::pick(&[0, 0, scenario.commons]));
 
     let (_, ballast) = fs.create(yard, b"ballast", NewFile::of(FileKind::Regular, 0), IfExists::Fail).await?;
@@ -57,5 +62,5 @@ pub async fn lay_out(farm: &Farm, fs: &Fs) -> Result<Layout> {
     }
     fs.sync().await?;
     farm.budget.free_blocks.set(fs.statfs().await?.free_blocks);
-    Ok(Layout { commons, yard, ballast: ballast.file(), files: scenario.commons as u64 + 2 })
+    Ok(Layout { root, commons, yard, ballast: ballast.file(), files: scenario.commons as u64 + 2 })
 }

@@ -30,7 +30,7 @@ fn one_seed_gives_one_trace() {
 #[test]
 fn every_planted_bug_is_caught() {
     for bug in Bug::ALL {
-        let options = Options { plant: Some(bug), log: None };
+        let options = Options { plant: Some(bug), ..Options::default() };
         let campaign = Campaign::run(0..3000, cores().min(4), &options, |_, run, _| run.failure.is_none());
         let (seed, failure) =
             campaign.failures.first_key_value().unwrap_or_else(|| panic!("{bug} went unseen"));

@@ -14,6 +14,7 @@ const UPTIME_AT_START: Instant = Instant::from_nanos(1000 * 1_000_000_000);
 const MILLION: i128 = 1_000_000;
 
 /// A clock that runs at a steady rate since it was last set.
+#[derive(Clone)]
 pub(super) struct Clock {
     set_at: u64,
     set_to: Instant,
@@ -186,6 +187,11 @@ impl Host {
     /// Moves its clock forward, as if it had booted that much earlier. Do this before it runs anything.
     pub fn add_uptime(self, uptime: Duration) {
         self.reset_clock(uptime, None);
+    }
+
+    /// Gives it the clock of `other`, as if the two were one machine. Do this before it runs anything.
+    pub fn copy_clock(self, other: Self) {
+        with(|world| world.machine(self).clock = world.machine(other).clock.clone());
     }
 
     fn reset_clock(self, jump: Duration, drift_ppm: Option<i64>) {

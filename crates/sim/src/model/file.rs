@@ -4,7 +4,7 @@
 //! may hold instead. The first read of a sector settles which it is, for good.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use allmend_fs::{Error, Seek, SetXattr};
 
@@ -12,6 +12,7 @@ use super::contents::{Contents, Noise, Seen};
 use super::{Outcome, Role, State, Step};
 
 const SECTOR: u64 = 512;
+const PAGE: u64 = 4096;
 
 /// What every file is made with. Changes only add to it, so anyone may always open a file.
 pub const PERMISSIONS: u32 = 0o666;
@@ -24,6 +25,8 @@ pub enum Op {
     Write(u64, Noise),
     /// With the offset that it went to, once that is known.
     Append(Option<u64>, Noise),
+    /// Through a mapping, and so only within the size.
+    Store(u64, Noise),
     Truncate(u64),
     /// Preallocates, and grows the file to at least this size.
     Reserve(u64),
@@ -45,6 +48,10 @@ pub enum Op {
         asked: u64,
         seen: Seen,
     },
+    /// Through a mapping, whose last page has zeros past the end.
+    SeesMapped(u64, Seen),
+    SeesSize(RangeInclusive<u64>),
+    SeesModified(i64),
     SeesSeek(Seek, u64, Option<u64>),
     SeesXattr(u8, Option<Seen>),
     SeesXattrNames(Vec<u8>),
@@ -87,6 +94,7 @@ impl State for File {
             (Op::SeesAttr { .. } | Op::SeesBytes { .. } | Op::SeesSeek(..) | Op::SeesGone, _) => {
                 Role::Observation
             }
+            (Op::SeesMapped(..) | Op::SeesSize(_) | Op::SeesModified(_), _) => Role::Observation,
             (Op::SeesXattr(..) | Op::SeesXattrNames(_), _) => Role::Observation,
             (Op::SetXattr(..) | Op::RemoveXattr(_), Outcome::Refused(_)) => Role::Observation,
             _ => Role::Change,
@@ -108,8 +116,19 @@ impl State for File {
             }
             (_, _, Some(_)) => Step::Impossible,
             (Op::SeesBytes { offset, asked, seen }, ..) => self.read(*offset, *asked, &seen.0),
+            (Op::SeesMapped(offset, seen), ..) if *offset < self.size => {
+                self.read(*offset, seen.0.len() as u64, &seen.0)
+            }
+            (Op::SeesMapped(offset, seen), ..) => {
+                Step::same_if(offset - offset % PAGE < self.size && self.contents.has(*offset, &seen.0))
+            }
+            (Op::Store(offset, _), ..) if *offset >= self.size => Step::Impossible,
             _ => self.agrees(op).map_or_else(|| self.changed(op), Step::same_if),
         }
+    }
+
+    fn may_linger(op: &Op) -> bool {
+        matches!(op, Op::Store(..))
     }
 
     fn upholds(&self, _: &Self, _: &Op) -> bool {
@@ -146,7 +165,7 @@ impl File {
     fn writes(&self, op: &Op) -> Option<(Range<u64>, Contents)> {
         let write = |offset, noise: Noise| (offset..offset + noise.length, Contents::of(offset, noise));
         match op {
-            Op::Write(offset, noise) => Some(write(*offset, *noise)),
+            Op::Write(offset, noise) | Op::Store(offset, noise) => Some(write(*offset, *noise)),
             Op::Append(_, noise) => Some(write(self.size, *noise)),
             Op::Punch(range) => Some((range.clone(), Contents::default())),
             _ => None,
@@ -178,13 +197,15 @@ impl File {
 
     /// Whether `op` saw this state. `None` if it is not one that only looks.
     fn agrees(&self, op: &Op) -> Option<bool> {
+        let is_timely = |seen: i64| match self.modified {
+            Modified::ByClock => seen > SET_SECONDS_MAX,
+            Modified::Set(seconds) => seen == seconds,
+            Modified::SetOrByClock(seconds) => seen == seconds || seen > SET_SECONDS_MAX,
+        };
         Some(match op {
+            Op::SeesSize(sizes) => sizes.contains(&self.size),
+            Op::SeesModified(seen) => is_timely(*seen),
             Op::SeesAttr { size, permissions, gid, modified } => {
-                let is_timely = |seen: i64| match self.modified {
-                    Modified::ByClock => seen > SET_SECONDS_MAX,
-                    Modified::Set(seconds) => seen == seconds,
-                    Modified::SetOrByClock(seconds) => seen == seconds || seen > SET_SECONDS_MAX,
-                };
                 size.is_none_or(|size| size == self.size)
                     && (*permissions, *gid) == (PERMISSIONS | self.added_permissions, self.gid)
                     && modified.is_none_or(is_timely)

@@ -7,6 +7,7 @@
 pub mod contents;
 pub mod file;
 pub mod names;
+pub mod rights;
 pub mod search;
 #[cfg(test)]
 mod tests;
@@ -98,6 +99,11 @@ pub trait State: Clone + Default + Eq + std::hash::Hash + fmt::Debug {
     fn role(op: &Self::Op, outcome: &Outcome) -> Role;
 
     fn step(&self, op: &Self::Op, outcome: &Outcome) -> Step<Self>;
+
+    /// Whether `op` may stay in its node's memory for as long as nobody asks for it.
+    fn may_linger(_op: &Self::Op) -> bool {
+        false
+    }
 
     /// Whether this, which a crash would leave, has all of `seen` that the confirmation `op` covers.
     fn upholds(&self, seen: &Self, op: &Self::Op) -> bool;

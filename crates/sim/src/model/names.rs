@@ -27,6 +27,10 @@ pub enum Op {
     Rmdir(Name),
     Rename(Name, Name, Rename),
     Sees(Name, Option<Alias>),
+    /// One step of a path, for which a directory that is gone is like an empty one.
+    Finds(Name, Option<Ident>),
+    /// A `link` found this file by this name, and then said that it or the new name's directory was gone.
+    CannotLink(Name, Ident, Ident),
     /// The name stands for something that cannot be opened as a regular file, or its directory is gone.
     SeesIrregular(Name),
     SeesLinks(Ident, u32),
@@ -50,7 +54,7 @@ impl State for Names {
             (Op::Sees(..) | Op::SeesIrregular(_) | Op::SeesLinks(..) | Op::SeesParent(..), _) => {
                 Role::Observation
             }
-            (_, Outcome::Refused(_)) => Role::Observation,
+            (Op::Finds(..) | Op::CannotLink(..), _) | (_, Outcome::Refused(_)) => Role::Observation,
             _ => Role::Change,
         }
     }
@@ -82,6 +86,10 @@ impl State for Names {
                 (Some(file), Some(seen)) => seen.may_be(file),
                 (file, seen) => file.is_none() && seen.is_none(),
             }),
+            Op::Finds(name, found) => Step::same_if(self.get(name) == *found),
+            Op::CannotLink(name, file, dir) => {
+                Step::same_if(self.get(name).is_none() || self.links(*file) == 0 || self.links(*dir) == 0)
+            }
             Op::SeesIrregular(name) => Step::same_if(
                 self.links(name.dir) == 0 || self.get(name).is_some_and(|it| it.kind != Kind::Regular),
             ),

@@ -39,6 +39,8 @@ pub struct Call<'a, Op> {
     pub mount: usize,
     pub began: Tick,
     pub ended: Option<Tick>,
+    /// The ends of calls that must take effect before it, though it is taken to have begun before those ends.
+    pub follows: &'a [Tick],
     /// When its node was known to be recovered, if it died.
     pub buried: Option<Tick>,
     /// False if it must have become durable by itself before its node died.
@@ -206,6 +208,7 @@ impl<S: State> Search<'_, S> {
         let agrees = |state: &S| matches!(state.step(call.op, call.outcome), Step::Same);
         match (S::role(call.op, call.outcome), world.view(call.mount)) {
             (Role::Change, _) => false,
+            _ if self.is_early(world, call) => false,
             (Role::Confirmation, view) => view.is_none_or(|view| world.kept.upholds(view, call.op)),
             (Role::Fsync, _) => world.views.iter().all(|(_, view)| world.kept.upholds(view, call.op)),
             (Role::Observation, Some(view)) => agrees(view),
@@ -213,6 +216,14 @@ impl<S: State> Search<'_, S> {
                 agrees(&world.kept) && world.views.iter().all(|view| agrees(&view.1))
             }
         }
+    }
+
+    fn is_early(&self, world: &World<S>, call: &Call<'_, S::Op>) -> bool {
+        let must_precede =
+            |index: &usize| self.calls[*index].ended.is_some_and(|it| call.follows.contains(&it));
+        let is_change =
+            |index: &&usize| S::role(self.calls[**index].op, self.calls[**index].outcome) == Role::Change;
+        !call.follows.is_empty() && world.open.iter().filter(is_change).any(must_precede)
     }
 
     /// The `choice`th way on: to keep an open call, the due one first; to doom one; or to drop the due one.
@@ -230,6 +241,7 @@ impl<S: State> Search<'_, S> {
         let mut next = world.clone();
         next.open.retain(|open| *open != index);
         match choice / count {
+            _ if self.is_early(world, call) => return None,
             _ if matches!(S::role(call.op, call.outcome), Role::Confirmation | Role::Fsync) => return None,
             0 if self.loses_in_order && world.view(call.mount).is_some() => return None,
             0 => next.keep(call)?,

@@ -35,6 +35,7 @@ fn is_allowed_with_burial<S: State>(history: &[(usize, Tick, Tick, S::Op)], buri
         began: *began,
         ended: Some(*ended).filter(|ended| *ended != 0),
         buried: matches!(*mount, DYING | ALSO_DYING).then_some(burial),
+        follows: &[],
         is_losable: true,
     });
     check::<S>(&calls.collect::<Vec<_>>(), |_| String::new()).is_ok()
