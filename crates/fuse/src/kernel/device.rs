@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -76,10 +76,7 @@ impl Kernel for Device {
     }
 
     fn expire_attributes(&self, inode: NodeId) -> bool {
-        let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
-        let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
-        let fd = self.fd.get_ref();
-        was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
+        expire_attributes(self.fd.get_ref().as_fd(), inode)
     }
 
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
@@ -101,6 +98,12 @@ impl Kernel for Device {
     fn page_bytes(&self) -> u64 {
         rustix::param::page_size() as u64
     }
+}
+
+pub(super) fn expire_attributes(fd: BorrowedFd<'_>, inode: NodeId) -> bool {
+    let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
+    let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
+    was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
 }
 
 /// Sends a notification, and waits for it. False if the kernel had nothing by that name.

@@ -5,7 +5,6 @@
 
 use std::io;
 
-use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use super::Kernel;
@@ -43,8 +42,7 @@ pub struct Features {
 pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
     let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
     let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
-    let (answer, features) = agree(&mut request, oldest_kernel, kernel.page_bytes())
-        .map_err(|_| io::Error::other("this kernel's FUSE is too old; use Linux 5.14 or later"))?;
+    let (answer, features) = agree(&mut request, oldest_kernel, kernel.page_bytes())?;
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
@@ -56,14 +54,17 @@ pub(super) fn agree(
     request: &mut Request,
     oldest_kernel: bool,
     page_bytes: u64,
-) -> Result<(InitOut, u64), Errno> {
+) -> io::Result<(InitOut, u64)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
     if offer.major != abi::MAJOR || offer.minor < abi::MINOR_OLDEST || !offered & REQUIRED != 0 {
-        return Err(Errno::PROTO);
+        let version = format!("{}.{}", offer.major, offer.minor);
+        return Err(io::Error::other(format!(
+            "this kernel's FUSE ({version}) is too old; use Linux 5.14 or later"
+        )));
     }
     let features = offered & if oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
     let answer = InitOut {

@@ -7,6 +7,7 @@ pub mod handshake;
 pub mod mountpoint;
 pub mod notification;
 mod notifier;
+pub mod probe;
 pub mod procfs;
 pub mod reply;
 pub mod request;
