@@ -136,11 +136,6 @@ impl Fs {
         self.advisory.change(handle.file(), |table, quota| table.cut(locker, &bytes, quota)).unwrap_or(Ok(()))
     }
 
-    /// Whether any program on this node holds a lock on `file`.
-    pub fn has_locks(&self, file: FileId) -> bool {
-        self.advisory.files.borrow().contains_key(&file)
-    }
-
     /// Takes the lock and returns `None`, or returns what is in its way.
     async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
         let file = handle.file();

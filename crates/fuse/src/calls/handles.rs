@@ -159,10 +159,8 @@ impl Adapter {
             counted.is_mapper = true;
         }
         inode.reads_pages.update(|reads| reads || !is_direct);
-        let mut flags = opened::KEEP_CACHE;
-        flags |= if is_direct { opened::DIRECT_IO } else { 0 };
-        // Kernels before 5.16 report every close, whatever they are told.
-        flags |= if is_writable || self.fs.has_locks(inode.file.id) { 0 } else { opened::NOFLUSH };
+        // Without `FOPEN_NOFLUSH` even for a reader, since any close ends its process's `fcntl` locks.
+        let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };
         let file = OpenFile { handle, counted, failures_seen: inode.file.failures_reported().into() };
         self.handles.add(Open::File(Rc::new(file)), flags)
     }

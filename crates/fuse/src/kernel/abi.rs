@@ -71,7 +71,6 @@ pub mod feature {
 pub mod opened {
     pub const DIRECT_IO: u32 = 1 << 0;
     pub const KEEP_CACHE: u32 = 1 << 1;
-    pub const NOFLUSH: u32 = 1 << 5;
 }
 
 /// Which fields of a [`SetattrIn`] count.
