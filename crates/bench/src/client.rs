@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use crate::call::{Call, Effect};
 use crate::handover::Parcel;
+use crate::news::Item;
 use crate::node::{DirId, Incarnation, Mount};
 use crate::random::Dice;
 use crate::recorder::Observation;
@@ -30,6 +31,10 @@ const LISTING_BUFFER_BYTES: usize = 32 << 10;
 pub struct Abandoned;
 
 pub type Outcome<T = ()> = Result<T, Abandoned>;
+
+pub fn wrong_answer(reader: Incarnation, path: &str, what: std::fmt::Arguments) -> String {
+    format!("node {}: wrong answer: {path} {what}", reader.node)
+}
 
 /// What one thread keeps from step to step.
 pub struct Worker {
@@ -108,10 +113,17 @@ impl<'a> Client<'a> {
 
     /// Leaves what this step has made, in its directory, to a healthy node drawn from the others.
     pub fn hand_over(&mut self, id: u64) {
-        let (nodes, parcel) = (&self.site.nodes, Parcel { maker: self.me(), directory: self.directory, id });
-        let first = usize::from(self.me().node) + 1 + self.dice.below((nodes.len() - 1).max(1));
-        let mut takers = (first..first + nodes.len()).map(|node| &nodes[node % nodes.len()]);
-        takers.find(|node| node.mount().is_some()).inspect(|node| node.inbox.put(parcel));
+        let (site, parcel) = (self.site, Parcel { maker: self.me(), directory: self.directory, id });
+        let first = usize::from(self.me().node) + 1 + self.dice.below((site.all_nodes - 1).max(1));
+        for taker in (first..first + site.all_nodes).map(|node| node % site.all_nodes) {
+            match (site.node(taker), &site.news) {
+                (Some(node), _) if node.mount().is_some() => return node.inbox.put(parcel),
+                (None, Some(news)) if news.silent_since(news.driver_of(taker)).is_none() => {
+                    return news.tell(taker, Item::Parcel { taker, parcel });
+                }
+                _ => {}
+            }
+        }
     }
 
     /// The oldest of what has been left to this node.
@@ -126,15 +138,31 @@ impl<'a> Client<'a> {
         crashed
     }
 
+    /// Deals with an answer about `path` that lacks an unconfirmed change by `writer`, on any machine.
+    pub fn lacks(&self, writer: Incarnation, path: &str, what: std::fmt::Arguments) -> Outcome {
+        match self.site.news.as_ref().filter(|_| self.site.node_of(writer).is_none()) {
+            Some(news) => news.tell(
+                writer.node.into(),
+                Item::Lacks { writer, answer: wrong_answer(self.me(), path, what) },
+            ),
+            None if self.excuse(writer) => {}
+            None => return Err(self.wrong(path, what)),
+        }
+        Ok(())
+    }
+
     /// Notes that this node has been at work in `directory`.
     pub fn touch(&self, directory: DirId, changes: bool) {
-        self.mount.footprint.touch(directory, changes);
+        if self.mount.footprint.touch(directory, changes)
+            && let Some(news) = &self.site.news
+        {
+            news.tell_witnesses(Item::Touch { node: self.me().node.into(), directory, changes });
+        }
     }
 
     /// Counts a wrong answer about `path`, which ends the step.
     pub fn wrong(&self, path: &str, what: std::fmt::Arguments) -> Abandoned {
-        self.site.recorder.count(|counts| counts.wrong_answers += 1);
-        self.site.recorder.example(format!("node {}: wrong answer: {path} {what}", self.me().node));
+        self.site.recorder.wrong(wrong_answer(self.me(), path, what));
         Abandoned
     }
 

@@ -45,6 +45,8 @@ pub struct Config {
     pub seed: u64,
     /// This driver's share.
     pub part: Part,
+    /// The name or address at which the other drivers reach this one.
+    pub host: String,
     /// The file in which faults are announced.
     pub marks: Option<PathBuf>,
     /// Whether to leave the files behind. Several drivers always do.

@@ -87,8 +87,12 @@ impl Report {
         figures
     }
 
-    /// Wrong answers, calls that failed on a live mount, and calls that hung.
-    pub fn problems(&self) -> u64 {
-        self.counts.wrong_answers + self.counts.errors + self.counts.hung_calls
+    /// What went wrong, in one line.
+    pub fn problems(&self) -> String {
+        let (counts, first) = (&self.counts, self.examples.first().map_or("", String::as_str));
+        format!(
+            "{} wrong, {} failed, {} hung; {first}",
+            counts.wrong_answers, counts.errors, counts.hung_calls
+        )
     }
 }

@@ -9,6 +9,7 @@ use crate::node::{DirId, unix_seconds};
 /// A node that has left a directory alone for this long should hold nothing there but caches.
 pub const LATELY_S: f64 = 3.0;
 
+const STAMPS_PER_SECOND: f64 = 10.0;
 const NEVER: u64 = 0;
 const ONLY_READ: u64 = 1;
 
@@ -21,7 +22,7 @@ pub enum Contact {
     Changed,
 }
 
-/// For each directory: [`NEVER`], [`ONLY_READ`], or the Unix time of the last change in milliseconds.
+/// For each directory: [`NEVER`], [`ONLY_READ`], or the Unix time of the last change in tenths of a second.
 pub struct Footprint(Box<[AtomicU64]>);
 
 impl Footprint {
@@ -33,19 +34,17 @@ impl Footprint {
         Footprint(self.0.iter().map(|cell| cell.load(Relaxed).into()).collect())
     }
 
-    /// Notes a call in `directory`.
-    pub fn touch(&self, directory: DirId, changes: bool) {
-        let stamp = if changes { (unix_seconds() * 1e3) as u64 } else { ONLY_READ };
-        if self.0[directory].load(Relaxed) < stamp {
-            self.0[directory].fetch_max(stamp, Relaxed);
-        }
+    /// Notes a call in `directory`, and returns whether that is anything new.
+    pub fn touch(&self, directory: DirId, changes: bool) -> bool {
+        let stamp = if changes { (unix_seconds() * STAMPS_PER_SECOND).ceil() as u64 } else { ONLY_READ };
+        self.0[directory].load(Relaxed) < stamp && self.0[directory].fetch_max(stamp, Relaxed) < stamp
     }
 
     /// Each directory's class, for a mount that ended at this Unix time.
     pub fn contacts(&self, ended_s: f64) -> Vec<Contact> {
         let contact = |cell: &AtomicU64| match cell.load(Relaxed) {
             NEVER => Contact::Untouched,
-            stamp if (stamp as f64 / 1e3) < ended_s - LATELY_S => Contact::Cached,
+            stamp if (stamp as f64 / STAMPS_PER_SECOND) < ended_s - LATELY_S => Contact::Cached,
             _ => Contact::Changed,
         };
         self.0.iter().map(contact).collect()

@@ -8,6 +8,8 @@
 //!
 //! Nothing here makes a system call, so a lock on a ledger is never held across one.
 
+use serde::{Deserialize, Serialize};
+
 use crate::node::Incarnation;
 
 pub type Version = u32;
@@ -19,12 +21,30 @@ pub const FIRST_VERSION: Version = 1;
 pub const SIZE_CYCLE: Version = 32;
 
 /// What a call showed of a name.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Seen {
     Absent,
     Listed,
     Size(u64),
     Version(Version),
+}
+
+/// A finished change of a name, as its driver announces it to the others.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Change {
+    pub version: Version,
+    pub present: bool,
+    pub writer: Incarnation,
+}
+
+impl Change {
+    /// Whether `seen` is just what this change left. `size` is that of its version.
+    pub fn accounts_for(&self, seen: Seen, size: u64) -> bool {
+        match self.present {
+            true => [Seen::Listed, Seen::Size(size), Seen::Version(self.version)].contains(&seen),
+            false => seen == Seen::Absent,
+        }
+    }
 }
 
 /// The versions of one name.
@@ -60,7 +80,7 @@ impl Entry {
         }
     }
 
-    /// A name that another machine's driver writes. All we know is that it never goes backwards.
+    /// A name that another machine's driver writes. It never goes backwards; the rest is that driver's to judge.
     pub fn foreign(removable: bool) -> Entry {
         let absence = if removable { Version::MAX } else { 0 };
         Entry { started: Version::MAX, absence, busy: true, ..Entry::new(true) }
@@ -107,11 +127,21 @@ pub struct Ledger {
     pub clock: u64,
     /// The name most recently given a file.
     pub latest: usize,
+    /// For each name, the newest change that another driver has announced. Empty until there is one.
+    pub heard: Vec<Option<Change>>,
 }
 
 impl Ledger {
     pub fn new(entries: Vec<Entry>) -> Ledger {
-        Ledger { entries, clock: 0, latest: 0 }
+        Ledger { entries, clock: 0, latest: 0, heard: Vec::new() }
+    }
+
+    pub fn hear(&mut self, index: usize, change: Change) {
+        self.heard.resize(self.entries.len(), None);
+        if self.heard[index].is_none_or(|known| known.version < change.version) {
+            self.heard[index] = Some(change);
+            self.latest = if change.present { index } else { self.latest };
+        }
     }
 
     /// The first name from `start` on, going round, that is `wanted`.

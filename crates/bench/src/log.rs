@@ -9,9 +9,12 @@ use rustix::fs::OFlags;
 use crate::call::Call;
 use crate::client::{Client, Outcome};
 use crate::content;
+use crate::news::Item;
 use crate::node::{DirId, Incarnation};
 
 const LINE_BYTES: usize = 128;
+/// How far the appends to another driver's log may have gone.
+const FOREIGN: u64 = u64::MAX;
 const FOLLOW_BYTES_MAX: u64 = 64 << 10;
 
 /// What is known of the log's length, in bytes.
@@ -32,14 +35,14 @@ struct Lengths {
 pub struct Log {
     pub directory: DirId,
     pub path: String,
-    key: u64,
+    pub key: u64,
     lengths: Mutex<Lengths>,
 }
 
 impl Log {
     /// A `foreign` log is written by another machine's driver, so it may have grown to any length.
     pub fn new(directory: DirId, path: String, key: u64, foreign: bool) -> Log {
-        let (writer, started) = (Incarnation::NONE, if foreign { u64::MAX } else { 0 });
+        let (writer, started) = (Incarnation::NONE, if foreign { FOREIGN } else { 0 });
         let lengths = Lengths { started, completed: 0, safe: 0, followed: 0, writer, appending: false };
         Log { directory, path, key, lengths: Mutex::new(lengths) }
     }
@@ -80,18 +83,33 @@ impl Log {
         client.write(&self.path, &file, LINE_BYTES)?;
         self.lengths.lock().completed = end + LINE_BYTES as u64;
         client.mount.held.lock().insert(self.key, file);
+        client.site.announce(Item::Appended {
+            log: self.key,
+            end: end + LINE_BYTES as u64,
+            writer: client.me(),
+        });
         Ok(())
+    }
+
+    /// Takes note of an append on another machine.
+    pub fn hear(&self, end: u64, writer: Incarnation) {
+        let mut lengths = self.lengths.lock();
+        (lengths.completed, lengths.writer) = (end, writer);
     }
 
     fn stat(&self, client: &mut Client) -> Outcome<u64> {
         let before = *self.lengths.lock();
         let size = client.stat(&self.path)?.ok_or_else(|| client.missing(&self.path))?;
         let possible = (before.safe..=self.lengths.lock().started).contains(&size);
-        if !possible || (size < before.completed && !client.excuse(before.writer)) {
-            let expected = before.completed.max(before.safe);
-            return Err(
-                client.wrong(&self.path, format_args!("has {size} bytes after {expected} were written"))
-            );
+        let expected = before.completed.max(before.safe);
+        let what = format_args!("has {size} bytes after {expected} were written");
+        if !possible {
+            return Err(client.wrong(&self.path, what));
+        } else if size < before.completed {
+            client.lacks(before.writer, &self.path, what)?;
+        }
+        if before.started == FOREIGN && before.completed > 0 {
+            client.site.recorder.count(|counts| counts.answers_across_machines += 1);
         }
         let mut lengths = self.lengths.lock();
         if client.me() != lengths.writer {
@@ -123,6 +141,9 @@ impl Log {
     pub fn audit(&self, client: &mut Client) {
         client.directory = self.directory;
         let Lengths { writer, completed, .. } = *self.lengths.lock();
+        if !client.site.audits(writer) {
+            return;
+        }
         self.lengths.lock().followed = 0;
         let _counted = client
             .move_past(writer)

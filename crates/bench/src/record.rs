@@ -7,6 +7,7 @@ use crate::call::{Call, Effect};
 use crate::counters::Counters;
 use crate::footprint::Contact;
 use crate::histogram::Histogram;
+use crate::listener::SILENT;
 
 pub const TICKS_PER_SECOND: u64 = 10;
 
@@ -99,6 +100,8 @@ pub struct Counts {
     pub hung_calls: u64,
     /// Answers that were right only because a dead node may lose what nobody confirmed.
     pub excused_answers: u64,
+    /// Answers that were held against a change made on another machine.
+    pub answers_across_machines: u64,
     /// Steps not run because their node was down.
     pub steps_skipped: u64,
     /// Steps that were due but had not been started when the run ended.
@@ -120,6 +123,7 @@ impl Counts {
         self.errors += other.errors;
         self.hung_calls += other.hung_calls;
         self.excused_answers += other.excused_answers;
+        self.answers_across_machines += other.answers_across_machines;
         self.steps_skipped += other.steps_skipped;
         self.steps_behind += other.steps_behind;
         self.bytes_read += other.bytes_read;
@@ -149,6 +153,13 @@ impl Record {
             );
             whole.absorb(part, late_s);
         }
+        // A witness's account of a node stands only if there is no other.
+        let mut known: Vec<_> = whole.outages.iter().filter(|o| o.cause != SILENT).map(|o| o.node).collect();
+        whole.outages.retain(|outage| {
+            let stands = outage.cause != SILENT || !known.contains(&outage.node);
+            known.push(outage.node);
+            stands
+        });
         whole.outages.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         Ok(whole)
     }

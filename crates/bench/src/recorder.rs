@@ -156,6 +156,11 @@ impl Recorder {
         *self.counts.lock()
     }
 
+    pub fn wrong(&self, answer: String) {
+        self.count(|counts| counts.wrong_answers += 1);
+        self.example(answer);
+    }
+
     pub fn example(&self, text: String) {
         let at = self.elapsed(Instant::now()).map(|at| format!("at {:.2} s, ", at.as_secs_f64()));
         let mut examples = self.examples.lock();

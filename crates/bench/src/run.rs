@@ -15,6 +15,7 @@ use crate::busy::BusyCores;
 use crate::client::{Client, Worker};
 use crate::config::Config;
 use crate::counters::Reading;
+use crate::listener::Listener;
 use crate::load::{Crew, Load};
 use crate::marks::{Event, Marks};
 use crate::node::{Node, unix_seconds};
@@ -40,6 +41,7 @@ use crate::workload::stream::Stream;
 use crate::workload::{Kind, Layout, Workload};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const GREETING_PATIENCE: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const CHORE_THREADS_PER_NODE: usize = 4;
 const WARM_SHARES: usize = CHORE_THREADS_PER_NODE;
@@ -118,24 +120,29 @@ fn drive<W: Workload>(
     make_room_for_files().context("cannot raise the limit on open files")?;
     let marks = config.marks.as_deref().map(|path| Marks::follow(path, layout.nodes)).transpose()?;
     let site = Arc::new(open_site(config, &workload)?);
-    let mut run =
-        Run { config, layout, site, workload: Arc::new(workload), marks, notes: Vec::new(), progress };
+    let workload = Arc::new(workload);
+    let listener = site.news.clone().map(|news| Listener::start(news, site.clone(), workload.clone()));
+    let mut run = Run { config, layout, site, workload, marks, notes: Vec::new(), progress };
+    run.greet()?;
     run.set_up()?;
     if config.warm {
         run.fill_caches()?;
     }
     let mut record = run.measure()?;
+    let end = Instant::now();
     // A mount that has hung would hang the audit too.
     if run.site.recorder.counts().hung_calls == 0 {
         if is_finite(&*run.workload, layout) {
-            meet(config, "done")?;
+            meet(config, "done", "")?;
         }
         run.audit()?;
     }
+    run.take_leave()?;
     record.counts = run.site.recorder.counts();
     record.examples = run.site.recorder.examples();
     let outages = |node: &Arc<Node>| node.outages(record.start_unix_s);
     record.outages = run.site.nodes.iter().flat_map(outages).collect();
+    record.outages.extend(listener.iter().flat_map(|listener| listener.outages(record.start_unix_s, end)));
     record.outages.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     record.notes = run.notes.drain(..).map(|(at, text)| (at - record.start_unix_s, text)).collect();
 
@@ -163,6 +170,23 @@ struct Run<'a, W> {
 }
 
 impl<W: Workload> Run<'_, W> {
+    /// Makes sure that the other drivers' news gets here, since without it nothing would be found stale.
+    fn greet(&mut self) -> Result<()> {
+        let Some(news) = self.site.news.clone() else { return Ok(()) };
+        let unheard = || news.others().find(|&driver| !news.has_heard(driver));
+        self.watch(Instant::now() + GREETING_PATIENCE, || unheard().is_none())?;
+        unheard()
+            .map_or(Ok(()), |driver| bail!("no UDP arrives from part {driver}: check --host and firewalls"))
+    }
+
+    /// Stays to judge the other drivers' doubts until their audits are over.
+    fn take_leave(&mut self) -> Result<()> {
+        let Some(news) = self.site.news.clone() else { return Ok(()) };
+        news.finish();
+        let is_gone = |driver| news.has_finished(driver) || news.silent_since(driver).is_some();
+        self.watch(Instant::now() + CHORE_PATIENCE, || news.others().all(is_gone))
+    }
+
     fn set_up(&mut self) -> Result<()> {
         let (workload, part) = (self.workload.clone(), self.config.part);
         let units = workload.units().saturating_sub(part.index).div_ceil(part.count);
@@ -177,7 +201,7 @@ impl<W: Workload> Run<'_, W> {
         }
         let died = self.site.nodes.iter().position(|node| node.known_crashed(0));
         ensure!(died.is_none(), "node {} died during the setup: see its log", died.unwrap_or_default());
-        meet(self.config, "ready")
+        meet(self.config, "ready", "").map(drop)
     }
 
     fn fill_caches(&mut self) -> Result<()> {
@@ -193,7 +217,7 @@ impl<W: Workload> Run<'_, W> {
             finished,
             "filling the caches made no progress for {CHORE_PATIENCE:?}: look for a hung mount"
         );
-        meet(self.config, "warm")
+        meet(self.config, "warm", "").map(drop)
     }
 
     /// Runs the load through the warm-up and the measured time, and waits for its last steps.

@@ -4,9 +4,10 @@
 
 use parking_lot::Mutex;
 
-use crate::client::{Client, Outcome};
+use crate::client::{Client, Outcome, wrong_answer};
 use crate::file::{Sizes, read_file, write_file};
-use crate::ledger::{Entry, FIRST_VERSION, Ledger, Seen, Version};
+use crate::ledger::{Change, Entry, FIRST_VERSION, Ledger, Seen, Version};
+use crate::news::Item;
 use crate::node::{DirId, Incarnation};
 use crate::random::mix;
 
@@ -108,10 +109,55 @@ impl Shelf {
         let shown = writer != client.me()
             && client.site.node_of(writer).is_some_and(|node| !node.known_crashed(writer.mount));
         match outcome {
-            Ok(()) => self.ledger.lock().complete(index, shown.then_some(before.completed)),
+            Ok(()) => self.complete(client, index, shown.then_some(before.completed)),
             Err(_) => self.ledger.lock().abandon(index),
         }
         outcome
+    }
+
+    fn complete(&self, client: &Client, name: usize, safe: Option<Version>) {
+        let mut ledger = self.ledger.lock();
+        ledger.complete(name, safe);
+        let entry = &ledger.entries[name];
+        let change =
+            Change { version: entry.completed, present: entry.present(), writer: entry.completed_by };
+        client.site.announce(Item::Changed { directory: self.id, name, change });
+    }
+
+    /// Takes note of a change on another machine.
+    pub fn hear(&self, index: usize, change: Change) {
+        self.ledger.lock().hear(index, change);
+    }
+
+    /// Holds an answer against a change that was heard of before its call began.
+    fn compare_with(&self, client: &Client, name: usize, change: Change, seen: Seen, in_listing: bool) {
+        if let Some(news) = &client.site.news
+            && !change.accounts_for(seen, self.sizes.of(self.key(name), change.version))
+        {
+            let doubt =
+                Item::Doubt { directory: self.id, name, change, seen, in_listing, reader: client.me() };
+            news.tell(change.writer.node.into(), doubt);
+        }
+    }
+
+    /// Describes another driver's answer, unless a change that came after `change` explains it.
+    pub fn settle(
+        &self,
+        index: usize,
+        change: Change,
+        seen: Seen,
+        in_listing: bool,
+        reader: Incarnation,
+    ) -> Option<String> {
+        let entry = self.ledger.lock().entries[index];
+        let size_of = |version| self.sizes.of(self.key(index), version);
+        let may_have_moved = in_listing && entry.started > change.version;
+        (!may_have_moved && entry.explain(seen, change.version, size_of).is_none()).then(|| {
+            let (state, writer) = (if change.present { "written" } else { "unlinked" }, change.writer.node);
+            let what =
+                format_args!("shows {seen:?} after version {} was {state} by node {writer}", change.version);
+            wrong_answer(reader, &self.name(index), what)
+        })
     }
 
     /// Writes a `.part` file, closes it, perhaps sets its mode, and renames it to a `wanted` name.
@@ -145,7 +191,7 @@ impl Shelf {
         }
         self.write(client, &name, index, version)?;
         let outcome = client.expect_size(&name, Some(self.sizes.of(self.key(index), version)));
-        self.ledger.lock().complete(index, Some(version));
+        self.complete(client, index, Some(version));
         outcome
     }
 
@@ -177,8 +223,15 @@ impl Shelf {
         index: usize,
         ask: impl FnOnce(&mut Client, &str) -> Outcome<Seen>,
     ) -> Outcome {
-        let before = self.ledger.lock().entries[index];
+        let (before, heard) = {
+            let ledger = self.ledger.lock();
+            (ledger.entries[index], ledger.heard.get(index).copied().flatten())
+        };
         let seen = ask(client, &self.name(index))?;
+        if let Some(change) = heard {
+            client.site.recorder.count(|counts| counts.answers_across_machines += 1);
+            self.compare_with(client, index, change, seen, false);
+        }
         let after = self.ledger.lock().entries[index];
         let version = self.judge(client, index, &before, &after, seen)?;
         if version > after.safe {
@@ -223,9 +276,9 @@ impl Shelf {
     }
 
     pub fn list(&self, client: &mut Client) -> Outcome {
-        let (since, names) = {
+        let (since, names, heard) = {
             let ledger = self.ledger.lock();
-            (ledger.clock, ledger.entries.len())
+            (ledger.clock, ledger.entries.len(), ledger.heard.clone())
         };
         let (mut times_listed, mut stranger) = (vec![0u8; names], None);
         client.list(&self.path, |name| {
@@ -237,6 +290,17 @@ impl Shelf {
         })?;
         if let Some(name) = stranger {
             return Err(client.wrong(&self.path, format_args!("lists {name}, which nobody made")));
+        }
+        for (index, change) in
+            heard.into_iter().enumerate().filter_map(|(index, change)| Some((index, change?)))
+        {
+            self.compare_with(
+                client,
+                index,
+                change,
+                if times_listed[index] > 0 { Seen::Listed } else { Seen::Absent },
+                true,
+            );
         }
         let surprises = self.ledger.lock().compare(&times_listed, since, client.me());
         for (index, entry) in surprises {
@@ -252,9 +316,16 @@ impl Shelf {
     /// Reads every name that the run changed, each on another node than its last writer's.
     pub fn audit(&self, client: &mut Client) {
         client.directory = self.id;
-        let entries = self.ledger.lock().entries.clone();
+        let (entries, heard) = {
+            let ledger = self.ledger.lock();
+            (ledger.entries.clone(), ledger.heard.clone())
+        };
         for (index, entry) in entries.iter().enumerate() {
-            if entry.idle() && entry.started > FIRST_VERSION && client.move_past(entry.completed_by).is_ok() {
+            let own = (entry.idle() && entry.started > FIRST_VERSION).then_some(entry.completed_by);
+            if let Some(writer) = own.or(heard.get(index).copied().flatten().map(|change| change.writer))
+                && client.site.audits(writer)
+                && client.move_past(writer).is_ok()
+            {
                 let _counted = self.read(client, index);
             }
         }

@@ -3,18 +3,19 @@
 //! A run never starts in a directory that an earlier one left, and every mount must show the new one.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, chown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 
 use crate::config::Config;
+use crate::news::{Item, News};
 use crate::node::{Incarnation, Node};
 use crate::recorder::Recorder;
 use crate::run::{CHORE_PATIENCE, POLL_INTERVAL};
@@ -28,15 +29,40 @@ pub struct Site {
     /// This driver's nodes, which are numbered from `first_node` on.
     pub nodes: Vec<Arc<Node>>,
     pub first_node: usize,
+    pub all_nodes: usize,
+    /// `None` if this is the only driver.
+    pub news: Option<Arc<News>>,
     pub recorder: Recorder,
     /// Whether calls are made as the farm's users, which takes root.
     pub ordinary_users: bool,
 }
 
 impl Site {
-    /// The node of this mount, if it is one of this driver's.
+    /// The node with this number among all drivers' nodes, if it is one of this driver's.
+    pub fn node(&self, node: usize) -> Option<&Arc<Node>> {
+        self.nodes.get(node.checked_sub(self.first_node)?)
+    }
+
     pub fn node_of(&self, mount: Incarnation) -> Option<&Arc<Node>> {
-        self.nodes.get(usize::from(mount.node).checked_sub(self.first_node)?)
+        self.node(mount.node.into())
+    }
+
+    /// Whether this driver reads back what `writer` wrote. Its own does, and the next one.
+    pub fn audits(&self, writer: Incarnation) -> bool {
+        self.news.as_ref().is_none_or(|news| self.node_of(writer).is_some() || news.audits(writer))
+    }
+
+    /// Tells the other drivers, if there are any.
+    pub fn announce(&self, item: Item) {
+        self.news.as_ref().inspect(|news| news.announce(item));
+    }
+
+    /// Judges another machine's answer that lacks a change by `writer`, a mount of this one.
+    pub fn judge_lack(&self, writer: Incarnation, answer: &str) {
+        match self.node_of(writer).is_some_and(|node| node.known_crashed(writer.mount)) {
+            true => self.recorder.count(|counts| counts.excused_answers += 1),
+            false => self.recorder.wrong(answer.into()),
+        }
     }
 }
 
@@ -71,7 +97,7 @@ pub fn open_site<W: Workload>(config: &Config, workload: &W) -> Result<Site> {
         }
         workload.skeleton().iter().try_for_each(|path| make_directory(&root.join(path)))?;
     }
-    meet(config, "opened")?;
+    let news = (config.part.count > 1).then(|| News::open(config).map(Arc::new)).transpose()?;
 
     let (mut nodes, first_node) = (Vec::new(), config.part.index * config.mounts.len());
     for (index, mount) in config.mounts.iter().enumerate() {
@@ -81,29 +107,41 @@ pub fn open_site<W: Workload>(config: &Config, workload: &W) -> Result<Site> {
         })?;
         nodes.push(node);
     }
-    Ok(Site { nodes, first_node, recorder: Recorder::new(config.duration, W::TASKS), ordinary_users })
+    Ok(Site {
+        all_nodes: nodes.len() * config.part.count,
+        nodes,
+        first_node,
+        news,
+        recorder: Recorder::new(config.duration, W::TASKS),
+        ordinary_users,
+    })
 }
 
-/// Waits for all the drivers to get this far. They meet in the file system under test.
-pub fn meet(config: &Config, stage: &str) -> Result<()> {
+/// Waits for all the drivers to get this far, and returns the word that each has left. They meet in the
+/// file system under test.
+pub fn meet(config: &Config, stage: &str, word: &str) -> Result<Vec<String>> {
     if config.part.count == 1 {
-        return Ok(());
+        return Ok(vec![word.into()]);
     }
     let root = config.mounts[0].join(&config.name);
-    let deadline = Instant::now() + CHORE_PATIENCE;
-    let wait_for = |path: PathBuf| {
-        while !path.exists() {
-            ensure!(
-                Instant::now() < deadline,
-                "{} never appeared: start every --part of the run",
-                path.display()
-            );
-            thread::sleep(4 * POLL_INTERVAL);
-        }
-        Ok(())
-    };
-    wait_for(root.clone())?;
+    wait_for(&root, || root.exists().then_some(()))?;
     fs::File::create_new(root.join(format!("{stage}.{}", config.part.index)))
+        .and_then(|mut file| file.write_all(format!("{word}\n").as_bytes()))
         .with_context(|| format!("cannot join the run in {}: give all parts a new --name", root.display()))?;
-    (0..config.part.count).try_for_each(|part| wait_for(root.join(format!("{stage}.{part}"))))
+    let word_of = |part| {
+        let path = root.join(format!("{stage}.{part}"));
+        wait_for(&path, || Some(fs::read_to_string(&path).ok()?.strip_suffix('\n')?.into()))
+    };
+    (0..config.part.count).map(word_of).collect()
+}
+
+fn wait_for<T>(path: &Path, look: impl Fn() -> Option<T>) -> Result<T> {
+    let deadline = Instant::now() + CHORE_PATIENCE;
+    while Instant::now() < deadline {
+        match look() {
+            Some(found) => return Ok(found),
+            None => thread::sleep(4 * POLL_INTERVAL),
+        }
+    }
+    bail!("{} never appeared: start every --part of the run", path.display())
 }

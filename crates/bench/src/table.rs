@@ -174,6 +174,9 @@ impl Report {
             "checks        {} wrong answers, {} errors, {} hung calls",
             counts.wrong_answers, counts.errors, counts.hung_calls
         )?;
+        if counts.answers_across_machines > 0 {
+            write!(f, "; {} answers held against other machines' changes", counts.answers_across_machines)?;
+        }
         if counts.excused_answers > 0 {
             write!(f, " ({} answers lacked a dead node's unconfirmed change)", counts.excused_answers)?;
         }

@@ -34,6 +34,7 @@ fn config(dir: &TempDir, workload: Kind) -> Config {
         scale: 0.02,
         seed: 1,
         part: Part { index: 0, count: 1 },
+        host: "127.0.0.1".into(),
         marks: Some(dir.path().join("marks")),
         keep: false,
     }
@@ -293,4 +294,56 @@ fn two_drivers_share_a_run_and_their_records_merge() {
     assert_clean(&summary(&whole));
     assert_eq!((count(&whole), &summary(&whole)["nodes"]), (sum, &Value::from(2 * NODES)));
     assert!(Report::new(&whole).svg().contains("farm on 8 nodes"));
+}
+
+/// Runs two drivers with one mount each, and calls `meddle` once the second has finished its setup.
+fn on_two_machines(config: &Config, mounts: [&Path; 2], meddle: impl Fn() + Sync) -> Value {
+    let part = |index: usize| {
+        let config =
+            Config { part: Part { index, count: 2 }, mounts: vec![mounts[index].into()], ..config.clone() };
+        let mut watch = |progress| match progress {
+            Progress::WarmingUp if index == 1 => meddle(),
+            _ => {}
+        };
+        run(&config, &mut watch).unwrap()
+    };
+    let parts =
+        std::thread::scope(|scope| [0, 1].map(|i| scope.spawn(move || part(i))).map(|t| t.join().unwrap()));
+    summary(&Record::merge(parts.into()).unwrap())
+}
+
+#[test]
+fn every_workload_is_clean_with_one_mount_on_each_machine() {
+    for &workload in Kind::ALL {
+        let dir = scratch();
+        let config = Config { duration: Duration::from_millis(300), ..config(&dir, workload) };
+        let report = on_two_machines(&config, [dir.path(); 2], || {});
+        assert_clean(&report);
+        if [Kind::Farm, Kind::Hotdir, Kind::Mixed, Kind::Private].contains(&workload) {
+            assert!(report["answers_across_machines"].as_u64() > Some(0), "{workload}");
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_sees_only_its_own_changes_is_caught() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it takes root to mount");
+    }
+    let (dir, second) = (scratch(), scratch());
+    let shell = |script: &str| {
+        let mut command = std::process::Command::new("sh");
+        assert!(
+            command.args(["-ec", script, "-"]).args([dir.path(), second.path()]).status().unwrap().success()
+        );
+    };
+    shell("mount --bind $1 $2; mount --make-private $2");
+    let config = Config { rate: Some(2000.0), duration: Duration::from_secs(2), ..config(&dir, Kind::Farm) };
+    // From here on the second machine has a copy of the frames, which it alone changes.
+    let split = "cd $2/run/shots/shot000; cp -a frames $1/copy || true; mount --bind $1/copy frames";
+    let report = on_two_machines(&config, [dir.path(), second.path()], || shell(split));
+    shell("umount --lazy $2");
+    let examples = report["examples"].as_array().unwrap().iter().filter_map(Value::as_str);
+    let mut of_second = examples.filter(|example| example.contains("node 1: wrong answer"));
+    assert!(of_second.any(|example| example.ends_with("by node 0")), "{}", report["examples"]);
 }

@@ -73,6 +73,9 @@ pub struct Args {
     /// Be driver I, from 0, of N that run at once on different machines with the same options.
     #[arg(long, value_name = "I/N", value_parser = parse_part, requires = "name")]
     part: Option<Part>,
+    /// The name or address at which the other parts reach this one, by UDP. [default: the host name]
+    #[arg(long, requires = "part")]
+    host: Option<String>,
     /// Write the raw record here, for --merge.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -134,6 +137,10 @@ impl Args {
             scale: self.scale,
             seed: self.seed,
             part: self.part.unwrap_or(Part { index: 0, count: 1 }),
+            host: self
+                .host
+                .clone()
+                .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into()),
             marks: self.marks.clone(),
             keep: self.keep,
         }

@@ -149,11 +149,12 @@ impl Bench<'_> {
         let record = fs::read(self.trial.logs.join("record.json")).ok();
         let record = record.and_then(|text| serde_json::from_slice::<Record>(&text).ok());
         outcome.report = record.as_ref().map(Report::new);
+        let succeeded = self.process.exit().is_some_and(|status| status.success());
         match &outcome.report {
             Some(report) if !report.is_clean() => {
-                outcome.troubles.push(anyhow!("{} answers were wrong, failed or hung", report.problems()));
+                outcome.troubles.push(anyhow!(report.problems()));
             }
-            _ if self.process.exit().is_some_and(|status| status.success()) => {}
+            report if succeeded && report.is_some() == self.trial.options.driver.is_none() => {}
             _ => outcome.troubles.push(anyhow!("the bench failed: {}", self.process.last_words())),
         }
     }

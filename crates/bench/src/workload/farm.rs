@@ -274,6 +274,14 @@ impl Workload for Farm {
         ["show", "shots", "assets"].map(String::from).into_iter().chain(departments).collect()
     }
 
+    fn shelves(&self) -> Vec<&Shelf> {
+        self.assets.iter().chain(self.shots.iter().map(|shot| &shot.frames)).collect()
+    }
+
+    fn logs(&self) -> &[Log] {
+        &self.logs
+    }
+
     fn units(&self) -> usize {
         self.shots.len() + self.sets()
     }

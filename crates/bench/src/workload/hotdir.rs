@@ -46,6 +46,10 @@ impl Workload for Hotdir {
         vec![self.shelf.path.clone()]
     }
 
+    fn shelves(&self) -> Vec<&Shelf> {
+        vec![&self.shelf]
+    }
+
     fn units(&self) -> usize {
         1
     }

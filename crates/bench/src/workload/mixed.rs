@@ -67,7 +67,7 @@ impl Mixed {
         let leftover = leftover(&self.shelves[directory].path, id);
         // No close confirmed the name, so it may have gone with its maker.
         if client.stat(&leftover.path)?.is_none() {
-            return client.excuse(maker).then_some(()).ok_or_else(|| client.missing(&leftover.path));
+            return client.lacks(maker, &leftover.path, format_args!("is missing"));
         }
         if is_link(id) {
             leftover.read(client)?;
@@ -96,6 +96,10 @@ impl Workload for Mixed {
     fn skeleton(&self) -> Vec<String> {
         let hot = self.shelves.iter().map(|shelf| shelf.path.clone());
         hot.chain((0..self.layout.all_nodes()).map(Staging::path)).collect()
+    }
+
+    fn shelves(&self) -> Vec<&Shelf> {
+        self.shelves.iter().collect()
     }
 
     fn units(&self) -> usize {

@@ -22,8 +22,10 @@ use std::str::FromStr;
 use crate::client::{Client, Outcome};
 use crate::config::Part;
 use crate::ledger::Entry;
+use crate::log::Log;
 use crate::node::DirId;
 use crate::random::{Dice, mix};
+use crate::shelf::Shelf;
 
 /// A workload, by name.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -119,6 +121,15 @@ pub(crate) trait Workload: Send + Sync + 'static {
     /// Directories to make before the setup, parents first.
     fn skeleton(&self) -> Vec<String> {
         Vec::new()
+    }
+
+    /// The shelves and the logs that other drivers may have news of.
+    fn shelves(&self) -> Vec<&Shelf> {
+        Vec::new()
+    }
+
+    fn logs(&self) -> &[Log] {
+        &[]
     }
 
     /// The setup and the audit are split into this many independent units, over all drivers.

@@ -80,6 +80,10 @@ impl Workload for OneNode {
         JOBS
     }
 
+    fn shelves(&self) -> Vec<&Shelf> {
+        self.shelves.iter().collect()
+    }
+
     fn units(&self) -> usize {
         JOBS
     }

@@ -22,7 +22,9 @@ pub struct Private {
 impl Private {
     pub fn new(layout: Layout) -> Private {
         let shelf = |job| {
-            let entries = (0..NAMES).map(|index| Entry::new(index < FILES)).collect();
+            let own = job % layout.part.count == layout.part.index;
+            let entry = |index| if own { Entry::new(index < FILES) } else { Entry::foreign(true) };
+            let entries = (0..NAMES).map(entry).collect();
             Shelf::new(job, format!("job{job:04}"), layout.seed, Sizes::Fixed(FILE_BYTES), entries)
         };
         Private { layout, shelves: (0..DIRECTORIES_PER_NODE * layout.all_nodes()).map(shelf).collect() }
@@ -42,6 +44,10 @@ impl Workload for Private {
 
     fn operations_per_step(&self) -> f64 {
         4.0
+    }
+
+    fn shelves(&self) -> Vec<&Shelf> {
+        self.shelves.iter().collect()
     }
 
     fn units(&self) -> usize {
