@@ -11,8 +11,11 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::histogram::Histogram;
+
 const ATTRIBUTE: &str = "user.allmend.stats";
 const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
+const IN_A_ROW: &str = "/fuse/in_a_row/";
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Sums over nodes, by path in a node's JSON, such as `/disk/writes`.
@@ -94,9 +97,45 @@ impl Counters {
         })
     }
 
+    /// For each kind of FUSE request that ever waited, if the nodes counted that.
+    pub fn in_a_row(&self) -> Vec<InARow> {
+        let mut requests: Vec<_> =
+            self.under(IN_A_ROW).filter_map(|(path, _)| path.split('/').next()).collect();
+        requests.dedup();
+        let histogram = |request: &str, steps: &str| -> Histogram {
+            let prefix = format!("{IN_A_ROW}{request}/{steps}/");
+            self.under(&prefix).filter_map(|(length, count)| Some((length.parse().ok()?, count))).collect()
+        };
+        let row = |request: &str| {
+            let [writes, reads, messages] =
+                ["writes", "reads", "messages"].map(|steps| histogram(request, steps));
+            let quantiles =
+                |histogram: &Histogram| [0.5, 0.99].map(|quantile| histogram.quantile_us(quantile));
+            (writes.longest_us + reads.longest_us + messages.longest_us > 0).then(|| InARow {
+                request: request.into(),
+                count: writes.count(),
+                disk_writes: quantiles(&writes),
+                disk_reads: quantiles(&reads),
+                round_trips: quantiles(&messages).map(|messages| f64::from(messages) / 2.0),
+            })
+        };
+        requests.into_iter().filter_map(row).collect()
+    }
+
     fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, u64)> {
         self.0.iter().filter_map(move |(path, &count)| Some((path.strip_prefix(prefix)?, count)))
     }
+}
+
+/// What one kind of request waited for one after another, at the median and the p99.
+#[derive(Serialize)]
+pub struct InARow {
+    pub request: String,
+    pub count: u64,
+    pub disk_writes: [u32; 2],
+    pub disk_reads: [u32; 2],
+    /// A message is half of one.
+    pub round_trips: [f64; 2],
 }
 
 /// For one operation, over all nodes, with the work in the background included.

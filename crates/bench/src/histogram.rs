@@ -58,6 +58,14 @@ pub struct Histogram {
     pub longest_us: u32,
 }
 
+/// From values, each with how often it came.
+impl FromIterator<(u32, u64)> for Histogram {
+    fn from_iter<I: IntoIterator<Item = (u32, u64)>>(counts: I) -> Histogram {
+        let counts: BTreeMap<_, _> = counts.into_iter().collect();
+        Histogram { longest_us: counts.keys().last().copied().unwrap_or(0), counts }
+    }
+}
+
 impl Histogram {
     pub fn merge(&mut self, other: &Histogram) {
         for (&top, count) in &other.counts {

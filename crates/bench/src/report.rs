@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::aftermath::{Fault, faults};
 use crate::call::Call;
-use crate::counters::Costs;
+use crate::counters::{Costs, InARow};
 use crate::footprint::Contact;
 use crate::histogram::Histogram;
 use crate::node::UNPLANNED;
@@ -31,6 +31,8 @@ pub struct Report {
     pub(crate) calls: Vec<CallWaits>,
     /// Only for Allmend, and only if no node went down and lost its counters.
     pub(crate) costs: Option<Costs>,
+    /// Only for nodes that were mounted with `--count-waits`.
+    pub(crate) in_a_row: Vec<InARow>,
     pub(crate) tasks: Vec<(String, Waits)>,
     pub(crate) calls_on_down_nodes: Waits,
     /// Of any call, reads and writes included.
@@ -129,6 +131,7 @@ impl Report {
                 .map(call_waits)
                 .collect(),
             costs: record.counters.costs(operations.count).filter(|_| record.outages.is_empty()),
+            in_a_row: record.counters.in_a_row(),
             operations,
             mutations: sum(Call::is_mutation),
             calls_on_down_nodes: (&record.unhealthy).into(),

@@ -45,6 +45,7 @@ fn describe(contact: Contact) -> String {
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         self.write_calls(f)?;
+        self.write_in_a_row(f)?;
         self.write_faults(f)?;
         self.examples.iter().try_for_each(|example| writeln!(f, "{example}"))?;
         writeln!(f)?;
@@ -80,6 +81,22 @@ impl Report {
             writeln!(f, "\ntasks")?;
         }
         self.tasks.iter().try_for_each(|(name, times)| row(f, name, None, times))
+    }
+
+    fn write_in_a_row(&self, f: &mut Formatter) -> fmt::Result {
+        if !self.in_a_row.is_empty() {
+            writeln!(f, "\nin a row, p50 / p99     requests   disk writes    disk reads   round trips")?;
+        }
+        self.in_a_row.iter().try_for_each(|row| {
+            let pairs = [row.disk_writes.map(f64::from), row.disk_reads.map(f64::from), row.round_trips];
+            let [writes, reads, trips] = pairs.map(|[p50, p99]| format!("{p50} / {p99}"));
+            writeln!(
+                f,
+                "{:<20}{:>12}{writes:>14}{reads:>14}{trips:>14}",
+                row.request,
+                thousands(row.count as f64)
+            )
+        })
     }
 
     fn write_faults(&self, f: &mut Formatter) -> fmt::Result {

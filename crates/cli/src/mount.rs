@@ -85,6 +85,9 @@ pub struct Args {
     /// For measurements: delay every message to a peer by this many microseconds.
     #[arg(long, hide = true, default_value_t = 0)]
     peer_latency_us: u64,
+    /// For measurements: count the disk commands and messages that each request waits for in a row.
+    #[arg(long, hide = true)]
+    count_waits: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -92,6 +95,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
+    if args.count_waits {
+        allmend_env::critical_path::enable();
+    }
     allmend_env::block_on(args.serve())?;
     Ok(ExitCode::SUCCESS)
 }

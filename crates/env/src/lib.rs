@@ -5,6 +5,7 @@
 //! seed decides everything. Which of the two answers a call depends on the calling thread.
 
 mod alarm;
+pub mod critical_path;
 mod faults;
 mod lobby;
 pub mod net;

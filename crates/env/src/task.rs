@@ -6,6 +6,8 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use crate::critical_path;
+
 /// A running task. Await it for its result; dropping it lets the task run on.
 pub struct Task<T>(Backend<T>);
 
@@ -70,6 +72,10 @@ pub fn spawn<T: 'static>(future: impl Future<Output = T> + 'static) -> Task<T> {
     #[cfg(feature = "sim")]
     if crate::sim::is_running() {
         return crate::sim::spawn_here(future);
+    }
+    if critical_path::is_enabled() {
+        let task = critical_path::carry(Box::pin(future));
+        return Task(Backend::Real(tokio::task::spawn_local(abort_on_panic(Box::pin(task)))));
     }
     if cfg!(panic = "abort") {
         return Task(Backend::Real(tokio::task::spawn_local(future)));

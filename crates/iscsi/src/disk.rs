@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use allmend_device::Device;
+use allmend_env::critical_path::{Step, Waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -85,6 +86,7 @@ impl Device for Initiator {
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.check_range(offset, len as u64)?;
+        let _step = Waiting::on(Step::DiskRead);
         let step = self.shared.unit.transfer_bytes_max;
         let part = |start: usize| {
             let bytes = step.min(len - start);
@@ -108,6 +110,7 @@ impl Device for Initiator {
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         self.check_range(offset, data.len() as u64)?;
+        let _step = Waiting::on(Step::DiskWrite);
         let step = self.shared.unit.transfer_bytes_max;
         let part = |start: usize| {
             let data = data.slice(start..data.len().min(start + step));
@@ -134,6 +137,7 @@ impl Device for Initiator {
 
     async fn flush(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
+        let _step = Waiting::on(Step::DiskWrite);
         // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
         let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
         let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
@@ -165,6 +169,7 @@ impl Device for Initiator {
     ) -> Result<Swap> {
         self.check_range(offset, SECTOR)?;
         self.count(|stats| stats.compare_and_writes += 1);
+        let _step = Waiting::on(Step::DiskWrite);
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, self.force(), offset / SECTOR, 1);
         let mut repeated = false;
         loop {

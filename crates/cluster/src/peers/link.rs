@@ -60,6 +60,8 @@ pub(super) struct Link {
     pub inbox: VecDeque<(u64, Item)>,
     /// The calls that await their replies, by id.
     pub calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, Gone>>>,
+    /// The critical path of the item that comes next, if the peer counts those.
+    pub next_path: Option<Bytes>,
     pub address: Option<SocketAddr>,
     /// The version agreed on in the first handshake. Neither incarnation ever offers another range.
     pub protocol: Option<u16>,

@@ -20,7 +20,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use allmend_env::net::Listener;
-use allmend_env::reached;
+use allmend_env::{critical_path, reached};
 use allmend_format::{NodeId, Protocols};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -47,6 +47,9 @@ const EVERYONE_MAX: usize = 128;
 /// manager's, 16 to 63 the file system's, and the rest are for monitoring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Channel(pub u8);
+
+/// While critical paths are counted, each item is preceded by its own on this channel.
+const PATHS: Channel = Channel(7);
 
 /// This node's links to the other members.
 pub(crate) struct Peers {
@@ -152,6 +155,11 @@ impl Peers {
         self.me.count(|stats| stats.messages_sent += u64::from(item != Item::Probe));
         self.reach(to, |link| {
             also(link);
+            if let Some(path) = critical_path::current() {
+                link.push(Item::Message { channel: PATHS, payload: path.encode().into() }, || {
+                    self.me.clock.now()
+                });
+            }
             link.push(item, || self.me.clock.now());
         });
     }
@@ -183,11 +191,18 @@ impl Peers {
             let Some((_, item)) = next else { break };
             let (channel, call, payload) = match item {
                 Item::Probe => continue,
+                Item::Message { channel: PATHS, payload } => {
+                    link.borrow_mut().next_path = Some(payload);
+                    continue;
+                }
                 Item::Message { channel, payload } => (Some(channel), None, payload),
                 Item::Call { channel, id, payload } => (Some(channel), Some(id), payload),
                 Item::Reply { id, payload } => (None, Some(id), payload),
             };
             self.me.count(|stats| stats.messages_received += u64::from(peer != self.id));
+            if peer != self.id {
+                critical_path::message_arrived(link.borrow_mut().next_path.take().as_deref());
+            }
             if let Some(channel) = channel {
                 if let Some(routed) = self.router.route(channel, Arrival { from: peer, call, payload }) {
                     self.hand_over(routed);
