@@ -53,6 +53,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [kernel-boundary](kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
 - [mapped-pages](mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
 - [kernel-caches](kernel-caches.md), [kernel-races](kernel-races.md): the first boundary, which those replaced, and what it taught.
+- [killed-callers](killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [fuse-codec](fuse-codec.md): why no FUSE library would do.
 - [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
 - [who-may-log-in](who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.

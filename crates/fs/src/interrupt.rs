@@ -2,7 +2,7 @@
 //!
 //! A call's future is never dropped half way, since it may hold a promise to another node. It is told
 //! instead, and gives up at the next point where the volume is as a crash could have left it: between two
-//! transactions. What it has done by then stays done.
+//! transactions. What it has done by then stays done, and it commits nothing more unless that is owed.
 
 use std::cell::Cell;
 use std::rc::Rc;

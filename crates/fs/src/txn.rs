@@ -14,7 +14,7 @@ use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
 use crate::inode::{Exclusive, Inode};
 use crate::space::{Claim, Reservation};
 use crate::tree::Tree;
-use crate::{Error, Fs, Lack, Result};
+use crate::{Error, Fs, Lack, Result, interrupt};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
@@ -84,7 +84,7 @@ impl<'a> Edit<'a> {
         }
     }
 
-    /// Marks it as finishing what a call has promised or begun, so that it is never turned back.
+    /// Marks it as finishing what a call has promised or begun, so that it is never turned back or interrupted.
     pub fn owed(self) -> Self {
         Self { is_owed: true, ..self }
     }
@@ -186,7 +186,8 @@ impl<'a> Edit<'a> {
 
 impl Fs {
     /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
-    /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`).
+    /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`),
+    /// and an interrupt fails them.
     pub(crate) async fn commit<'a, E>(&self, mut edits: E) -> Result<Lsn>
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
@@ -196,6 +197,9 @@ impl Fs {
         while !self.ledger_admits(edits.as_mut())? {
             Box::pin(self.shed_fragments()).await?;
             room = self.journal.room().await?;
+        }
+        if !edits.as_mut().iter().any(|edit| edit.is_owed) {
+            interrupt::check()?;
         }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         let mut changes = Vec::with_capacity(8);

@@ -20,7 +20,7 @@ impl Fs {
             return self.buffered.met_fence.set(true);
         }
         let space = Reservation::empty(&self.pool);
-        let mut edit = Edit::new(self, locked, &space);
+        let mut edit = Edit::new(self, locked, &space).owed();
         edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
         // Some of an overwrite may have landed, so no node may keep its old pages.
         edit.touch(now());

@@ -21,7 +21,7 @@ use super::groups::Busy;
 use super::{Ledger, Reservation};
 use crate::inode::Exclusive;
 use crate::txn::{Edit, Fate};
-use crate::{Error, Fs, Lock, Result};
+use crate::{Error, Fs, Interrupt, Lock, Result};
 
 /// How long an unlinked file stays. A program that has just looked its name up can still open it.
 const GRACE: Duration = Duration::from_secs(1);
@@ -111,7 +111,8 @@ impl Fs {
 
     /// Works off every orphan now, without grace, and says how many it had to leave.
     pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
-        let left = self.sweep(RETRY_MAX, busy).await;
+        // The work is the node's, though a call may have begun it.
+        let left = Interrupt::default().scope(self.sweep(RETRY_MAX, busy)).await;
         self.orphans.left.set(left);
         left
     }

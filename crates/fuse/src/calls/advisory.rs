@@ -21,7 +21,7 @@ use crate::kernel::request::Request;
 pub struct LockWaits(RefCell<FxHashMap<u64, oneshot::Sender<Errno>>>);
 
 impl LockWaits {
-    /// Any other call ends by itself, and cannot be taken back once it has begun.
+    /// Any signal ends such a wait. For other calls, see `interrupts`.
     pub fn interrupt(&self, unique: u64) {
         if let Some(wait) = self.0.borrow_mut().remove(&unique) {
             _ = wait.send(Errno::INTR);

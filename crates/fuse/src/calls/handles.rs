@@ -107,6 +107,12 @@ impl Handles {
         self.open.borrow().values().filter_map(mapped).collect()
     }
 
+    /// False if nothing is open under that number.
+    pub fn close(&self, handle: u64) -> bool {
+        let closed = self.open.borrow_mut().remove(&handle);
+        closed.is_some()
+    }
+
     pub fn close_all(&self) {
         self.open.take();
     }
@@ -180,8 +186,7 @@ impl Adapter {
 
     pub(super) fn release(&self, request: &mut Request) -> Answer {
         let ReleaseIn { handle, .. } = request.take()?;
-        let closed = self.handles.open.borrow_mut().remove(&handle);
-        closed.map(|_| Reply::Empty).ok_or(Errno::BADF)
+        self.handles.close(handle).then_some(Reply::Empty).ok_or(Errno::BADF)
     }
 
     /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.

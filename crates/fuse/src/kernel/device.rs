@@ -95,6 +95,10 @@ impl Kernel for Device {
         procfs::has_run(thread).boxed_local()
     }
 
+    fn killed(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
+        procfs::killed(thread).boxed_local()
+    }
+
     fn page_bytes(&self) -> u64 {
         rustix::param::page_size() as u64
     }

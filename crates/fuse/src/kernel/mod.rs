@@ -47,6 +47,11 @@ pub trait Kernel {
     /// Ready once `thread` has acted on the replies that it has been sent so far. Never, if that cannot be told.
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
 
+    /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
+    fn killed(&self, _thread: u32) -> LocalBoxFuture<'static, ()> {
+        Box::pin(std::future::pending())
+    }
+
     /// The size of a page.
     fn page_bytes(&self) -> u64 {
         4096

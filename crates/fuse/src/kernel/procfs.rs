@@ -1,6 +1,6 @@
-//! The two things that are read from `/proc`: a caller's credentials, and whether it has run since its reply.
+//! What is read from `/proc`: a caller's credentials, whether it has run since its reply, and whether it is dying.
 //!
-//! Any user may read both. A request names its sender by a thread id in our PID namespace, or by 0 if the sender
+//! Any user may read these of its own processes. A request names its sender by a thread id in our PID namespace, or by 0 if the sender
 //! is outside it.
 
 use std::io::{self, Read};
@@ -19,6 +19,7 @@ const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
 const POLL: Duration = Duration::from_millis(1);
 const BLOCKED_MAX: Duration = Duration::from_millis(50);
+const KILLED_POLL: Duration = Duration::from_millis(200);
 
 /// A `/proc` that shows our callers.
 pub struct Procfs {
@@ -143,6 +144,38 @@ async fn state(thread: u32) -> Option<(u8, u64)> {
     };
     // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
     tokio::task::spawn_blocking(look).await.ok().flatten()
+}
+
+/// See [`Kernel::killed`](super::Kernel::killed).
+pub async fn killed(thread: u32) {
+    if thread == 0 {
+        return std::future::pending().await;
+    }
+    while !tokio::task::spawn_blocking(move || is_killed(thread)).await.is_ok_and(|it| it == Some(true)) {
+        sleep(KILLED_POLL).await;
+    }
+}
+
+fn is_killed(thread: u32) -> Option<bool> {
+    let status = read(thread, "status")?;
+    if field(&status, "VmSize:").is_some() {
+        return has_fatal_signal(&status);
+    }
+    // It has let go of its memory, and is closing its files (`do_exit`). Whoever sees a process exit by itself may
+    // rely on those closes, so it must be one that a signal has ended. The last field has its wait status.
+    let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
+    let after_name = str::from_utf8(stat.rsplit(|byte| *byte == b')').next()?).ok()?;
+    Some(libc::WIFSIGNALED(after_name.split_ascii_whitespace().nth(49)?.parse().ok()?))
+}
+
+/// The kernel turns most fatal signals into a `SIGKILL` for every thread (`complete_signal`), but not those that
+/// dump core.
+fn has_fatal_signal(status: &[u8]) -> Option<bool> {
+    let mask = |name| u64::from_str_radix(field(status, name)?.trim(), 16).ok();
+    let fatal: u64 =
+        [libc::SIGKILL, libc::SIGQUIT, libc::SIGABRT, libc::SIGXCPU].map(|it| 1 << (it - 1)).iter().sum();
+    let spared = mask("SigBlk:")? | mask("SigIgn:")? | mask("SigCgt:")?;
+    Some((mask("SigPnd:")? | mask("ShdPnd:")?) & !spared & fatal != 0)
 }
 
 #[cfg(test)]

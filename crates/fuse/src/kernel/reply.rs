@@ -62,6 +62,10 @@ impl Entry {
     pub fn new(inode: NodeId, dentry: Timeout, (attributes, timeout): (Attr, Timeout)) -> Self {
         Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
     }
+
+    pub(crate) fn inode(&self) -> NodeId {
+        NodeId(self.identity[0])
+    }
 }
 
 impl Reply {

@@ -1,0 +1,179 @@
+//! A program that is killed in a call ends at once, whatever the call waits for, and leaves the volume sound.
+
+mod common;
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use allmend_disk::control::Control;
+use common::{Farm, Process, Setup, Signal, in_parallel, wait_until};
+
+/// The promise is one second. This leaves room for a busy machine, and is still far less than the waits below.
+const EXIT_MAX: Duration = Duration::from_secs(10);
+const OUTAGE: Duration = Duration::from_secs(600);
+
+/// Starts a line of Python on node 0, and returns when it has got through `prelude` and stopped itself.
+fn start(farm: &Farm, prelude: &str, script: &str) -> Process {
+    let mut command = Command::new("prlimit");
+    let program = format!(
+        "import os, signal, sys\nos.chdir(sys.argv[1])\n{prelude}\nos.kill(os.getpid(), signal.SIGSTOP)\n{script}"
+    );
+    command.args(["--core=0", "python3", "-c", &program]).arg(farm.path(0, ""));
+    let job = farm.start(command);
+    job.wait_until_paused();
+    job
+}
+
+fn wait_until_in_a_call(job: &Process) {
+    let wchan = || fs::read_to_string(format!("/proc/{}/wchan", job.pid())).unwrap();
+    wait_until("the job to wait for a reply", || wchan().contains("request_wait_answer"));
+}
+
+#[track_caller]
+fn kill(job: &Process, signal: Signal) {
+    let began = Instant::now();
+    job.signal(signal);
+    assert_eq!(job.wait().signal(), Some(signal.as_raw()), "{}", job.log());
+    assert!(began.elapsed() < EXIT_MAX, "it took {:?} to die", began.elapsed());
+}
+
+fn start_hog() -> (Farm, Process) {
+    let farm = Farm::with(1, Setup { size: "200T", ..Setup::default() });
+    let free = farm.node(0).free_bytes();
+    let hog =
+        start(&farm, "fd = os.open('hog', os.O_CREAT | os.O_RDWR)", "os.posix_fallocate(fd, 0, 199 << 40)");
+    hog.resume();
+    wait_until("the hog to get going", || farm.node(0).free_bytes() < free - (1 << 30));
+    (farm, hog)
+}
+
+#[test]
+fn a_huge_preallocation_ends_with_its_program() {
+    let (farm, hog) = start_hog();
+    kill(&hog, Signal::KILL);
+    wait_until("the call to end", || farm.node(0).counter("/fuse/unanswered") == 0);
+    assert!(farm.node(0).free_bytes() > 190 << 40);
+    fs::remove_file(farm.path(0, "hog")).unwrap();
+    farm.finish();
+}
+
+#[test]
+fn a_huge_preallocation_does_not_keep_its_node_from_leaving() {
+    let (farm, hog) = start_hog();
+    farm.node(0).leave();
+    assert!(!hog.wait().success());
+    farm.finish();
+}
+
+#[test]
+fn a_job_that_waits_for_a_dead_disk_can_be_killed_and_changes_nothing_afterwards() {
+    let farm = Farm::new(2);
+    let calls = [
+        "os.write(fd, b'late')",
+        "os.ftruncate(fd, 0)",
+        "os.fsync(fd)",
+        "os.fchmod(fd, 0)",
+        "os.stat('file')",
+        "os.open('file', os.O_RDONLY)",
+        "os.open('new', os.O_CREAT)",
+        "os.mkdir('new')",
+        "os.rename('file', 'new')",
+        "os.unlink('file')",
+        "os.listdir()",
+    ];
+    let prelude = |dir| {
+        format!("os.mkdir('{dir}'); os.chdir('{dir}'); fd = os.open('file', os.O_CREAT | os.O_RDWR, 0o600)")
+    };
+    let jobs: Vec<_> = (0..).zip(calls).map(|(dir, call)| start(&farm, &prelude(dir), call)).collect();
+    // The other node takes every lock, so that each call needs the disk.
+    farm.shell("for file in 1/*/file; do echo sound >$file; touch $(dirname $file); done");
+    let disk = Control::new(farm.dir().join("disk"));
+    disk.stall(OUTAGE).unwrap();
+    jobs.iter().for_each(Process::resume);
+    for (job, signal) in jobs.iter().zip([Signal::KILL, Signal::TERM, Signal::QUIT].into_iter().cycle()) {
+        wait_until_in_a_call(job);
+        kill(job, signal);
+    }
+
+    disk.stall(Duration::ZERO).unwrap();
+    let node = farm.node(0);
+    wait_until("the calls to be undone", || {
+        node.counter("/fuse/unanswered") + node.counter("/fuse/open") == 0
+    });
+    let seen =
+        farm.shell("for dir in [01]/*; do echo $(ls $dir) $(stat -c %a $dir/file) $(cat $dir/file); done");
+    assert_eq!(seen, "file 600 sound\n".repeat(2 * calls.len()));
+    farm.finish();
+}
+
+#[test]
+fn a_job_that_catches_its_signal_or_exits_by_itself_still_waits_for_the_disk() {
+    let farm = Farm::new(1);
+    let open = |name| format!("fd = os.open('{name}', os.O_CREAT | os.O_WRONLY)");
+    let catch = format!("{}; import ctypes; signal.signal(signal.SIGTERM, lambda *_: 0)", open("caught"));
+    let sleepers =
+        "import threading, time\nfor _ in range(8): threading.Thread(target=time.sleep, args=[999]).start()";
+    let jobs = [
+        start(&farm, &catch, "os.write(fd, b'kept'); sys.exit(ctypes.CDLL(None).fsync(fd))"),
+        // The kernel kills the other threads, and the last of them closes the file.
+        start(&farm, &format!("{}\n{sleepers}\nos.write(fd, b'kept')", open("exited")), "os._exit(0)"),
+        start(&farm, &open("killed"), "os.write(fd, b'lost'); os.fsync(fd)"),
+    ];
+    let disk = Control::new(farm.dir().join("disk"));
+    disk.stall(OUTAGE).unwrap();
+    jobs.iter().for_each(Process::resume);
+    for job in [&jobs[0], &jobs[2]] {
+        wait_until_in_a_call(job);
+    }
+    jobs[0].signal(Signal::TERM);
+    // By the time that this one has been let go of twice, in its call and in its close, so would the others be.
+    kill(&jobs[2], Signal::KILL);
+    assert!(jobs[..2].iter().all(|job| job.exit_status().is_none()));
+
+    disk.stall(Duration::ZERO).unwrap();
+    assert!(jobs[..2].iter().all(|job| job.wait().success()));
+    farm.node(0).kill();
+    farm.mount(0);
+    assert_eq!(farm.shell("cat 0/caught 0/exited"), "keptkept");
+    farm.finish();
+}
+
+/// Every kind of call is abandoned at some point on its way, while the other jobs take its locks.
+#[test]
+fn busy_jobs_that_are_killed_in_an_outage_leave_every_node_with_the_same_files() {
+    const JOB: &str = "
+def name(): return '/'.join(random.choices('abcde', k=random.choice([1, 1, 2])))
+def use():
+    fd = os.open(name(), os.O_CREAT | os.O_RDWR | os.O_NONBLOCK | random.choice([0, os.O_TRUNC, os.O_SYNC]))
+    try: os.pwrite(fd, os.urandom(random.choice([9, 90000])), 5000); os.ftruncate(fd, random.randrange(99999))
+    finally: os.close(fd)
+def read():
+    with open(os.open(name(), os.O_NONBLOCK), 'rb') as file: file.read()
+ones = [os.mkdir, os.rmdir, os.unlink, os.unlink, os.mkfifo, os.listdir]
+calls = [use, read, lambda: random.choice(ones)(name()), lambda: random.choice([os.rename, os.link])(name(), name())]
+while True:
+    try: random.choice(calls)()
+    except OSError as error: assert error.errno not in (errno.EIO, errno.EINTR, errno.ENOTCONN), error";
+    let farm = Farm::new(2);
+    let disk = Control::new(farm.dir().join("disk"));
+    let counter = |name| (0..2).map(|node| farm.node(node).counter(name)).sum::<u64>();
+    for _ in 0..5 {
+        let prelude = |job| format!("import errno, random; os.chdir('../{}')", job % 2);
+        let jobs = in_parallel(8, |job| start(&farm, &prelude(job), JOB));
+        let lookups = || farm.node(0).stats().pointer("/fuse/calls/lookup").and_then(|count| count.as_u64());
+        let goal = lookups().unwrap_or(0) + 500;
+        jobs.iter().for_each(Process::resume);
+        wait_until("the jobs to get going", || lookups() > Some(goal));
+        disk.stall(OUTAGE).unwrap();
+        jobs.iter().for_each(|job| job.signal(Signal::KILL));
+        jobs.iter().for_each(|job| kill(job, Signal::KILL));
+        disk.stall(Duration::ZERO).unwrap();
+        wait_until("the calls to be undone", || counter("/fuse/unanswered") + counter("/fuse/open") == 0);
+        let files = "find -printf '%p %i %y %s %n\\n' -type f -exec cksum {} + | sort";
+        farm.shell(&format!("diff <(cd 0; {files}) <(cd 1; {files})"));
+    }
+    assert!(counter("/fuse/calls_abandoned") > 0);
+    farm.finish();
+}

@@ -1,0 +1,146 @@
+//! Letting a caller go that has been killed.
+//!
+//! Once we have read a request, its sender sleeps until the reply whatever signal it gets (`request_wait_answer`).
+//! A call cannot be dropped half way, and may be waiting for a disk that is away. So a killed caller is answered
+//! `EINTR` at once, and its call is *abandoned*: it runs on, but the file system lets it commit nothing new, and its
+//! reply is undone instead of sent. A caller whose signal is not fatal hears the true outcome, as on a local disk.
+//!
+//! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
+//! as it dies, so the sender of every slow `FLUSH` is watched too.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep};
+use allmend_fs::Interrupt;
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+use tokio::sync::Notify;
+use zerocopy::FromBytes;
+
+use super::{Adapter, Answer};
+use crate::cache::count;
+use crate::cache::pages::WHOLE_FILE;
+use crate::kernel::abi::{InHeader, NodeId, Opcode, OpenOut};
+use crate::kernel::reply::Reply;
+use crate::kernel::request::Request;
+
+/// A call that is over sooner is not worth a look at its sender.
+const GRACE: Duration = Duration::from_millis(200);
+
+/// The calls that have had to wait, by the numbers of their requests.
+#[derive(Default)]
+pub struct Interrupts {
+    waiting: RefCell<FxHashMap<u64, Rc<Waiting>>>,
+    pub abandoned: Cell<u64>,
+    /// There is no grace until then. A dying process closes its files one after another.
+    hurried_until: Cell<Instant>,
+}
+
+struct Waiting {
+    opcode: Opcode,
+    interrupt: Interrupt,
+    signalled: Notify,
+    is_abandoned: Cell<bool>,
+}
+
+impl Interrupts {
+    /// The sender of this request has had a signal, which may or may not be fatal.
+    pub fn signalled(&self, unique: u64) {
+        if let Some(waiting) = self.waiting.borrow().get(&unique) {
+            waiting.signalled.notify_one();
+        }
+    }
+
+    /// Cuts short the calls that could keep a node from leaving for hours.
+    pub fn end_long_calls(&self) {
+        let waiting = self.waiting.borrow();
+        waiting
+            .values()
+            .filter(|call| call.opcode == Opcode::Fallocate)
+            .for_each(|call| call.interrupt.raise());
+    }
+
+    /// Whether the kernel has been told that `request` failed.
+    pub fn is_abandoned(&self, request: &Request) -> bool {
+        self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.is_abandoned.get())
+    }
+}
+
+impl Adapter {
+    /// Finishes a `call` that has to wait, and that heeds `interrupt`. Meanwhile it watches the sender.
+    pub(super) fn finish(
+        self: Rc<Self>,
+        (opcode, header): (Opcode, InHeader),
+        interrupt: Interrupt,
+        mut call: impl Future<Output = ()> + Unpin,
+    ) -> impl Future<Output = ()> {
+        // This is done at once, since the `INTERRUPT` may be read before the task first runs.
+        let waiting =
+            Rc::new(Waiting { opcode, interrupt, signalled: Notify::new(), is_abandoned: false.into() });
+        self.interrupts.waiting.borrow_mut().insert(header.unique, waiting.clone());
+        async move {
+            tokio::select! {
+                biased;
+                () = &mut call => {}
+                () = self.sender_killed(&waiting, header.thread) => {
+                    self.abandon(&waiting, header);
+                    call.await;
+                }
+            }
+            self.interrupts.waiting.borrow_mut().remove(&header.unique);
+        }
+    }
+
+    async fn sender_killed(&self, waiting: &Waiting, thread: u32) {
+        match waiting.opcode {
+            Opcode::Flush => {}
+            // Any signal ends a wait for a lock, and a release has no sender.
+            Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
+            _ => waiting.signalled.notified().await,
+        }
+        // Of a sender in another PID namespace we know only that it has had some signal.
+        if thread == 0 && waiting.opcode == Opcode::Fallocate {
+            waiting.interrupt.raise();
+        }
+        if now() >= self.interrupts.hurried_until.get() {
+            sleep(GRACE).await;
+        }
+        self.cache.kernel.killed(thread).await;
+    }
+
+    fn abandon(&self, waiting: &Waiting, header: InHeader) {
+        count(&self.interrupts.abandoned);
+        self.interrupts.hurried_until.set(now() + GRACE);
+        waiting.is_abandoned.set(true);
+        waiting.interrupt.raise();
+        self.cache.kernel.reply(header.unique, Err(Errno::INTR));
+    }
+
+    /// Takes back what an abandoned call has noted of the kernel, which will never have its `answer`.
+    pub(super) async fn undo(&self, opcode: Opcode, inode: NodeId, answer: Answer) {
+        match (opcode, answer) {
+            (_, Ok(Reply::Entry(entry))) => self.cache.forget(entry.inode(), 1),
+            (_, Ok(Reply::Created(entry, opened))) => {
+                self.handles.close(opened.handle);
+                self.cache.forget(entry.inode(), 1);
+            }
+            (Opcode::Open | Opcode::Opendir, Ok(Reply::Small(bytes, _))) => {
+                self.handles.close(OpenOut::read_from_prefix(&bytes).expect("it answers an open").0.handle);
+            }
+            // The file may have changed before the caller was killed, while the kernel's size and pages have not.
+            (Opcode::Write | Opcode::Fallocate | Opcode::Setattr, _) => {
+                let Ok(inode) = self.inode(inode) else { return };
+                inode.size.lowered_to(0);
+                self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
+                self.cache.expire_attributes(&inode.file).await;
+                if let Ok(attr) = self.fs.getattr(inode.file.id).await {
+                    self.cache.raise_sizes(&inode.file, attr.size).await;
+                }
+            }
+            _ => {}
+        }
+    }
+}
