@@ -7,10 +7,12 @@ mod common;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use allmend_iscsi::wire::scsi::access_state::{OPTIMIZED, STANDBY, TRANSITIONING};
 use common::*;
 
 fn frame(number: usize) -> Vec<u8> {
@@ -25,12 +27,74 @@ fn publish(node: &Node, number: usize) -> io::Result<()> {
     file.sync_all()
 }
 
+fn setting(name: &str) -> String {
+    std::env::var(name).unwrap_or_else(|_| panic!("set {name}"))
+}
+
+/// Enables or disables one of the array's two portal groups, and sets its ALUA state.
+fn switch(group: usize, is_enabled: bool, access_state: u8) {
+    let mut stream = TcpStream::connect(setting("ALLMEND_TEST_SWITCH")).unwrap();
+    writeln!(stream, "{group} {} {access_state}", u8::from(is_enabled)).unwrap();
+    assert_eq!(io::read_to_string(stream).unwrap(), "done\n");
+}
+
 #[test]
 #[ignore = "needs another target"]
 fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
-    let farm = Farm::on_disk(std::env::var("ALLMEND_TEST_DISK").expect("set ALLMEND_TEST_DISK"));
-    let url = farm.url();
-    let chap = std::env::var("ALLMEND_TEST_CHAP").expect("set ALLMEND_TEST_CHAP");
+    live_through(&Farm::on_disk(setting("ALLMEND_TEST_DISK")), |_| {});
+}
+
+/// The node is killed, and the paused one fenced, while one group is away. The paused one wakes to both.
+#[test]
+#[ignore = "needs another target, with two portal groups"]
+fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
+    let farm = Farm::on_disk(setting("ALLMEND_TEST_ARRAY"));
+    let has_paths = |count: u64| {
+        let status =
+            farm.must(["status", &farm.url(), "--json", "--chap-file", &setting("ALLMEND_TEST_CHAP")]);
+        let status: serde_json::Value = serde_json::from_str(&status[status.find('{').unwrap()..]).unwrap();
+        let slots = status["slots"].as_array().unwrap().iter();
+        slots.filter(|slot| slot["state"] == "active").all(|slot| slot["paths"] == count)
+    };
+    let restore = |group| {
+        switch(group, true, OPTIMIZED);
+        wait_until("every node to be registered on both paths", || has_paths(2));
+    };
+    [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
+    live_through(&farm, |moment| match moment {
+        Moment::AtWork(wait_for_frames) => {
+            for (is_enabled, state) in
+                [(false, OPTIMIZED), (true, STANDBY), (true, TRANSITIONING), (false, OPTIMIZED)]
+            {
+                for group in [1, 2] {
+                    switch(group, is_enabled, state);
+                    wait_for_frames();
+                    restore(group);
+                    wait_for_frames();
+                }
+            }
+            switch(1, false, OPTIMIZED);
+        }
+        Moment::Paused => {
+            restore(1);
+            switch(2, false, OPTIMIZED);
+        }
+        Moment::Fenced => restore(2),
+    });
+    for index in [0, 1] {
+        println!("{}", farm.node(index).log());
+    }
+}
+
+enum Moment<'a> {
+    /// With the means to wait for more work to be done.
+    AtWork(&'a dyn Fn()),
+    Paused,
+    Fenced,
+}
+
+fn live_through(farm: &Farm, at: impl Fn(Moment)) {
+    let (url, chap) = (farm.url(), setting("ALLMEND_TEST_CHAP"));
     let mkfs = ["mkfs", &url, "--force", "--slots", "6", "--journal-size", "4M"];
     let wrong = farm.dir().join("wrong-secret");
     fs::write(&wrong, "farm:not-the-right-secret").unwrap();
@@ -66,6 +130,7 @@ fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
     std::thread::scope(|scope| {
         let renderers = [0, 1, 3].map(|index| scope.spawn(move || render(index)));
         wait_for_frames();
+        at(Moment::AtWork(&wait_for_frames));
         nodes[3].kill();
         wait_for_frames();
 
@@ -76,8 +141,10 @@ fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
         let late =
             scope.spawn(move || zombie.write_all_at(&[b'2'; 1 << 16], 0).and_then(|()| zombie.sync_all()));
         nodes[2].wait_until_paused();
+        at(Moment::Paused);
         let heir = scene(1);
         heir.write_all_at(&[b'3'; 1 << 16], 0).and_then(|()| heir.sync_all()).unwrap();
+        at(Moment::Fenced);
         nodes[2].resume();
         assert!(late.join().unwrap().is_err() && !nodes[2].wait().success());
         wait_for_frames();

@@ -76,6 +76,10 @@ fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
         assert!(fencer.read(0, fenced.len()).await.unwrap() == fenced);
         assert_eq!(victim.read_keys().await.unwrap(), [1]);
         assert_eq!(fencer.preempt_and_abort(2).await, Ok(Preempt::Conflict));
+        fencer.drain().await.unwrap();
+        assert_eq!(fencer.stats().resets, 1);
+        fencer.write(0, vec![5; 512].into()).await.unwrap();
+        assert_eq!(victim.write(0, vec![6; 512].into()).await, Err(Error::Fenced));
         fencer.unregister().await.unwrap();
     });
 }

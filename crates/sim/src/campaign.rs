@@ -33,6 +33,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a directory's permissions were known without its owner"),
     (200, "a name was answered for by its file's lock"),
     (200, "a growth was finished"),
+    (200, "a lost path was drained"),
     (5000, "a move started again to wait for a directory above it"),
     (5000, "a bad sector was replaced"),
     (5000, "a torn home block was rebuilt"),
@@ -44,6 +45,9 @@ const REQUIRED: &[(u64, &str)] = &[
     (5000, "the ledger was full of extents"),
     (5000, "a survey ended in evictions"),
     (5000, "a fence was never recorded"),
+    (5000, "a fence was proved by a reset"),
+    (5000, "a drain needed a reset"),
+    (5000, "a path had lost its registration"),
     (5000, "a write-back took several transactions"),
 ];
 

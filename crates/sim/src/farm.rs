@@ -63,7 +63,7 @@ impl Farm {
         };
         let disk = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
         Rc::new(Self {
-            disk: SimDisk::start(disk, scenario.volume_bytes),
+            disk: SimDisk::with_controllers(disk, scenario.volume_bytes, scenario.controllers),
             hosts: (0..scenario.nodes).map(machine).collect(),
             scenario,
             mounts: RefCell::default(),

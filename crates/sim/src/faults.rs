@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{sleep, spawn};
 use allmend_fs::Lock;
@@ -38,6 +39,8 @@ pub enum Blow {
     BreakConnections,
     RestartDisk,
     StallDisk,
+    /// One controller goes out of service, and may lose its registrations.
+    Failover,
     StepClock,
 }
 
@@ -57,6 +60,7 @@ impl Blow {
             Self::BreakConnections => "broken connection",
             Self::RestartDisk => "disk restart",
             Self::StallDisk => "disk stall",
+            Self::Failover => "failover",
             Self::StepClock => "step of the time of day",
         }
     }
@@ -173,8 +177,21 @@ impl Farm {
             Blow::BreakConnections => sim::break_connections(host, pick(&[other, other, disk])),
             Blow::RestartDisk => self.crash_disk(outage),
             Blow::StallDisk => self.disk.stall(outage),
+            Blow::Failover => self.fail_over(outage),
             Blow::StepClock => host.step_wall_clock(pick(&[-3600, -2, 2, 3600])),
         }
+    }
+
+    fn fail_over(self: &Rc<Self>, outage: Duration) {
+        let number = dice::below(self.scenario.controllers.into());
+        let state = pick(&[Dead, Dead, Hung, Standby, Transitioning]);
+        self.disk.set_controller(number, state);
+        // That may be a node's last registration. The first controller keeps the sentinel's.
+        if state == Dead && number > 0 && self.scenario.weather == Weather::Storm && one_in(2) {
+            self.disk.lose_registrations(number);
+        }
+        let (farm, state) = (self.clone(), pick(&[Optimized, Optimized, NonOptimized]));
+        after(outage, move || farm.disk.set_controller(number, state));
     }
 
     fn crash_disk(self: &Rc<Self>, outage: Duration) {

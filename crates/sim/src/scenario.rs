@@ -18,6 +18,7 @@ const FOCUSES: &[&str] = &[
     "nothing",
     "cluster.recover.",
     "cluster.leave.",
+    "iscsi.",
     "journal.replay.",
     "journal.home.",
     "journal.checkpoint.",
@@ -76,6 +77,7 @@ pub struct Scenario {
     pub failpoint_one_in: Option<u64>,
     /// The failpoints that begin with this are struck ten times as often.
     pub focus: &'static str,
+    pub controllers: u16,
     pub disk: Faults,
     /// Whether sectors go bad for good.
     pub wears: bool,
@@ -113,7 +115,7 @@ impl Scenario {
         let weather = weighted(&[(1, Weather::Outages), (3, Weather::Deaths), (8, Weather::Storm)]);
         let free_blocks =
             weighted(&[(6, None), (2, Some(between(10..=400))), (2, Some(between(8000..=30_000)))]);
-        let is_hot = one_in(2);
+        let (is_hot, controllers) = (one_in(2), pick(&[1, 1, 1, 2, 2, 3]));
         Self {
             nodes,
             slots,
@@ -137,10 +139,11 @@ impl Scenario {
             rush_length: pick(&[3, 6, 12]),
             rest_ms: pick(&[30, 600, 600, 1500]),
             weather,
-            blows: draw_blows(weather),
+            blows: draw_blows(weather, controllers),
             failpoint_one_in: pick(&[None, Some(150), Some(60), Some(25)])
                 .filter(|_| weather != Weather::Outages),
             focus: if is_hot && !one_in(3) { "fs.update." } else { pick(FOCUSES) },
+            controllers,
             disk: draw_disk(weather),
             wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {
@@ -173,7 +176,7 @@ fn draw_journal() -> allmend_journal::Config {
     }
 }
 
-fn draw_blows(weather: Weather) -> Vec<(u64, Blow)> {
+fn draw_blows(weather: Weather, controllers: u16) -> Vec<(u64, Blow)> {
     let outages = [(4, Blow::BreakConnections), (2, Blow::RestartDisk), (2, Blow::StallDisk)];
     let deaths = [(6, Blow::Kill), (1, Blow::PowerOff), (1, Blow::KillTwo), (3, Blow::Unmount)];
     let others = [(4, Blow::Pause), (2, Blow::Partition), (1, Blow::CutLink), (2, Blow::CutFromDisk)];
@@ -186,6 +189,9 @@ fn draw_blows(weather: Weather) -> Vec<(u64, Blow)> {
         }
     });
     blows.push((1, if weather == Weather::Outages { Blow::BreakConnections } else { Blow::Kill }));
+    if controllers > 1 && weather != Weather::Deaths {
+        blows.push((blows.iter().map(|(weight, _)| weight).sum::<u64>().div_ceil(2), Blow::Failover));
+    }
     blows
 }
 
@@ -194,6 +200,7 @@ fn draw_disk(weather: Weather) -> Faults {
         _ if one_in(4) => Faults::default(),
         Weather::Deaths => Faults { spike_rate: 0.0, lost_answer_rate: 0.0, ..Faults::nasty() },
         Weather::Outages | Weather::Storm => Faults {
+            unabortable_writes: one_in(2),
             jitter_us: pick(&[50, 500, 3000]),
             write_cache_us: pick(&[0, 500, 5000]),
             lost_answer_rate: pick(&[0.0, 0.0005, 0.003]),

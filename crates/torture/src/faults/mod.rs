@@ -6,6 +6,7 @@
 mod brim;
 mod crash;
 mod cut;
+mod failover;
 mod full;
 mod grow;
 mod pause;
@@ -64,6 +65,12 @@ pub enum Fault {
     Brim,
     /// enlarge the disk and grow the volume, while nodes, the disk or the command are killed
     Grow,
+    /// kill, hang or demote one of the disk's controllers, which may lose its registrations
+    Failover,
+    /// the same, while the disk holds each node's commands for a different time, up to a minute
+    SlowFailover,
+    /// the same, while a node is killed or stopped, and then a second that may be fencing it is killed
+    DeadlyFailover,
 }
 
 impl Fault {
@@ -94,6 +101,8 @@ impl Fault {
             Self::Full => vec![HonestEnospc, DeletingWorks, Recovered],
             Self::Brim => vec![HonestEnospc, DeletingWorks, SetAsideIsThere, Recovered],
             Self::Grow => vec![Grows],
+            Self::Failover | Self::SlowFailover => vec![],
+            Self::DeadlyFailover => vec![Durable, Recovered],
             Self::Restart => vec![LeavesNothingBehind],
             Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
         };
@@ -156,6 +165,9 @@ impl Nemesis<'_> {
             Fault::Fence => self.fence(),
             Fault::Brim => self.brim(),
             Fault::Grow => self.grow(),
+            Fault::Failover => self.failover(),
+            Fault::SlowFailover => self.slow_failover(),
+            Fault::DeadlyFailover => self.deadly_failover(),
         }?;
         self.rig.await_recoveries()?;
         // Those that died without cause were reported as they did.

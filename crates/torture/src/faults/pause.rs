@@ -16,10 +16,14 @@ use crate::rig::{PATIENCE, Rig, Threat};
 use crate::timeline::{Condition, LifeId};
 
 /// The longest stall, which only a long run has time for.
-const LONG_STALL: Duration = Duration::from_secs(60);
+pub(super) const LONG_STALL: Duration = Duration::from_secs(60);
 
 /// Keeps `life` stopped while `meanwhile` runs.
-fn stopped<T>(rig: &mut Rig, life: LifeId, meanwhile: impl FnOnce(&mut Rig) -> Result<T>) -> Result<T> {
+pub(super) fn stopped<T>(
+    rig: &mut Rig,
+    life: LifeId,
+    meanwhile: impl FnOnce(&mut Rig) -> Result<T>,
+) -> Result<T> {
     rig.during(Condition::Stopped(life), |rig| {
         rig.signal(life, Signal::STOP);
         let result = meanwhile(rig);

@@ -1,7 +1,7 @@
 //! The shared disk: starting it, crashing it, and asking what it accepted.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -31,27 +31,31 @@ struct Counters {
 
 const PORT: u16 = 3260;
 
-/// The disk as an administrator reaches it.
-pub fn url() -> String {
-    format!("iscsi://127.0.0.1:{PORT}")
-}
-
-/// The disk as `node` reaches it.
-pub fn url_for(node: usize) -> String {
-    format!("iscsi://{}:{PORT}", network::disk_path(node))
-}
-
 impl Rig {
+    /// The disk as an administrator reaches it.
+    pub fn url(&self) -> String {
+        self.url_at(Ipv4Addr::LOCALHOST)
+    }
+
+    /// The disk as `node` reaches it.
+    pub fn url_for(&self, node: usize) -> String {
+        self.url_at(network::disk_path(node))
+    }
+
+    fn url_at(&self, ip: Ipv4Addr) -> String {
+        let portals: Vec<_> =
+            (0..self.options.controllers).map(|number| format!("{ip}:{}", PORT + number)).collect();
+        format!("iscsi://{}", portals.join(","))
+    }
+
     /// Starts the disk, or restarts it on what it had made durable.
     pub fn start_disk(&mut self) -> Result<()> {
         let mut command = self.allmend();
         command.args(["disk", "serve", "--dir"]).arg(self.dir.join("disk"));
-        command.args([
-            "--size",
-            &self.options.size_bytes().to_string(),
-            "--listen",
-            &format!("0.0.0.0:{PORT}"),
-        ]);
+        command.args(["--size", &self.options.size_bytes().to_string()]);
+        for port in PORT..PORT + self.options.controllers {
+            command.args(["--listen", &format!("0.0.0.0:{port}")]);
+        }
         let seed = self.options.seed.wrapping_add(self.timeline.faults.len() as u64);
         command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
         self.disk = Some(Process::start(command.args(&self.options.disk_args), &self.log("disk"))?);
@@ -73,6 +77,15 @@ impl Rig {
             rig.idle(outage)?;
             rig.start_disk()
         })
+    }
+
+    /// Runs `allmend disk` with these arguments.
+    pub fn tell_disk(&mut self, order: &[&str]) -> Result<()> {
+        let mut command = self.allmend();
+        command.arg("disk").args(order).arg("--dir").arg(self.dir.join("disk"));
+        let (status, output) = Process::run(&mut command, &self.log("disk-order"), PATIENCE)?;
+        ensure!(status.success(), "`disk {}` said: {output}", order.join(" "));
+        Ok(())
     }
 
     pub fn signal_disk(&mut self, signal: Signal) {

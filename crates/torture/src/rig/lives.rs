@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::node::{Node, Threat};
 use super::process::Process;
-use super::{PATIENCE, Rig, disk, network, volume};
+use super::{PATIENCE, Rig, network, volume};
 use crate::load::Mount;
 use crate::promise::Promise;
 use crate::timeline::{Life, LifeId, Seat};
@@ -30,7 +30,7 @@ impl Rig {
         let dir = places.into_iter().find(is_free).context("a node has three lives at once")?;
         let _may_exist = fs::create_dir(&dir);
         let mut command = self.allmend();
-        command.args(["mount", &disk::url_for(node)]).arg(&dir).args(["--name", &format!("node{node}")]);
+        command.args(["mount", &self.url_for(node)]).arg(&dir).args(["--name", &format!("node{node}")]);
         command
             .args(["--listen", &format!("{}:{port}", network::address(node))])
             .args(&self.options.mount_args);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::process::Process;
-use super::{PATIENCE, Rig, disk};
+use super::{PATIENCE, Rig};
 use crate::promise::Promise;
 use crate::timeline::Seat;
 
@@ -27,6 +27,8 @@ pub struct Slot {
     pub generation: u64,
     pub address: Option<SocketAddr>,
     state: String,
+    #[serde(default)]
+    paths: u16,
 }
 
 impl Slot {
@@ -42,7 +44,7 @@ impl Slot {
 impl Rig {
     pub fn format(&mut self) -> Result<()> {
         let mut command = self.allmend();
-        command.args(["mkfs", &disk::url(), "--slots", &self.options.slots().to_string()]);
+        command.args(["mkfs", &self.url(), "--slots", &self.options.slots().to_string()]);
         command.args(["--journal-size", &self.options.journal_size.to_string()]);
         let (status, output) = Process::run(&mut command, &self.log("mkfs"), PATIENCE)?;
         ensure!(status.success(), "mkfs failed: {output}");
@@ -51,15 +53,22 @@ impl Rig {
 
     pub(super) fn status(&mut self) -> Result<Vec<Slot>> {
         let mut command = self.allmend();
-        command.args(["status", &disk::url(), "--json"]).env("ALLMEND_LOG", "off");
+        command.args(["status", &self.url(), "--json"]).env("ALLMEND_LOG", "off");
         let (_, output) = Process::run(&mut command, &self.log("status"), PATIENCE)?;
         Ok(serde_json::from_str::<Status>(&output).with_context(|| format!("status said: {output}"))?.slots)
+    }
+
+    /// Whether every active node is registered with every controller.
+    pub fn has_every_path(&mut self) -> bool {
+        let controllers = self.options.controllers;
+        self.status()
+            .is_ok_and(|slots| slots.iter().all(|slot| slot.state != "active" || slot.paths == controllers))
     }
 
     /// Returns once the disk has shut `node` out.
     pub fn fence(&mut self, node: usize) -> Result<()> {
         let mut command = self.allmend();
-        command.args(["fence", &disk::url(), &format!("node{node}")]);
+        command.args(["fence", &self.url(), &format!("node{node}")]);
         let (status, output) = Process::run(&mut command, &self.log("fence"), PATIENCE)?;
         ensure!(status.success(), "fence failed: {output}");
         Ok(())
@@ -67,12 +76,12 @@ impl Rig {
 
     /// Starts to grow the volume. Dropping the result kills the command.
     pub fn start_growing(&self) -> Result<impl Drop + use<>> {
-        Process::start(self.allmend().args(["grow", &disk::url()]), &self.log("grow-interrupted"))
+        Process::start(self.allmend().args(["grow", &self.url()]), &self.log("grow-interrupted"))
     }
 
     pub fn grow(&mut self) -> Result<()> {
         let (status, output) =
-            Process::run(self.allmend().args(["grow", &disk::url()]), &self.log("grow"), PATIENCE)?;
+            Process::run(self.allmend().args(["grow", &self.url()]), &self.log("grow"), PATIENCE)?;
         self.remark(Promise::Grows, status.success(), |_| format!("grow ended with {status}: {output}"));
         Ok(())
     }
@@ -89,7 +98,7 @@ impl Rig {
 
     pub fn fsck(&mut self) -> Result<()> {
         let log = self.log(&format!("fsck.{}", self.timeline.lives.len()));
-        let (status, output) = Process::run(self.allmend().args(["fsck", &disk::url()]), &log, FSCK_LIMIT)?;
+        let (status, output) = Process::run(self.allmend().args(["fsck", &self.url()]), &log, FSCK_LIMIT)?;
         self.remark(Promise::FsckClean, status.success(), |_| {
             format!(
                 "fsck ended with {status}:\n{}",
