@@ -13,6 +13,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use allmend_iscsi::wire::scsi::access_state::{OPTIMIZED, STANDBY, TRANSITIONING};
+use allmend_iscsi::{Chap, Options};
 use common::*;
 
 fn frame(number: usize) -> Vec<u8> {
@@ -81,9 +82,37 @@ fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
         }
         Moment::Fenced => restore(2),
     });
-    for index in [0, 1] {
-        println!("{}", farm.node(index).log());
-    }
+}
+
+#[test]
+#[ignore = "needs another target, with two portal groups"]
+fn writes_in_flight_on_a_portal_group_that_goes_away_are_drained_from_the_other() {
+    [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
+    let options =
+        Options { chap: Chap::from_file(setting("ALLMEND_TEST_CHAP").as_ref()).ok(), ..Options::default() };
+    allmend_env::block_on(async {
+        let disk =
+            allmend_iscsi::connect(&setting("ALLMEND_TEST_ARRAY").parse().unwrap(), options).await.unwrap();
+        disk.register(7).await.and(disk.reserve().await).unwrap();
+        let registrations = async || disk.read_keys().await.unwrap().iter().filter(|key| **key == 7).count();
+        for group in [1, 2, 1, 2] {
+            while registrations().await < 2 {}
+            let failovers = disk.stats().failovers;
+            let switched = std::thread::spawn(move || switch(group, false, OPTIMIZED));
+            let lane = async |offset: u64| {
+                while !switched.is_finished() {
+                    let data = contents(allmend_env::random(), 1 << 16);
+                    disk.write(offset, data.clone().into()).await.unwrap();
+                    assert!(disk.read(offset, data.len()).await.unwrap() == data);
+                }
+            };
+            futures::future::join_all((1..=32).map(|number| lane(number << 20))).await;
+            assert_eq!((disk.stats().failovers, registrations().await), (failovers + 1, 1));
+            switch(group, true, OPTIMIZED);
+        }
+        assert_eq!(disk.stats().resets, 0);
+        disk.unregister().await.unwrap();
+    });
 }
 
 enum Moment<'a> {

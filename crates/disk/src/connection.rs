@@ -303,6 +303,9 @@ impl Connection {
     fn finish(&mut self, finished: Result<(Header, Outcome), Aborted>) -> io::Result<()> {
         let Ok((command, outcome)) = finished else { return Ok(()) };
         self.aborts.remove(&command.task_tag());
+        if self.session.as_ref().is_some_and(|session| session.keeps_quiet_about(&outcome)) {
+            return Ok(());
+        }
         if self.session.as_ref().is_some_and(|session| session.loses_answer()) {
             return Err(io::Error::other("an answer was lost on purpose"));
         }

@@ -53,6 +53,8 @@ pub struct Faults {
     pub flip_rate: f64,
     /// Commands that take effect, and then lose their connection instead of being answered.
     pub lost_answer_rate: f64,
+    /// A command that another initiator aborts gets no answer, as is usual on arrays.
+    pub silent_aborts: bool,
     /// A LOGICAL UNIT RESET is answered with "not supported".
     pub refuses_resets: bool,
     /// There is room for this many registrations.
@@ -107,6 +109,7 @@ impl Default for Faults {
             write_error_rate: 0.0,
             flip_rate: 0.0,
             lost_answer_rate: 0.0,
+            silent_aborts: false,
             refuses_resets: false,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }

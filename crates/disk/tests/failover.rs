@@ -324,3 +324,42 @@ fn a_path_for_which_the_array_has_no_room_is_registered_once_it_has() {
         until("it has both", || states(&second) == [Active, Active]).await;
     });
 }
+
+#[test]
+fn a_command_that_another_nodes_reset_has_swallowed_is_soon_sent_again() {
+    simulate(8, async || {
+        let array = new_array(pick(&[1, 2]), Faults::default());
+        let (resetter, writer) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        array.set_faults(Faults { latency_us: 50_000, silent_aborts: true, ..Faults::default() });
+        let began = sim::elapsed();
+        let reset = async {
+            sleep(ms(10)).await;
+            resetter.drain().await
+        };
+        tokio::try_join!(biased; writer.write(0, filled(1, 512)), reset).unwrap();
+        assert!(array.counters().aborted > 0);
+        assert!(sim::elapsed() - began < ms(2500), "it took {:?}", sim::elapsed() - began);
+    });
+}
+
+#[test]
+fn a_farm_that_resets_all_at_once_settles() {
+    simulate(4, async || {
+        let array = new_array(2, Faults::default());
+        let mut nodes = Vec::new();
+        for key in 1..=32 {
+            nodes.push(registered(&array, key).await);
+        }
+        array.set_faults(Faults { silent_aborts: pick(&[false, true]), ..late_writes(300) });
+        let (began, load) = (sim::elapsed(), Load::start(&array, &nodes[0], Host::current()));
+        let reset = async |node: &Disk| {
+            sleep(ms(random() % 50)).await;
+            node.drain().await
+        };
+        futures::future::try_join_all(nodes.iter().map(reset)).await.unwrap();
+        assert!(sim::elapsed() - began < ms(5000), "it took {:?}", sim::elapsed() - began);
+        sleep(ms(3000)).await;
+        load.assert_running();
+        assert!(array.counters().resets < 48, "there were {} resets", array.counters().resets);
+    });
+}

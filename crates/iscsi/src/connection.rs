@@ -18,11 +18,11 @@ use rustc_hash::FxHashMap;
 use crate::Error;
 use crate::login::Link;
 use crate::path::Path;
-use crate::queue::{Command, Effect, Lane};
+use crate::queue::{Command, Effect, Lane, Request};
 use crate::session::{Fence, Session};
 use crate::wire::framing::{Inbox, Outbox};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, distance, flag, opcode};
-use crate::wire::scsi::{Cdb, Sense, status};
+use crate::wire::scsi::{Cdb, Sense, op, status};
 use crate::wire::text::Limits;
 use crate::wire::violation;
 
@@ -371,6 +371,8 @@ impl Connection<'_> {
         if silence >= patience.ping_after && !std::mem::replace(&mut self.is_pinged, true) {
             let ping = Header::new(opcode::NOP_OUT).immediate().with_task_tag(HOUSEKEEPING_TAG);
             self.send(ping.with_transfer_tag(NO_TAG));
+            // Another node's reset may have swallowed all our commands. Only a new one would be told.
+            drop(self.session.ask(self.path, Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0)));
         }
         Ok(())
     }

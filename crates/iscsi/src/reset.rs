@@ -6,12 +6,14 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{now, sleep};
 use tokio::sync::Mutex;
 
 use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 use crate::{Error, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// One session's resets.
 #[derive(Default)]
@@ -25,16 +27,26 @@ pub(crate) struct Resets {
 
 impl Session {
     /// Returns once no command that the disk had accepted before this call can still take effect.
-    pub async fn reset_unit(&self, send: impl AsyncFnOnce() -> Reply) -> Result<()> {
+    pub async fn reset_unit(&self, send: impl AsyncFn() -> Reply) -> Result<()> {
         tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
-        match send().await.result {
-            Ok(_) => self.stats.borrow_mut().resets += 1,
-            Err(Error::Rejected(_)) => {
-                let bound = self.resets.command_timeout.get();
-                tracing::warn!("the disk refuses the reset; waiting {bound:?} for those writes instead");
-                sleep(bound).await;
+        let (began, bound) = (now(), self.resets.command_timeout.get());
+        // An array may refuse only while it fails over, or is being reset by another node.
+        for attempt in 0.. {
+            match send().await.result {
+                Ok(_) => {
+                    self.stats.borrow_mut().resets += 1;
+                    break;
+                }
+                Err(Error::Rejected(_)) if began.elapsed() >= bound => break,
+                Err(Error::Rejected(why)) if attempt == 0 => {
+                    tracing::warn!(
+                        "the disk refuses the reset ({why}); waiting up to {bound:?} for those writes"
+                    );
+                }
+                Err(Error::Rejected(_)) => {}
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
+            sleep(RETRY_PAUSE).await;
         }
         Ok(())
     }

@@ -201,6 +201,7 @@ fn draw_disk(weather: Weather) -> Faults {
         Weather::Deaths => Faults { spike_rate: 0.0, lost_answer_rate: 0.0, ..Faults::nasty() },
         Weather::Outages | Weather::Storm => Faults {
             unabortable_writes: one_in(2),
+            silent_aborts: one_in(2),
             jitter_us: pick(&[50, 500, 3000]),
             write_cache_us: pick(&[0, 500, 5000]),
             lost_answer_rate: pick(&[0.0, 0.0005, 0.003]),

@@ -127,6 +127,10 @@ impl Session {
         Ok(Done::default())
     }
 
+    pub fn keeps_quiet_about(&self, outcome: &Outcome) -> bool {
+        matches!(outcome, Err(Failure::Aborted)) && self.faults().silent_aborts
+    }
+
     /// Decides whether the connection is to break instead of answering a command.
     pub fn loses_answer(&self) -> bool {
         let lost = self.dice.chance(self.faults().lost_answer_rate);
@@ -156,7 +160,9 @@ pub(crate) struct Task {
 
 impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
-        self.sit_out_stall().await;
+        if self.cdb.op() != op::TEST_UNIT_READY {
+            self.sit_out_stall().await;
+        }
         let outcome = self.dispatch(data).await;
         match &outcome {
             Err(Failure::Conflict) => self.tally().conflicts.add(1),

@@ -1,0 +1,201 @@
+/*
+ * Several paths under one fence: crates/iscsi/src/{registrar,keys,path}.rs and crates/cluster/src/fence.rs.
+ *
+ * One node has two paths, and sends one write at any moment: every fault that matters is some one write's.
+ * Connections break at any step and any number of times, and what was in flight
+ * on them, a write or a change of key, takes effect at any later time unless something ends it. Two fencers set
+ * out to fence the node, which never stops trying to get its paths back. Any of the three may stop for good at
+ * any step: that needs no code, since only safety is checked. A write that the disk has accepted cannot be
+ * aborted, so a preemption removes the key at once and then waits.
+ *
+ * No write may land after the fence has been recorded, nor after the node has taken it to be over.
+ *
+ * Each of these takes out one rule, and must give a counterexample:
+ *   -DNO_PROOF          a candidate takes the node's key without looking for an older registration
+ *   -DNO_CANDIDATE      a new path registers under the node's key at once, and then looks
+ *   -DNO_DRAIN          a write in doubt is sent again at once
+ *   -DNO_FENCER_NOTE    a fencer trusts its preemption though another has begun
+ *   -DNO_RESET          a missing key is taken for proof
+ */
+
+#define PATHS  2
+#define OTHER  (1 - p)
+
+/* Keys. */
+#define NONE        0
+#define KEY         1
+#define CANDIDATE   2
+#define DRAINING(p) (3 + (p))
+#define ANY         9
+
+#define VOUCHES(p)   (key[p] != NONE && key[p] != CANDIDATE)
+
+/* The disk. */
+byte key[PATHS];
+bool on_wire[PATHS];            /* a write that the disk has not looked at yet */
+bool accepted[PATHS];           /* a write that is past recall */
+byte late_from[PATHS];          /* a change of key that was in flight on a lost connection */
+byte late_to[PATHS];
+bool has_rival;                 /* the note in the control sector */
+bool is_recorded;
+
+/* The node. */
+bool is_up[PATHS] = true;
+bool is_admitted[PATHS];
+bool is_draining[PATHS];
+bool has_written[PATHS];        /* since the path's last login */
+bool key_in_doubt[PATHS];
+bool covers[PATHS];             /* the path has had the key since before the write was sent */
+bool has_joined;
+bool is_fenced;
+byte chosen;                    /* the path that the registrar is working on */
+bool is_cut;                    /* whether that has lost its connection since it began */
+
+/* Only for the checks. */
+bool is_sent;
+bool is_stale[PATHS];
+#define IS_OVER (is_sent && !on_wire[0] && !on_wire[1] && !accepted[0] && !accepted[1])
+
+inline lose(p) {
+    is_up[p] = false; is_admitted[p] = false; is_draining[p] = false; is_cut = is_cut || chosen == p
+}
+
+inline pass_over(p) {
+    is_stale[p] = on_wire[p] || accepted[p]
+}
+
+/* Sets `good`, after the commands of the paths that had key `k` have ended. */
+inline preempt(k) {
+    atomic {
+        took = (key[0] == k -> 1 : 0) + (key[1] == k -> 2 : 0);
+        key[0] = (took & 1 -> NONE : key[0]);
+        key[1] = (took & 2 -> NONE : key[1])
+    };
+    atomic { !(took & 1 && accepted[0]) && !(took & 2 && accepted[1]) -> good = took != 0; took = 0 }
+}
+
+inline reset_unit() {
+    !accepted[0];
+    !accepted[1]
+}
+
+active [PATHS] proctype controller() provided (!IS_OVER) {
+    byte p = _pid;
+    do
+    :: atomic { on_wire[p] -> accepted[p] = key[p] != NONE; on_wire[p] = false }
+    :: atomic { accepted[p] -> assert(!is_recorded && !is_stale[p]); accepted[p] = false }
+    /* Some other write is refused. */
+    :: atomic { key[p] == NONE && (is_admitted[p] || is_draining[p]) -> is_admitted[p] = false; is_draining[p] = false }
+    :: atomic { late_to[p] != NONE ->
+                key[p] = (late_from[p] == ANY || late_from[p] == key[p] -> late_to[p] : key[p]);
+                late_from[p] = NONE; late_to[p] = NONE }
+    :: atomic { is_up[p] -> lose(p) }
+    /* A login ends what is left of the path's old session. */
+    :: atomic { !is_up[p] && !accepted[p] -> on_wire[p] = false; late_from[p] = NONE; late_to[p] = NONE;
+                is_up[p] = true; has_written[p] = false; key_in_doubt[p] = false }
+    :: atomic { is_up[p] && (is_admitted[p] || is_draining[p]) && !is_fenced && !is_sent ->
+                on_wire[p] = true; is_sent = true; has_written[p] = true;
+                covers[OTHER] = is_admitted[OTHER] }
+#ifdef NO_DRAIN
+    :: atomic { !is_up[p] -> pass_over(p) }
+#endif
+    od
+}
+
+inline change_key(from, to) {
+    if
+    :: atomic { !is_cut && (from == ANY || key[p] == from) -> key[p] = to }
+    :: atomic { !is_cut && from != ANY && key[p] != from -> is_draining[p] = false; goto next }
+    :: atomic { !is_cut ->
+                lose(p); late_from[p] = from; late_to[p] = to; key_in_doubt[p] = true; goto next }
+    :: atomic { is_cut -> goto next }
+    fi
+}
+
+inline admit() {
+    is_admitted[p] = !is_cut; is_draining[p] = false
+}
+
+#define NEEDS_ADMISSION(p) (is_up[p] && !is_fenced && !is_admitted[p] && !is_draining[p])
+#define MAY_DRAIN(p)       (is_up[p] && !is_fenced && (is_draining[p] || is_admitted[p] && !is_up[1 - p]))
+
+active proctype registrar() provided (!IS_OVER) {
+    byte p, took, victim;
+    bool good, is_proved;
+    atomic { key[0] = KEY; is_admitted[0] = true; has_joined = true };
+next:
+    atomic { took = 0; victim = 0; good = false; is_proved = false; p = 0; chosen = PATHS; is_cut = false };
+    if
+    :: atomic { if :: NEEDS_ADMISSION(0) -> p = 0 :: NEEDS_ADMISSION(1) -> p = 1 fi; chosen = p };
+        if
+        :: atomic { key[p] == DRAINING(p) -> is_draining[p] = !is_cut; covers[p] = false }
+        :: atomic { key[p] == KEY -> admit() }
+        :: atomic { !VOUCHES(p) && has_written[p] -> lose(p) }
+        :: atomic { !VOUCHES(p) && !has_written[p] -> covers[p] = false };
+#ifdef NO_CANDIDATE
+            change_key(ANY, KEY);
+            atomic { is_fenced = !VOUCHES(OTHER); admit() }
+#else
+            change_key(ANY, CANDIDATE);
+#ifndef NO_PROOF
+            atomic { if :: !VOUCHES(OTHER) -> is_fenced = true; goto next :: else fi };
+#endif
+            change_key(CANDIDATE, KEY);
+            atomic { admit() }
+#endif
+        fi
+    :: atomic { if :: MAY_DRAIN(0) -> p = 0 :: MAY_DRAIN(1) -> p = 1 fi; chosen = p };
+        if
+        :: atomic { !is_draining[p] -> is_admitted[p] = false }; change_key(KEY, DRAINING(p)); is_proved = covers[p]
+        :: is_draining[p]
+        fi;
+        atomic {
+            is_draining[p] = !is_cut; lose(OTHER); victim = KEY;
+            is_proved = is_proved && !key_in_doubt[OTHER]
+        };
+        do
+        :: atomic { victim != NONE && (is_cut || key[p] != DRAINING(p)) -> is_draining[p] = false; goto next }
+        :: atomic { victim != NONE && !is_cut && key[p] == DRAINING(p) -> preempt(victim) };
+            atomic { is_proved = is_proved && good && victim < DRAINING(0); good = false; victim = key[OTHER] }
+        :: victim == NONE -> break
+        od;
+        if :: !is_proved -> reset_unit() :: else fi;
+        atomic { if :: !is_up[OTHER] -> pass_over(OTHER); key_in_doubt[OTHER] = false :: else fi };
+        change_key(DRAINING(p), KEY);
+        atomic { admit(); covers[p] = false }
+    fi;
+    goto next
+}
+
+/* The fencers are alike, so it is enough to check what one records. Of the other, only the preemptions matter. */
+active proctype rival() provided (!IS_OVER) {
+    byte victim;
+    atomic { has_joined -> has_rival = true };
+    do
+    :: atomic { if :: victim = key[0] :: victim = key[1] fi;
+                key[0] = (key[0] == victim -> NONE : key[0]); key[1] = (key[1] == victim -> NONE : key[1]); victim = 0 }
+    od
+}
+
+active proctype fencer() provided (!IS_OVER) {
+    byte took, victim;
+    bool good, is_proved;
+    atomic { has_joined -> victim = KEY; is_proved = true };
+    do
+    :: victim != NONE ->
+        preempt(victim);
+        atomic { is_proved = is_proved && good && victim < DRAINING(0); good = false;
+                 victim = (key[0] != NONE -> key[0] : key[1]) }
+    :: else -> break
+    od;
+    if
+#if defined(NO_RESET)
+    :: true -> is_recorded = true
+#elif defined(NO_FENCER_NOTE)
+    :: atomic { is_proved -> is_recorded = true }
+#else
+    :: atomic { is_proved && !has_rival -> is_recorded = true }
+#endif
+    :: atomic { is_proved = false }; reset_unit(); is_recorded = true
+    fi
+}
