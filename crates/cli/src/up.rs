@@ -54,9 +54,9 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     journal_size: Option<u64>,
     /// Where the disk listens. On a loopback address it admits only you and root; on any other, anyone who
-    /// can reach it and knows the secret, if there is one.
+    /// can reach it and knows the secret, if there is one. May be repeated: each address is a controller.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
-    listen: SocketAddr,
+    listen: Vec<SocketAddr>,
     /// Have the disk demand the secret in this file, which holds one line: USER:SECRET.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
@@ -133,9 +133,10 @@ impl Farm {
 
     async fn start_disk(&mut self) -> Result<Url> {
         let data = self.dir.join("disk");
-        let mut command = allmend(["disk", "serve", "--listen", &self.args.listen.to_string(), "--dir"])?;
+        let mut command = allmend(["disk", "serve", "--dir"])?;
         command.arg(&data).args(self.chap_option());
-        if self.args.listen.ip().is_loopback() {
+        command.args(self.args.listen.iter().map(|address| format!("--listen={address}")));
+        if self.args.listen.iter().all(|address| address.ip().is_loopback()) {
             command.arg("--private");
         } else if self.args.chap_file.is_none() {
             eprintln!("Warning: the disk lets anyone log in who can reach it; give --chap-file to close it.");
