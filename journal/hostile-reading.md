@@ -30,3 +30,21 @@ give a scenario with file and line. "List every path from an uncommitted change 
 **What follows.** The next hour of faults, on the mended code, failed by one call, for a cause that no reading had found: neither method replaces the other.
 No reading came back empty, so another is likely to find more. These parts have had no such reading: most of `fuse/src/cache`, the stand-in
 disk's command loop, and the monitor's display. The simulation should get clients of several users.
+
+## Reading before the code is written
+
+Three protocols were next read as one page each, before any code, by someone who had not designed them. The kernel's boundary and the paths were read as code. The table has what could lose data, give a stale
+answer or stop a node. A flaw found on paper was never run, so we know only that its author agreed with it.
+
+| what was read | what was found |
+|---|---|
+| [Directory owners](directory-owners.md), on paper | Three ways to free a file that still has a name: a rename overtook the resolving of an earlier link; a name was "known" from a lookup made before the file was locked; a look believed a removal that was not durable. A name cached under the access lock that no mover would recall. Three deadlocks. |
+| [Void leases](void-leases.md), on paper | The watermark was a release that could arrive ahead of its view, so a keeper could pass over a lock that was good again. A plain heartbeat, sent twice, could erase the mark. |
+| [Paths](multipath.md), on paper | A fencer's own earlier attempt is another fencer. Resets could cause resets. LIO checks a write by the initiator's name. |
+| Paths, as code | No write after a fence. But a reset that aborts silently would leave an idle node without a heartbeat for 30 s. The stand-in disk always answered an aborted command, so no test could see it. |
+| The kernel's boundary, as code | A file that was freed while its lock was lent went on to the next holder, alive, in the lock's value (`a_file_that_is_freed_while_its_lock_is_lent_does_not_reach_the_next_holder` fails without the mend). A growth was never announced if its writer died. An inode could be made again with too small a size. |
+
+**Most of these lay where a new mechanism broke an old, unwritten assumption:** that nothing changes during a surrender, that every release is a message, that every request has a prepare before it. Asking "what used to be impossible here?"
+found more than following the new code did.
+
+**Wrong guess.** From the kernel's source we were sure that a stranger's refused lookup would unhash another user's working directory. On Linux 7.3 it does not. It has not been tried on an older kernel.

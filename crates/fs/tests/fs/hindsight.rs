@@ -295,3 +295,25 @@ fn an_open_on_a_node_that_stops_under_it_says_so() {
         });
     }
 }
+
+/// A kernel that takes two seconds to give up a file, and needs the file's calls answered meanwhile.
+struct SlowKernel;
+
+impl KernelCache for SlowKernel {
+    fn recall(&self, _: FileId, recall: allmend_fs::Recall) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async move { recall.serving(sleep(Duration::from_secs(2))).await })
+    }
+}
+
+#[test]
+fn a_file_that_is_freed_while_its_lock_is_lent_does_not_reach_the_next_holder() {
+    on_volume(256 * MIB, async |rig| {
+        let (first, second) = (rig.mount().await, rig.mount().await);
+        let file = first.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 8192)).await.unwrap()).await;
+        first.run(async |fs| fs.set_kernel_cache(Rc::new(SlowKernel))).await;
+        let open = second.run(async move |fs| fs.open(file).await.map(drop));
+        sleep(Duration::from_millis(100)).await;
+        first.run(async |fs| fs.unlink(fs.root(), b"frame").await.unwrap()).await;
+        assert_eq!(open.await.map_err(|error| error.errno()), Err(libc::ESTALE));
+    });
+}
