@@ -37,12 +37,14 @@ fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outc
 
 /// Runs `script` in a mount namespace of its own. There, `refused TEXT COMMAND...` expects a failure that says so.
 fn run_apart(farm: &Farm, script: &str) -> Outcome {
+    // With a process namespace of its own too, the node cannot outlive the test. But there it refuses a shared mount.
+    let shares_mounts = script.contains("--make-shared");
+    let processes: &[_] = if shares_mounts { &[] } else { &["--pid", "--kill-child", "--mount-proc"] };
     const REFUSED: &str =
         r#"refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }"#;
     let script = format!("{REFUSED}; {script}");
     let mut command = Command::new("unshare");
-    // With a process namespace of its own too, the node cannot outlive the test.
-    command.args(["--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", &script]);
+    command.arg("--mount").args(processes).args(["bash", "-ec", &script]);
     command.current_dir(farm.dir());
     farm.run_command(command)
 }
@@ -163,8 +165,12 @@ fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
 /// Under systemd mounts are shared, and many services have a namespace of their own.
 #[test]
 fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
+    const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
+    if fs::read_link("/proc/self/ns/pid").unwrap().as_os_str() != FIRST_PID_NAMESPACE {
+        return println!("a node in this PID namespace refuses a shared mount");
+    }
     with_remounts(
-        r#"mount --make-shared /mnt; start $mount own
+        r#"trap 'kill $node $service || true; umount -l /mnt/own' EXIT; mount --make-shared /mnt; start $mount own
         unshare --mount --propagation slave sh -c 'touch apart; exec sleep 600' & service=$!
         until [ -e apart ]; do sleep 0.05; done; crash
         mount -t tmpfs none /sbin; ln -s /mnt/allmend /sbin/mount.allmend

@@ -7,7 +7,7 @@ use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use common::{Farm, Mapping, Setup};
+use common::{Farm, Mapping, Setup, wait_until};
 use rustix::io::Errno;
 
 const PAGE: usize = 4096;
@@ -89,7 +89,11 @@ fn a_page_on_its_way_does_not_undo_another_nodes_truncate() {
     std::thread::scope(|scope| {
         scope.spawn(|| mapping.sync());
         node.wait_for_failpoint("fuse.write_mapped.before_write");
-        read_write(&farm.path(1, "file")).set_len(3).unwrap();
+        let drops = node.counter("/fuse/pages_dropped");
+        let truncate = scope.spawn(|| read_write(&farm.path(1, "file")).set_len(3).unwrap());
+        wait_until("the lock to be recalled", || {
+            truncate.is_finished() || node.counter("/fuse/pages_dropped") > drops
+        });
         node.set_failpoints("");
     });
     assert_eq!(fs::metadata(farm.path(1, "file")).unwrap().len(), 3);

@@ -126,13 +126,12 @@ fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
     farm.finish();
 }
 
-/// A name that has become false cannot be dropped, because an unanswered `mkdir` has its directory locked.
+/// A dentry cannot be expired, because an unanswered `mkdir` has its directory locked.
 #[test]
 fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
     let farm = Farm::new(2);
     let node = farm.node(1);
-    // Made here, since no names are cached in a directory that another node has just changed.
-    farm.shell("mkdir 1/{0..99}");
+    farm.shell("mkdir -p 1/{0..99}/name");
     node.set_failpoints("fuse.make.begin hold");
     std::thread::scope(|scope| {
         // The name has to be changed before it times out, which a busy machine may not manage at once.
@@ -140,16 +139,14 @@ fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
         wait_until("a drop to block", || {
             let dir = attempts.next().unwrap().to_string();
             let (here, there) = (node.path(&dir), farm.path(0, &dir));
-            assert!(!here.join("name").exists());
+            node.wait_until_trusted(&here.join("name"));
             let (held, locker) = (node.counter("/fuse/calls/mkdir"), here.join("locker"));
             scope.spawn(|| assert!(fs::create_dir(locker).is_err()));
             wait_until("the mkdir to arrive", || node.counter("/fuse/calls/mkdir") > held);
-            File::create(there.join("name")).unwrap();
-            // Looking the name up would itself wait for the directory's lock; this only passes its gate.
-            assert!(here.join(".").metadata().is_ok());
+            fs::remove_dir(there.join("name")).unwrap();
             has_blocked_thread(&node)
         });
-        assert!(node.counter("/fuse/names_waited_out") > 0);
+        assert!(node.counter("/fuse/dentries_waited_out") > 0);
         node.kill();
     });
     farm.finish();

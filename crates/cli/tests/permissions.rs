@@ -1,4 +1,4 @@
-//! The kernel's permission checks go by the current mode, however fast it changes and whoever holds the directory.
+//! Permission checks go by the current mode, however fast it changes and whoever holds the directory.
 
 mod common;
 
@@ -25,7 +25,7 @@ fn admits(version: u32) -> bool {
 /// `bystanders` more nodes make files there. Returns how often the answer was certain, and how often wrong.
 fn race_with_modes(bystanders: usize) -> (usize, usize) {
     let farm = Farm::new(2 + bystanders);
-    farm.shell("mkdir -m 711 0/dir");
+    farm.shell("mkdir -m 711 0/dir 0/dir/inner");
     let root = File::open(farm.path(1, "")).unwrap();
     let [begun, done, entered] = [0; 3].map(AtomicU32::new);
     let change = |version| {
@@ -39,7 +39,7 @@ fn race_with_modes(bystanders: usize) -> (usize, usize) {
     let enter = || {
         let oldest = done.load(SeqCst);
         entered.store(oldest, SeqCst);
-        let is_in = rustix::fs::openat(&root, "dir/.", rustix::fs::OFlags::PATH, 0.into()).is_ok();
+        let is_in = rustix::fs::openat(&root, "dir/inner", rustix::fs::OFlags::PATH, 0.into()).is_ok();
         (oldest / 3 == begun.load(SeqCst) / 3).then_some(is_in == admits(oldest))
     };
     let verdicts = in_parallel(2 + bystanders, |node| {
@@ -69,11 +69,11 @@ fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
 }
 
 #[test]
-fn a_hot_directory_is_checked_without_its_owner_and_yet_shows_every_change() {
+fn a_hot_directory_shows_every_change_of_its_times_and_mode() {
     let farm = Farm::new(3);
     let counter = |name: &str| (0..3).map(|node| farm.node(node).counter(name)).sum::<u64>();
     let mut dirs = 0..;
-    wait_until("permissions to be checked on the spot", || {
+    wait_until("owners to have made many changes", || {
         let dir = dirs.next().unwrap().to_string();
         fs::create_dir(farm.path(0, &dir)).unwrap();
         let modified = |node| fs::metadata(farm.path(node, &dir)).unwrap().modified().unwrap();
@@ -89,7 +89,7 @@ fn a_hot_directory_is_checked_without_its_owner_and_yet_shows_every_change() {
              chmod 700 0/{dir}
              for n in 1 2 0 1 2; do touch $n/{dir}/still$n$RANDOM; if guest cat $n/{dir}/0; then exit 1; fi; done"
         ));
-        counter("/fuse/checked_by_outline") >= 100
+        counter("/fs/changes_served") >= 100
     });
     farm.finish();
 }

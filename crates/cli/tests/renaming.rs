@@ -8,10 +8,10 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
 use std::thread;
-use std::time::Duration;
 
 use common::{Farm, in_parallel, wait_until};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 
 /// What the loser's kernel knows of `todo/frame` and `taken/frame`: a script, run with `$0` as the
 /// winner's side and `$1` as the loser's.
@@ -29,8 +29,10 @@ const PASTS: [&str; 6] = [
 /// Two for each name, at the most.
 const LOOKUPS_MAX: usize = 4;
 
-/// After this long a node no longer takes a directory that another has changed to be busy.
-const TURMOIL_FORGOTTEN: Duration = Duration::from_secs(1);
+/// What the loser of a rename that must not replace is told: the source has gone, or the target has come.
+fn is_lost<T>(outcome: Result<T, Errno>) -> bool {
+    matches!(outcome, Err(Errno::NOENT | Errno::EXIST))
+}
 
 /// For every past and every lookup: holds a rename with `flags` there, and lets a plain one on another node pass it.
 fn overtake_at_each_lookup(flags: RenameFlags) {
@@ -57,8 +59,7 @@ fn overtake_at_each_lookup(flags: RenameFlags) {
                 loser.set_failpoints("");
                 [quick, slow.join().unwrap()]
             });
-            let has_one_winner =
-                outcomes.contains(&Ok(())) && outcomes.contains(&Err(rustix::io::Errno::NOENT));
+            let has_one_winner = outcomes.contains(&Ok(())) && outcomes.contains(&Err(Errno::NOENT));
             // An exchange that was over first has left the other a source.
             let was_first = flags == RenameFlags::EXCHANGE && holds() == before && outcomes == [Ok(()); 2];
             assert!(has_one_winner || was_first, "{outcomes:?} after {lookups} lookups, and `{past}`");
@@ -78,8 +79,9 @@ fn an_exchange_that_is_overtaken_at_any_of_its_lookups_loses() {
     overtake_at_each_lookup(RenameFlags::EXCHANGE);
 }
 
+/// `do_renameat2` decides this between its two lookups. Both errors are true by then, and POSIX allows either.
 #[test]
-fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
+fn a_rename_that_must_not_replace_is_refused_for_a_name_that_came_after_its_source_went() {
     for make in ["touch", "ln -s nowhere", "mkfifo", "mkdir"] {
         let farm = Farm::new(2);
         farm.shell(&format!("{make} 0/source"));
@@ -92,7 +94,7 @@ fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_
             farm.node(1).set_failpoints("");
             rename.join().unwrap()
         });
-        assert_eq!(outcome, Err(rustix::io::Errno::NOENT), "{make}");
+        assert_eq!(outcome, Err(Errno::EXIST), "{make}");
         farm.finish();
     }
 }
@@ -120,7 +122,7 @@ fn a_rename_that_must_not_replace_cannot_pass_through_a_file_that_is_called_like
     let farm = Farm::new(2);
     farm.shell("ls 1; touch 0/source 0/target");
     let [from, to] = ["source", "target/target"].map(|name| farm.path(1, name));
-    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(rustix::io::Errno::NOTDIR));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(Errno::NOTDIR));
     farm.finish();
 }
 
@@ -131,7 +133,7 @@ fn a_directory_that_is_in_the_way_of_a_rename_keeps_its_path_for_those_who_have_
     let open = File::open(farm.path(1, "target")).unwrap();
     farm.shell("touch 0/source 0/target/file");
     let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
-    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(rustix::io::Errno::EXIST));
+    assert_eq!(renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE), Err(Errno::EXIST));
     let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
     assert!(path.ends_with("target"), "{path:?}");
     drop(open);
@@ -165,7 +167,7 @@ fn a_claim_by_the_same_rename_has_exactly_one_winner() {
 }
 
 #[test]
-fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
+fn a_claim_that_must_not_replace_has_exactly_one_winner() {
     const NODES: usize = 4;
     let farm = Farm::new(NODES);
     farm.shell("cd 0; mkdir todo taken; touch todo/{0..599}");
@@ -176,7 +178,7 @@ fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
             start.wait();
             renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE).map(|()| frame)
         };
-        (0..600).map(claim).filter(|claim| *claim != Err(rustix::io::Errno::NOENT)).collect::<Vec<_>>()
+        (0..600).map(claim).filter(|claim| !is_lost(*claim)).collect::<Vec<_>>()
     });
     let mut won = won.concat();
     won.sort_by_key(|claim| claim.ok());
@@ -185,7 +187,7 @@ fn a_claim_that_must_not_replace_finds_the_source_gone_when_it_loses() {
 }
 
 #[test]
-fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
+fn a_claim_has_one_winner_though_the_file_was_put_back() {
     let farm = Farm::new(2);
     farm.shell("touch 0/taken");
     let turn = Barrier::new(2);
@@ -202,15 +204,15 @@ fn a_losing_claim_finds_the_source_gone_though_the_file_was_put_back() {
         };
         (0..500).map(claim).collect::<Vec<_>>()
     });
-    let (won, lost) = ((true, Ok(())), (true, Err(rustix::io::Errno::NOENT)));
     for round in outcomes[0].iter().copied().zip(outcomes[1].iter().copied()) {
-        assert!(round == (won, lost) || round == (lost, won), "{round:?}");
+        let ((true, one), (true, other)) = round else { panic!("{round:?}") };
+        assert!(one.is_ok() && is_lost(other) || is_lost(one) && other.is_ok(), "{round:?}");
     }
     farm.finish();
 }
 
 #[test]
-fn a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_for_the_target() {
+fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_target() {
     for (make, is_open) in [("touch", true), ("touch", false), ("ln -s nowhere", true), ("mkdir", true)] {
         let farm = Farm::new(2);
         farm.shell(&format!("{make} 0/taken; stat 1/taken"));
@@ -227,11 +229,10 @@ fn a_losing_claim_finds_the_source_gone_however_long_after_the_winner_it_looks_f
             let slow = scope.spawn(|| claim(1));
             farm.node(1).wait_for_failpoint("fuse.lookup.begin");
             let quick = claim(0);
-            thread::sleep(TURMOIL_FORGOTTEN);
             farm.node(1).set_failpoints("");
             [quick, slow.join().unwrap()]
         });
-        assert_eq!(outcomes, [Ok(()), Err(rustix::io::Errno::NOENT)], "{make}");
+        assert_eq!(outcomes, [Ok(()), Err(Errno::EXIST)], "{make}");
         drop(pin);
         farm.finish();
     }
@@ -289,7 +290,6 @@ fn a_directory_that_another_node_moved_can_be_moved_on() {
 fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file");
-    // This keeps the kernel's entry from being dropped, and the `mkdir` keeps it from being moved.
     let open = File::open(farm.path(1, "old/dir")).unwrap();
     fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
     farm.node(1).set_failpoints("fuse.make.begin hold");
@@ -302,10 +302,11 @@ fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
     });
     assert_eq!(found, Ok(()));
 
-    // Once it can be moved, it is, and what is open follows.
+    // The new name has an inode of its own, so what is open keeps its old path, and goes on working.
     farm.shell("stat 1/new/dir");
     let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
-    assert!(path.ends_with("new/dir"), "{path:?}");
+    assert!(path.ends_with("old/dir"), "{path:?}");
+    rustix::fs::statat(&open, "file", rustix::fs::AtFlags::empty()).unwrap();
     drop(open);
     farm.finish();
 }
@@ -340,9 +341,9 @@ fn a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_cohe
     for (step, change) in changes.iter().enumerate() {
         wait_until("the directory to be cached", || {
             ways.iter().for_each(|way| _ = look(way));
-            let listings = farm.node(1).counter("/fuse/calls/readdir");
-            look(&ways[1]);
-            farm.node(1).counter("/fuse/calls/readdir") == listings
+            let asked = farm.node(1).counter("/fuse/calls/getattr");
+            ways.iter().for_each(|way| _ = way.metadata().unwrap());
+            farm.node(1).counter("/fuse/calls/getattr") == asked
         });
         change();
         let seen = ways.each_ref().map(look);
@@ -368,9 +369,9 @@ fn a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_
             let old = fs::metadata(path(0, "from")).unwrap().ino();
             fs::hard_link(path(0, "from"), path(0, "kept")).unwrap();
             fs::rename(path(0, "other"), path(0, "from")).unwrap();
-            let checks = node.counter("/fuse/calls/getattr");
+            let lookups = node.counter("/fuse/calls/lookup");
             let look = scope.spawn(|| fs::metadata(path(1, "to")).map(|found| found.ino()).ok());
-            wait_until("the lookup to reach the gate", || node.counter("/fuse/calls/getattr") > checks);
+            wait_until("the walk to begin", || node.counter("/fuse/calls/lookup") > lookups);
             node.set_failpoints("");
             (look.join().unwrap(), old)
         });

@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
@@ -13,10 +14,8 @@ use common::{Farm, wait_until};
 use rustix::fs::{Access, AtFlags, CWD, OFlags, RawDir, RenameFlags, access, renameat_with, statat};
 use rustix::io::Errno;
 
-/// Longer than a node remembers a thread that it does not hear from.
+/// Far longer than a node holds a file for a thread that it does not hear from.
 const LONG_WAIT: Duration = Duration::from_secs(4);
-
-const LONGER_THAN_A_LEASE: Duration = Duration::from_secs(2);
 
 /// Node 0 moves `old/dir` to `new/dir`. `walk` then runs while node 1 cannot move its own entry, and is given `new`.
 fn with_immovable_entry<T>(farm: &Farm, walk: impl FnOnce(&File) -> T) -> T {
@@ -42,33 +41,35 @@ fn a_path_may_begin_with_a_moved_directory() {
 }
 
 #[test]
-fn a_call_that_has_started_again_may_wait_in_the_kernel_for_as_long_as_it_must() {
+fn a_file_that_is_replaced_under_both_attempts_is_found_however_long_each_takes() {
     let farm = Farm::new(2);
     let node = farm.node(1);
-    let found = with_immovable_entry(&farm, |new| {
-        // With no name left in the kernel, the third lookup is the first of the second attempt.
-        thread::sleep(LONGER_THAN_A_LEASE);
-        node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold\nfuse.lookup.begin hold 2");
-        thread::scope(|scope| {
-            let walk = scope.spawn(|| statat(new, "../new/dir/file", AtFlags::empty()).map(drop));
-            node.wait_for_failpoint("fuse.lookup.begin");
-            let lookups = node.counter("/fuse/calls/lookup");
-            scope.spawn(|| rustix::fs::mkdirat(new, "slow", 0o755.into()).unwrap());
-            wait_until("the mkdir to lock the directory", || node.counter("/fuse/calls/lookup") > lookups);
-            node.set_failpoints("fuse.remove.begin hold\nfuse.make.begin hold");
-            node.wait_for_failpoint("fuse.make.begin");
-            thread::sleep(LONG_WAIT);
-            assert!(!walk.is_finished());
-            node.set_failpoints("fuse.remove.begin hold");
-            walk.join().unwrap()
-        })
+    farm.shell("touch 0/file");
+    let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
+    let replace = || {
+        farm.shell("touch 0/new; mv 0/new 0/file");
+        thread::sleep(LONG_WAIT / 2);
+    };
+    let outcome = thread::scope(|scope| {
+        node.set_failpoints("fuse.setattr.begin hold");
+        let caller = scope.spawn(|| rustix::fs::chmod(farm.path(1, "file"), 0o600.into()));
+        wait_until("the first attempt", || holds("setattr") == 1);
+        replace();
+        node.set_failpoints("fuse.lookup.begin hold");
+        wait_until("the second attempt to begin", || holds("lookup") == 1);
+        thread::sleep(LONG_WAIT);
+        node.set_failpoints("fuse.setattr.begin hold");
+        wait_until("the second attempt", || holds("setattr") == 2);
+        replace();
+        node.set_failpoints("");
+        caller.join().unwrap()
     });
-    assert_eq!(found, Ok(()));
+    assert_eq!(outcome, Ok(()));
     farm.finish();
 }
 
 /// Holds each attempt of `call` at `step`, and removes `dir` under it.
-fn remove_under_both_attempts(step: &str, call: fn(PathBuf) -> std::io::Result<()>) {
+fn remove_under_each_attempt(step: &str, call: fn(PathBuf) -> std::io::Result<()>) -> Result<(), ErrorKind> {
     let farm = Farm::new(2);
     let node = farm.node(1);
     farm.shell("mkdir 0/dir");
@@ -86,25 +87,32 @@ fn remove_under_both_attempts(step: &str, call: fn(PathBuf) -> std::io::Result<(
         remove();
         farm.shell("mkdir 0/dir");
         node.set_failpoints("fuse.lookup.begin hold");
-        wait_until("the second attempt to begin", || holds("lookup") == 1);
+        wait_until("the second attempt to begin", || holds("lookup") == 1 || caller.is_finished());
         node.set_failpoints(&hold);
-        wait_until("the second attempt", || holds(step) == 2);
-        remove();
+        wait_until("the second attempt", || holds(step) == 2 || caller.is_finished());
+        // This one may be held for the caller, and so never be freed.
+        fs::remove_dir(farm.path(0, "dir")).unwrap();
+        thread::sleep(LONG_WAIT / 2);
         node.set_failpoints("");
         caller.join().unwrap()
     });
-    assert_eq!(outcome, Err(std::io::ErrorKind::NotFound));
     farm.finish();
+    outcome
 }
 
+/// A local file system opens one that is removed just after the lookup, too.
 #[test]
-fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
-    remove_under_both_attempts("opendir", |dir| File::open(dir).map(drop));
+fn a_directory_that_is_removed_under_both_attempts_is_opened_or_not_found() {
+    let outcome = remove_under_each_attempt("opendir", |dir| File::open(dir).map(drop));
+    assert!(matches!(outcome, Ok(()) | Err(ErrorKind::NotFound)), "{outcome:?}");
 }
 
 #[test]
 fn nothing_is_made_in_a_directory_that_is_removed_under_both_attempts() {
-    remove_under_both_attempts("make", |dir| fs::create_dir(dir.join("inner")));
+    assert_eq!(
+        remove_under_each_attempt("make", |dir| fs::create_dir(dir.join("inner"))),
+        Err(ErrorKind::NotFound)
+    );
 }
 
 #[test]

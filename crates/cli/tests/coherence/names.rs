@@ -30,6 +30,9 @@ fn names_that_come_go_and_change_show_in_lookups_and_listings() {
         assert!(!path(1, "new").exists() && path(1, "removed").exists() && path(1, "inner").exists());
         assert_eq!(fs::read(path(1, "replaced")).unwrap(), b"replaced");
         assert_eq!(list(&path(1, "")), ["inner", "kept", "removed", "replaced", "spare"]);
+        if round < 2 {
+            farm.node(1).wait_until_trusted(&path(1, "inner"));
+        }
 
         fs::write(path(0, "new"), "").unwrap();
         fs::hard_link(path(0, "replaced"), path(0, "old")).unwrap();
@@ -44,7 +47,6 @@ fn names_that_come_go_and_change_show_in_lookups_and_listings() {
         let link = fs::read_link(format!("/proc/self/fd/{}", kept.as_raw_fd())).unwrap();
         assert_eq!(link, path(1, "kept"), "a name that did not change must not be dropped");
     }
-    assert!(farm.node(1).counter("/fuse/names_dropped") > 0, "no name was ever cached");
     farm.finish();
 }
 
@@ -94,28 +96,70 @@ fn the_owner_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
 }
 
 #[test]
-fn a_caller_that_keeps_a_false_name_from_being_dropped_is_sent_back() {
+fn a_cached_name_is_expired_before_another_node_moves_it() {
+    let farm = Farm::new(2);
+    let mut dirs = 0..;
+    let ended =
+        || ["expired", "waited_out"].map(|how| farm.node(1).counter(&format!("/fuse/dentries_{how}")));
+    // The name has to be changed before it times out, which a busy machine may not manage at once.
+    wait_until("a dentry to be taken back", || {
+        let dir = dirs.next().unwrap();
+        let path = |node, name: &str| farm.path(node, format!("{dir}/{name}"));
+        fs::create_dir_all(path(0, "name")).unwrap();
+        farm.node(1).wait_until_trusted(&path(1, "name"));
+        let before = ended();
+        fs::rename(path(0, "name"), path(0, "moved")).unwrap();
+        assert!(!path(1, "name").exists());
+        ended() != before
+    });
+    farm.finish();
+}
+
+#[test]
+fn a_cached_name_that_a_caller_keeps_from_being_expired_is_waited_out() {
     let farm = Farm::new(2);
     let node = farm.node(1);
     let mut dirs = 0..;
-    // The name has to be changed before it times out, which a busy machine may not manage at once.
-    wait_until("a caller to be sent back", || {
+    wait_until("a dentry to be waited out", || {
         let dir = dirs.next().unwrap().to_string();
         let (here, there) = (node.path(&dir), farm.path(0, &dir));
-        // Made here, since no names are cached in a directory that another node has just changed.
-        fs::create_dir(&here).unwrap();
-        assert!(!here.join("name").exists());
-        let (lookups, opened) = (node.counter("/fuse/calls/lookup"), File::open(&here).unwrap());
-        node.set_failpoints("fuse.lookup.begin hold");
-        std::thread::scope(|scope| {
-            // It locks the directory, looks its name up, and only then checks the permissions.
-            scope.spawn(|| rustix::fs::mkdirat(&opened, "made", 0o777.into()).unwrap());
-            wait_until("the lookup to arrive", || node.counter("/fuse/calls/lookup") > lookups);
-            File::create(there.join("name")).unwrap();
+        fs::create_dir_all(here.join("name")).unwrap();
+        let mkdirs = node.counter("/fuse/calls/mkdir");
+        node.set_failpoints("fuse.make.begin hold");
+        node.wait_until_trusted(&here.join("name"));
+        let is_found = std::thread::scope(|scope| {
+            // The kernel has the directory locked for it.
+            scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
+            wait_until("the mkdir to arrive", || node.counter("/fuse/calls/mkdir") > mkdirs);
+            fs::rename(there.join("name"), there.join("moved")).unwrap();
+            let lookups = node.counter("/fuse/calls/lookup");
+            let look = scope.spawn(|| here.join("name").exists());
+            wait_until("the look to end or ask", || {
+                look.is_finished() || node.counter("/fuse/calls/lookup") > lookups
+            });
             node.set_failpoints("");
+            look.join().unwrap()
         });
-        assert!(here.join("name").exists() && there.join("made").exists());
-        node.counter("/fuse/callers_sent_back") > 0
+        assert!(!is_found && here.join("moved").exists() && there.join("made").exists());
+        node.counter("/fuse/dentries_waited_out") > 0
+    });
+    farm.finish();
+}
+
+/// The kernel would carry the dentry's timeout along to the new name, where no recall would look for it.
+#[test]
+fn a_caller_that_moves_a_cached_name_is_sent_back_and_leaves_no_timeout_behind() {
+    let farm = Farm::new(2);
+    let mut dirs = 0..;
+    wait_until("a caller to be sent back", || {
+        let dir = dirs.next().unwrap();
+        let path = |node, name: &str| farm.path(node, format!("{dir}/{name}"));
+        ["from/name", "to"].iter().for_each(|name| fs::create_dir_all(path(1, name)).unwrap());
+        farm.node(1).wait_until_trusted(&path(1, "from/name"));
+        fs::rename(path(1, "from/name"), path(1, "to/name")).unwrap();
+        fs::rename(path(0, "to/name"), path(0, "to/moved")).unwrap();
+        assert!(!path(1, "to/name").exists() && path(1, "to/moved").exists());
+        farm.node(1).counter("/fuse/callers_sent_back") > 0
     });
     farm.finish();
 }

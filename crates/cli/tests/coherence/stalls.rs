@@ -92,8 +92,9 @@ fn a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kern
     let other = open(farm.path(1, "other"), OFlags::PATH, 0.into()).unwrap();
     let guessed = kept();
     farm.node(0).set_failpoints("");
-    assert_eq!(guessed.stx_nlink, u32::from(u16::MAX), "the lookup gave up");
-    assert_eq!(guessed.stx_mtime.tv_sec, 1_000_000);
+    assert_eq!((guessed.stx_nlink, guessed.stx_mtime.tv_sec), (1, 1_000_000));
+    let truth = rustix::fs::fstat(&other).unwrap();
+    assert_eq!((truth.st_nlink, truth.st_mtime), (2, 1_000_000));
     drop((pin, other));
     farm.finish();
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use super::{Process, Signal, wait_for};
+use super::{Process, Signal, wait_for, wait_until};
 
 pub struct Node {
     pub(super) process: Process,
@@ -78,6 +78,16 @@ impl Node {
             .pointer(path)
             .and_then(Value::as_u64)
             .unwrap_or_else(|| panic!("no counter {path} in {stats:#}"))
+    }
+
+    /// Waits until its kernel walks to the directory `dir` without asking.
+    #[track_caller]
+    pub fn wait_until_trusted(&self, dir: &Path) {
+        wait_until("the dentry to be cached", || {
+            let lookups = self.counter("/fuse/calls/lookup");
+            rustix::fs::open(dir, rustix::fs::OFlags::PATH, 0.into()).unwrap();
+            self.counter("/fuse/calls/lookup") == lookups
+        });
     }
 
     pub fn free_bytes(&self) -> u64 {

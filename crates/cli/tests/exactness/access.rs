@@ -4,7 +4,7 @@
 //! compared, because POSIX lets a call that is wrong in two ways give either error.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, lchown, symlink};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, lchown, symlink};
 use std::path::Path;
 
 use rand::rngs::SmallRng;
@@ -208,6 +208,20 @@ impl Caller {
     }
 }
 
+/// Whether the kernel allows this without asking the node. `exceptions.rs` pins each case.
+fn is_unasked(what: &str, caller: &Caller, top: &Path) -> bool {
+    let is_fifo = fs::symlink_metadata(top.join("a/x")).is_ok_and(|it| it.file_type().is_fifo());
+    let overrides =
+        caller.capabilities.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH);
+    let is_reachable = || caller.make(|top| sys::lstat(top.join("a/x")).map(drop), top).is_ok();
+    match what {
+        "stat a/." | "stat a/.." => true,
+        "stat a/x/../x" | "watch" => is_reachable(),
+        "access by the real user" => overrides && caller.user != 0,
+        _ => is_fifo && what.starts_with("O_") && is_reachable(),
+    }
+}
+
 #[test]
 fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
     let local = tempfile::tempdir().unwrap();
@@ -230,7 +244,8 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             let before = describe(&model);
             let (due, got) = (caller.make(call, &model), caller.make(call, &used));
             let (due_state, state) = (describe(&model), describe(&made));
-            rig.check(due.is_ok() == got.is_ok() && due_state == state, || {
+            let is_excused = due == Err(Errno::ACCESS) && got.is_ok() && is_unasked(what, &caller, &model);
+            rig.check((due.is_ok() == got.is_ok() || is_excused) && due_state == state, || {
                 let changes: Vec<_> = state.iter().zip(&due_state).filter(|(is, due)| is != due).collect();
                 format!(
                     "{what}: {got:?} instead of {due:?}, {changes:?}, for {caller:?} on {:?}",

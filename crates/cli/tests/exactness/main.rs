@@ -10,6 +10,7 @@ mod common;
 mod access;
 mod attributes;
 mod crashes;
+mod exceptions;
 mod mappings;
 mod names;
 mod rig;

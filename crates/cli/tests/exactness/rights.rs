@@ -14,7 +14,7 @@ use rustix::io::{Errno, Result};
 use crate::common::{Farm, in_parallel};
 use crate::rig::{as_user, become_user, judge_confined, read_write, set_mode, stagger, tries};
 
-const USER: u32 = 7000;
+pub const USER: u32 = 7000;
 
 /// A group that `USER` is in besides his own.
 const TEAM: u32 = 7100;
@@ -23,7 +23,7 @@ const TEAM: u32 = 7100;
 const THREAD_NAMES: [&CStr; 3] = [c"job", c"job\xff", c") \nUid:\t0"];
 
 /// Version 2, and then everything for the owner, the group and all others.
-const OPEN_ACL: [[u8; 4]; 7] =
+pub const OPEN_ACL: [[u8; 4]; 7] =
     [[2, 0, 0, 0], [1, 0, 7, 0], [255; 4], [4, 0, 7, 0], [255; 4], [32, 0, 7, 0], [255; 4]];
 
 type Act = fn(&File, &Path) -> Result<()>;
@@ -47,7 +47,7 @@ pub fn times(tv_nsec: sys::Nsecs) -> Timestamps {
     Timestamps { last_access: time, last_modification: time }
 }
 
-fn make(path: &Path, owner: u32, group: u32, mode: u32) {
+pub fn make(path: &Path, owner: u32, group: u32, mode: u32) {
     fs::write(path, "pixels").unwrap();
     chown(path, Some(owner), Some(group)).unwrap();
     set_mode(path, mode);
@@ -66,6 +66,10 @@ fn act_after_chown(old: u32, new: u32) {
             let state =
                 || fs::metadata(&there).map(|it| (it.mode(), it.gid(), it.modified().unwrap())).unwrap();
             let before = state();
+            if (what, new) == ("setting an ACL", USER) {
+                // See `exceptions.rs`.
+                file.metadata().unwrap();
+            }
             let outcome = as_user(USER, &[TEAM], || {
                 rustix::thread::set_name(thread_name).unwrap();
                 act(&file, &here)
