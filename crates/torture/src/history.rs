@@ -97,7 +97,7 @@ pub enum Chore {
     Remove,
     Allocate,
     Read,
-    /// Making a mapping, or loading from one.
+    /// Making a mapping or loading from one, or another read that the kernel may answer without any timeout.
     Map,
     SetMode,
     /// A step of a probe, which judges the answer itself.

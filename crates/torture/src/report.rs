@@ -34,6 +34,8 @@ pub struct Report {
     promises: BTreeMap<Promise, Tally>,
     pub(crate) calls: u64,
     pub(crate) undecided: Vec<String>,
+    /// The histories that had no order until their overtaken `RENAME_NOREPLACE`s were taken as two lookups.
+    pub(crate) split_histories: u64,
     pub(crate) longest_wait: Micros,
     pub(crate) longest_bystander_wait: Micros,
     pub(crate) longest_recovery: Micros,
@@ -79,6 +81,7 @@ impl Report {
     pub(crate) fn merge(&mut self, other: Report) {
         other.promises.into_iter().for_each(|(promise, tally)| self.add(promise, tally));
         self.calls += other.calls;
+        self.split_histories += other.split_histories;
         self.undecided.extend(other.undecided);
         self.oldest_loss = self.oldest_loss.max(other.oldest_loss);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
@@ -168,6 +171,10 @@ impl fmt::Display for Report {
             "the oldest unclosed write that a crash took back was {:.2} s old",
             seconds(self.oldest_loss)
         )?;
+        if self.split_histories > 0 {
+            let rule = "in which a RENAME_NOREPLACE that lost its source to another node could say EEXIST";
+            writeln!(f, "counted apart: {} histories {rule}", self.split_histories)?;
+        }
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;
         }

@@ -6,16 +6,22 @@ use rustc_hash::FxHashMap;
 use super::model::State;
 use super::order::{self, Outcome};
 use super::{may_be_lost, quote};
-use crate::history::{Answer, Call, MIXED, NOTHING, Object, Op, SHORT, Via};
+use crate::history::{Answer, Call, MIXED, NOTHING, Object, Onto, Op, SHORT, Via};
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{Micros, Timeline};
 
 /// Checks the calls on one object, sorted by starting time.
-pub fn check(ops: &[Op], timeline: &Timeline, report: &mut Report) {
-    let ops = bound_to_an_order(ops, timeline);
+pub fn check(all: &[Op], timeline: &Timeline, report: &mut Report) {
+    let ops = bound_to_an_order(all, timeline);
     let ordered: Vec<&Op> = ops.iter().copied().filter(|op| op.changes() || !op.failed()).collect();
     let outcome = order::search(&ordered, timeline);
+    if matches!(outcome, Outcome::Contradiction(..))
+        && let Some(split) = split_refused_renames(all)
+    {
+        report.split_histories += 1;
+        return check(&split, timeline, report);
+    }
     let culprit = match outcome {
         Outcome::Explained => None,
         Outcome::Contradiction(index, _) | Outcome::Undecided(index) => Some(ordered[index]),
@@ -32,6 +38,30 @@ pub fn check(ops: &[Op], timeline: &Timeline, report: &mut Report) {
         }
         stakes.crash.into_iter().chain(stakes.coherence).for_each(|promise| report.kept(promise));
     }
+}
+
+/// The kernel refuses a `RENAME_NOREPLACE` by itself, after one lookup of each name (`do_renameat2`). So if another
+/// node takes the source away meanwhile, `EEXIST` says only that each name existed at some moment of the call.
+///
+/// Returns the history with each such refusal as those two sightings, if it has any.
+fn split_refused_renames(ops: &[Op]) -> Option<Vec<Op>> {
+    let takes = |other: &Op, source| match other.call {
+        Call::Remove { name } | Call::Rename { from: name, .. } => name == source && other.changes(),
+        _ => false,
+    };
+    let is_overtaken = |op: &Op, source| {
+        let mut begun = ops.iter().take_while(|other| other.start <= op.end);
+        begun.any(|other| other.end >= op.start && other.life != op.life && takes(other, source))
+    };
+    let split = |op: &Op| match op.call {
+        Call::Rename { from, to, onto: Onto::Refuse }
+            if op.answer == Answer::Exists && is_overtaken(op, from) =>
+        {
+            [from, to].map(|name| Op { call: Call::Listed { name }, ..op.clone() }).into()
+        }
+        _ => vec![op.clone()],
+    };
+    Some(ops.iter().flat_map(split).collect::<Vec<_>>()).filter(|split| split.len() > ops.len())
 }
 
 /// Leaves out the calls that promise nothing about order.

@@ -146,6 +146,18 @@ fn a_race_has_one_winner() {
 }
 
 #[test]
+fn a_rename_that_must_not_replace_may_say_exists_without_a_source_only_if_another_node_took_that_meanwhile() {
+    const CLAIM: Call = Rename { from: 0, to: 2, onto: Onto::Refuse };
+    let story = on(NAMES).at(0, 0, Create { name: 0, stamp: 5 }, Done);
+    let overtaken = story.during(0, 20, 30, MOVE, Done).during(1, 20, 31, CLAIM, Exists).report();
+    assert_eq!((overtaken.violated(), overtaken.split_histories), (vec![], 1));
+    story.during(0, 20, 30, MOVE, Done).during(1, 40, 41, CLAIM, Exists).breaks(OneOrder);
+    story.during(1, 20, 30, MOVE, Done).during(1, 20, 31, CLAIM, Exists).breaks(OneOrder);
+    let without_target = story.during(0, 20, 30, Remove { name: 0 }, Done).during(1, 20, 31, CLAIM, Exists);
+    without_target.breaks(FreshListing);
+}
+
+#[test]
 fn a_lock_passes_on_only_when_it_is_released_or_its_holder_dies() {
     let held = on(Object::Lock(0)).at(0, 0, Create { name: 0, stamp: 5 }, Done);
     let taken = |story: Story| story.at(1, 700, Create { name: 0, stamp: 6 }, Done);

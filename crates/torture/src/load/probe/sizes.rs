@@ -11,6 +11,7 @@ use rustix::fs::OFlags;
 
 use super::{FILE, Played, Probe, TURNS};
 use crate::calls::Way;
+use crate::history::Chore;
 use crate::load::posix::{open_at, read_once};
 
 const PAGE_BYTES: usize = 4096;
@@ -48,8 +49,11 @@ pub fn follow(probe: &mut Probe) -> Played {
             let mapping = probe.map(reader, &input)?;
             probe.load(reader, &mapping, pages * PAGE_BYTES)?.split_off(offset as usize)
         } else {
-            probe
-                .call(reader, &format!("{way:?} at {offset}"), |_| way.read_page(&input, offset, &scratch))?
+            // Only `pread` always asks. The other ways may go by what a dead node has left in its kernel.
+            let (client, chore) =
+                (&mut probe.sides[reader].0, if way == Way::Pread { Chore::Probe } else { Chore::Map });
+            probe.story.push(format!("node{}: {way:?} at {offset}", client.node));
+            client.chore(chore, || way.read_page(&input, offset, &scratch))?
         };
         probe.judge(got == due, || format!("{} bytes, from {:?}", got.len(), got.first()))?;
     }
