@@ -33,7 +33,7 @@ Nothing that is cached yields, so any loop over something that a user can grow i
 | `SEEK_HOLE`, `SEEK_DATA`, `fallocate` over what is mapped | a file's mappings | a tree yields after every 512 nodes that it visits |
 | `fallocate`, punching, finishing a truncation | the number of transactions | they yield between transactions |
 | `listxattr` | the names, all gathered in memory | it stops at 64 KiB, where Linux would fail it with `E2BIG` anyway |
-| moving a directory | the depth | it yields after every 512 ancestors |
+| moving a directory | the depth | it yields after every 512 ancestors, and fails with `EXDEV` past 32,768, since it holds them all (0.17 s to let go of 60,000) |
 
 ## Keeping it so
 

@@ -65,3 +65,30 @@ fn a_volume_whose_nodes_all_died_is_clean() {
     let report = farm.must(["fsck", &farm.url()]);
     assert!(report.contains("replayed its journal") && report.contains("2 files"), "{report}");
 }
+
+#[test]
+fn root_can_remove_or_replace_a_damaged_file_while_the_volume_is_mounted() {
+    let farm = Farm::new(1);
+    let inodes = farm.shell(
+        "cd 0; mkdir -m 777 shot; cd shot; mkdir dir; echo kept >dir/child; mkfifo fifo; ln -s file link
+        head -c 1M /dev/urandom | tee file >replaced; ln file twin; stat -c %i dir fifo link file replaced",
+    );
+    farm.unmount_all();
+    inodes.lines().for_each(|inode| wipe(&farm, BlockAddr(inode.parse().unwrap())));
+    let _nodes = [0, 1].map(|index| farm.mount(index));
+    farm.shell(
+        r#"fails() { ! "$@" 2>../said && grep -q 'Input/output error' ../said; }
+        user() { setpriv --reuid 7000 --regid 7000 --clear-groups "$@"; }
+        for name in dir fifo link file; do fails stat 0/shot/$name; fails cat 1/shot/$name; done
+        fails user unlink 0/shot/file
+        rm -f 0/shot/{fifo,link,file} 1/shot/twin; rmdir 1/shot/dir
+        echo new >0/shot/draft; perl -e 'rename "0/shot/draft", "0/shot/replaced" or die $!'
+        user sh -c 'echo again >1/shot/file'
+        [ "$(cat 0/shot/* 1/shot/* | xargs)" = 'again new again new' ]"#,
+    );
+    farm.unmount_all();
+    assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
+    farm.mount(0);
+    assert_eq!(farm.shell("cat 0/lost+found/* 0/shot/*"), "kept\nagain\nnew\n");
+    farm.finish();
+}

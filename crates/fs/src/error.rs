@@ -39,6 +39,8 @@ pub enum Error {
     TooManyAttributes,
     #[error("this user holds too many locks on this node")]
     TooManyLocks,
+    #[error("the directories lie too deep to move one between them")]
+    TooDeep,
     #[error("the call was interrupted")]
     Interrupted,
     #[error("the volume is full")]
@@ -93,6 +95,8 @@ impl Error {
             Self::NoAttribute => libc::ENODATA,
             Self::NoSpace | Self::Crowded(_) => libc::ENOSPC,
             Self::TooManyAttributes => libc::E2BIG,
+            // Programs such as `mv` then copy instead.
+            Self::TooDeep => libc::EXDEV,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
             Self::Stale | Self::Displaced => libc::ESTALE,

@@ -140,7 +140,9 @@ impl Fs {
     async fn read_inode(&self, file: FileId) -> Result<Block> {
         match self.probe_block(file.block(), BlockKind::Inode, file.into()).await? {
             Ok(block) => Ok(block),
-            Err(damage) if file == self.root() || self.is_open(file) => {
+            Err(damage)
+                if file == self.root() || self.is_open(file) || self.directories.damaged.contains(file) =>
+            {
                 Err(Error::corrupt(file.block(), damage))
             }
             Err(_) => Err(Error::Stale),

@@ -13,6 +13,9 @@ use rustc_hash::FxHashMap;
 use super::scope::Scope;
 use crate::{Error, Fs, Lock, Result};
 
+/// Each is held in memory until the move commits. No path can name a directory a tenth as deep.
+const ANCESTORS_MAX: usize = 1 << 15;
+
 /// How a climb ended, and the directories that it passed, the two first ones included.
 pub(super) enum Lineage {
     /// The sides have met, and stay as they are while the scope lives.
@@ -36,6 +39,9 @@ impl Fs {
         let pace = Pace::default();
         loop {
             pace.step().await;
+            if sides.len() > ANCESTORS_MAX {
+                return Err(Error::TooDeep);
+            }
             let [left, right] = lines.each_ref().map(|line| (top(line) == self.root(), line.len()));
             let side = usize::from(right < left);
             let dir = top(&lines[side]);

@@ -5,6 +5,7 @@
 //! node may have been quicker.
 
 mod ahead;
+mod damaged;
 mod entries;
 mod hints;
 mod lineage;
@@ -23,6 +24,7 @@ pub(crate) use owner::{Consulted, KnownNames, Question, Tenure};
 #[derive(Default)]
 pub(crate) struct Directories {
     hints: hints::Hints,
+    pub damaged: damaged::Damaged,
     routes: owner::Routes,
     pub accesses: owner::Accesses,
     walks: ahead::Walks,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
-use allmend_fs::{Allocate, Error, Fs, Interrupt, SetXattr, WriteAt};
+use allmend_fs::{Allocate, Error, Fs, Interrupt, Rename, SetXattr, WriteAt};
 
-use crate::rig::{MIB, contents, create, on_volume, put};
+use crate::rig::{MIB, contents, create, mkdir, on_volume, put};
 
 #[test]
 fn an_interrupted_preallocation_ends_at_once_and_leaves_the_volume_sound() {
@@ -64,6 +64,22 @@ fn attributes_are_listed_only_as_far_as_the_kernel_would_pass_them_on() {
                     Err(error) => assert!(matches!(error, Error::TooManyAttributes) && count > 256),
                 }
             }
+        };
+        rig.mount().await.run(work).await;
+    });
+}
+
+#[test]
+fn a_move_does_not_hold_an_endless_line_of_ancestors() {
+    on_volume(1024 * MIB, async |rig| {
+        let work = async |fs: &Fs| {
+            let mut deepest = fs.root();
+            for _ in 0..33_000 {
+                deepest = mkdir(fs, deepest, "down").await;
+            }
+            mkdir(fs, fs.root(), "moved").await;
+            let moved = fs.rename(fs.root(), b"moved", deepest, b"moved", Rename::Replace).await;
+            assert!(matches!(moved, Err(Error::TooDeep)), "{moved:?}");
         };
         rig.mount().await.run(work).await;
     });

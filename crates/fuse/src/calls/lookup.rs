@@ -36,7 +36,11 @@ impl Adapter {
         failpoint("fuse.lookup.begin").await;
         let (sender, thread) = (self.sender(request), request.header.thread);
         let is_retrying = self.retries.is_retrying(request);
-        let Found { entry, handle, is_forbidden } = self.find(parent, &name, &sender, is_retrying).await?;
+        let Found { entry, handle, is_forbidden } = match self.find(parent, &name, &sender, is_retrying).await
+        {
+            Err(Errno::IO) => Box::pin(self.find_damaged(parent, &name, &sender)).await?,
+            found => found?,
+        };
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
             return Ok(Reply::Entry(self.isolate(&attr)));
         }
@@ -92,6 +96,16 @@ impl Adapter {
                 found => return found.map_err(in_directory),
             }
         }
+    }
+
+    /// The kernel removes only what it has looked up. So root is given an inode for a damaged file, with which every
+    /// other call fails. It is never a FIFO or a device, since the kernel would open those by itself.
+    async fn find_damaged(&self, parent: &Inode, name: &Name, sender: &Sender<'_>) -> Result<Found, Errno> {
+        let found = self.fs.find_damaged(parent.file.id, &name.1, sender).await;
+        let (file, kind) = found.ok().flatten().ok_or(Errno::IO)?;
+        let kind = if kind == FileKind::Directory { kind } else { FileKind::Regular };
+        let entry = allmend_fs::Entry { file, kind, attr: None, valid_until: Instant::ZERO };
+        Ok(Found { entry, handle: None, is_forbidden: false })
     }
 
     /// Adds to `entry` what takes a further wait. The name may be recalled meanwhile, so nothing has any validity.

@@ -1,0 +1,114 @@
+//! Letting root take away a name whose inode cannot be read, so that one bad block need not wait for `fsck`.
+//!
+//! Only the directory changes. Nothing is known of the file, which may have other names, so its blocks stay
+//! taken. The next repair frees them, and puts a directory's children in `lost+found`.
+
+use std::cell::RefCell;
+
+use allmend_format::FileId;
+use allmend_format::inode::FileKind;
+use allmend_locks::Mode;
+use rustc_hash::FxHashSet;
+
+use super::entries::Target;
+use crate::inode::{Provisional, now};
+use crate::space::Reservation;
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
+
+/// The files that root has been shown although their inodes are damaged. Any other id that leads to no inode is
+/// taken for a deleted file's.
+#[derive(Default)]
+pub(crate) struct Damaged(RefCell<FxHashSet<FileId>>);
+
+impl Damaged {
+    pub fn contains(&self, file: FileId) -> bool {
+        self.0.borrow().contains(&file)
+    }
+}
+
+impl Error {
+    /// Whether a block is corrupt, or the disk cannot read it.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Disk(allmend_device::Error::Medium(_)))
+    }
+}
+
+impl Fs {
+    /// What `name` in `dir` stands for, if its inode is damaged and `caller` may discard it.
+    pub async fn find_damaged(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Option<(FileId, FileKind)>> {
+        if !caller.is_capable(Capability::SysAdmin, 0, 0) {
+            return Ok(None);
+        }
+        let found = {
+            let locked = self.shared(dir).await?;
+            locked.expect_directory()?;
+            locked.permissions(self).await?.check(caller, EXECUTE)?;
+            Tree::of(self, &locked).find(name).await?
+        };
+        let Some(Target { file, kind }) = found else { return Ok(None) };
+        // A file that is deleted loses its name first, so one that still has it afterwards was not.
+        if !is_unreadable(self.getattr(file).await)? || self.resolve(dir, name).await?.0 != Some(file) {
+            return Ok(None);
+        }
+        self.directories.damaged.0.borrow_mut().insert(file);
+        Ok(Some((file, kind)))
+    }
+
+    /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it, and returns its file.
+    pub async fn discard_damaged(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Option<FileId>> {
+        let Some((file, _)) = self.find_damaged(dir, name, caller).await? else { return Ok(None) };
+        let attempt = async |space: &Reservation| {
+            self.provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await).await
+        };
+        Ok(self.with_space(attempt).await?.then_some(file))
+    }
+
+    /// False if the name no longer stands for `file`.
+    async fn discard(
+        &self,
+        provisional: &Provisional<'_>,
+        (dir, name): (FileId, &[u8]),
+        file: FileId,
+        caller: &dyn Caller,
+        space: &Reservation,
+    ) -> Result<bool> {
+        // Other nodes may remember the name under either of the file's locks.
+        let locks = [Lock::Access(file.block()), Lock::File(file), Lock::File(dir)];
+        let mut guards = self.lock_inodes(&locks.map(|lock| (lock.key(), Mode::Exclusive))).await?;
+        let parent = provisional.load_exclusive(dir, guards.pop().expect("one for each key")).await?;
+        parent.permissions(self).await?.check_change(caller)?;
+        if parent.is_prepared() || Tree::of(self, &parent).find(name).await?.is_none_or(|it| it.file != file)
+        {
+            return Ok(false);
+        }
+        let mut edit = Edit::new(self, &parent, space);
+        edit.set_entry(name, None, now()).await?;
+        self.commit([edit]).await?;
+        self.directories.accesses.forget(file.block());
+        self.directories.hints.note(dir, name, None);
+        tracing::warn!(
+            "removed a name of the damaged inode {file}; its space stays taken until `allmend fsck --repair`"
+        );
+        Ok(true)
+    }
+}
+
+fn is_unreadable<T>(read: Result<T>) -> Result<bool> {
+    match read {
+        Ok(_) => Ok(false),
+        Err(error) if error.is_damage() || matches!(error, Error::Stale) => Ok(true),
+        Err(error) => Err(error),
+    }
+}
