@@ -37,6 +37,11 @@ groups:
         expr: increase(allmend_disk_reconnects_total[10m]) > 2
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps losing its connection to the disk."}
+      - alert: AllmendDiskPathDown
+        expr: allmend_disk_paths_ready < allmend_disk_paths
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has lost a path to the disk."}
       - alert: AllmendJournalFull
         expr: rate(allmend_journal_full_total[5m]) > 1
         for: 10m

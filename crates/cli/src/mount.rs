@@ -67,6 +67,9 @@ pub struct Args {
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     partition_after: Option<Duration>,
+    /// How long a node that still answers may be without the disk, if that has several controllers. [default: 90s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    failover_time: Option<Duration>,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     #[arg(long, alias = "allow-suid")]
     suid: bool,
@@ -208,6 +211,7 @@ impl Args {
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);
         timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
         timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
+        timing.failover = self.failover_time.unwrap_or(timing.failover);
         timing.added_latency = Duration::from_micros(self.peer_latency_us);
         if self.put_off_checkpoints {
             config.journal = allmend_journal::Config::put_off_checkpoints();

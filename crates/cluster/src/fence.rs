@@ -75,6 +75,8 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
     }
     if !tenant.fenced {
         let is_proved = shut_out(&me.disk, key).await?;
+        // Without it, the victim can write with no key.
+        me.check_reservation().await?;
         me.count(|stats| stats.fences += u64::from(is_proved));
         failpoint("cluster.fence.before_record").await;
         let record = |tenant: &mut Tenant| tenant.fenced |= is_proved && tenant.fencers == sole;

@@ -132,6 +132,15 @@ impl Registrant {
         Ok(result?)
     }
 
+    /// Stops this registrant if the reservation is gone. An array need not say that it has lost it.
+    pub async fn check_reservation(&self) -> Result<()> {
+        if self.disk.is_reserved().await? {
+            return Ok(());
+        }
+        self.stop(Stopped::ReservationLost);
+        Err(Stopped::ReservationLost.into())
+    }
+
     /// How others know this registrant: by its key, and by its incarnation if it has one.
     pub fn as_writer(&self) -> Writer {
         Writer { key: self.key, node: self.node.get() }

@@ -24,11 +24,13 @@ const ROUND: Duration = Duration::from_secs(2);
 /// A stray slot may have lost its key already, so every so often the slots are read regardless.
 const ROUNDS_BETWEEN_FULL_LOOKS: u64 = 15;
 
-/// Looks for strays whenever this node is the first member. Runs for as long as the node does.
+/// Looks for strays whenever this node is the first member, and in any case for the reservation.
+/// Runs for as long as the node does.
 pub(crate) async fn collect_strays(node: Rc<Node>) {
     let (mut rounds, mut unknown) = (0, Vec::new());
     loop {
         sleep(ROUND).await;
+        let _ = node.me.check_reservation().await;
         if node.peers.ring().is_first {
             match collect(&node, rounds % ROUNDS_BETWEEN_FULL_LOOKS == 0, &unknown).await {
                 Ok(keys) => unknown = keys,

@@ -124,6 +124,11 @@ impl SimDisk {
         }
     }
 
+    /// Forgets the reservation, as no correct array would, and tells nobody.
+    pub fn drop_reservation(&self) {
+        self.target().drop_reservation();
+    }
+
     /// Makes it larger, as an array's administrator would.
     pub fn enlarge(&self, capacity_bytes: u64) {
         self.0.store.enlarge(capacity_bytes);

@@ -175,6 +175,14 @@ impl Target {
         }
     }
 
+    /// Forgets the reservation, and keeps the keys. Nobody is told.
+    #[cfg(feature = "sim")]
+    pub fn drop_reservation(&self) {
+        let mut ports = held(self.ports.lock());
+        Arc::make_mut(&mut ports.reservations).reservation = None;
+        ports.nexuses.values().for_each(|nexus| nexus.set_access(Access::Write));
+    }
+
     /// Has a controller forget its registrations, and with them the commands that it holds. Nobody is told.
     pub fn lose_registrations(&self, controller: usize) -> io::Result<()> {
         let _changing = held(self.changing.lock());

@@ -152,6 +152,19 @@ impl Stream {
         Self { read, write, local, peer }
     }
 
+    /// Has the kernel end the connection, and drop what is unsent, once anything has gone unacknowledged for
+    /// `limit`. That holds while this process is paused, and after it has closed the socket. The simulator is
+    /// less kind, and goes on trying.
+    pub fn give_up_after(&self, limit: std::time::Duration) -> io::Result<()> {
+        match &self.write.0 {
+            Writer::Real(writer) => {
+                Ok(rustix::net::sockopt::set_tcp_user_timeout(writer.as_ref(), limit.as_millis() as u32)?)
+            }
+            #[cfg(feature = "sim")]
+            Writer::Simulated(_) => Ok(()),
+        }
+    }
+
     /// This end's address.
     pub fn local_addr(&self) -> SocketAddr {
         self.local

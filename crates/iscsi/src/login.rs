@@ -24,6 +24,9 @@ use crate::{Address, Options};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_ATTEMPTS: usize = 5;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write that has not reached the target by then never does. Left to itself, TCP would deliver it a quarter
+/// of an hour later, when only the reservation could stop it.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIRECTS_MAX: usize = 4;
 const ROUNDS_MAX: usize = 16;
 
@@ -114,6 +117,7 @@ impl Portal {
         let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
             let (stream, reached) = connect(&addresses, self.options.source).await?;
+            stream.give_up_after(DELIVERY_TIMEOUT)?;
             let address = *first_reached.get_or_insert(reached);
             let port = TargetPort { target: self.target.get().cloned().unwrap_or_default(), group: 0 };
             let (inbox, limits) = Default::default();

@@ -110,3 +110,16 @@ fn a_node_that_the_view_has_dropped_stops_even_if_the_disk_gives_it_its_key_back
         until("it has stopped", || victim.why_stopped() == Some(Stopped::Fenced)).await;
     });
 }
+
+#[test]
+fn nobody_is_replayed_and_all_stop_when_the_reservation_goes_without_a_word() {
+    simulate(8, async || {
+        let farm = Farm::start(4, 3).await;
+        sleep(ms(random() % 2000)).await;
+        farm.disk.drop_reservation();
+        farm.host(0).kill();
+        expect_stop(&farm, 1).await;
+        expect_stop(&farm, 2).await;
+        assert!(farm.replays.borrow().is_empty(), "a journal was replayed with no fence behind it");
+    });
+}
