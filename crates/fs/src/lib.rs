@@ -82,6 +82,7 @@ pub struct Fs {
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
+    prefetched: data::Prefetched,
     directories: names::Directories,
     advisory: advisory::Advisory,
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.

@@ -120,6 +120,7 @@ impl Fs {
 
             open_files: RefCell::default(),
             buffered: Default::default(),
+            prefetched: Default::default(),
             directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),

@@ -8,12 +8,20 @@
 use allmend_format::node::Child;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
 use bytes::Bytes;
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
 
 use crate::{Error, Fs, Result};
 
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on
 /// the way. One that keeps changing for this long has been freed, and is being written as data.
 const READS_MAX: u32 = 16;
+
+/// Two blocks this close together are cheaper to read with what lies between them than in two commands.
+const GAP_BLOCKS: u64 = 6;
+
+/// The most blocks that such a read covers.
+const RUN_BLOCKS: u64 = 256;
 
 impl Fs {
     pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
@@ -43,6 +51,24 @@ impl Fs {
             last_read = bytes;
         }
         Ok(found.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced)))
+    }
+
+    /// Those of the blocks at `addrs` that can be read and are sound, as the disk has them. Neighbours share a read.
+    pub(crate) async fn read_scattered(&self, mut addrs: Vec<BlockAddr>) -> FxHashMap<BlockAddr, Block> {
+        addrs.sort_unstable();
+        let are_neighbours = |low: &BlockAddr, high: &BlockAddr| {
+            high.0 - low.0 <= GAP_BLOCKS && high.0 / RUN_BLOCKS == low.0 / RUN_BLOCKS
+        };
+        let read = async |run: &[BlockAddr]| {
+            let extent = Extent { start: run[0], blocks: run[run.len() - 1].0 - run[0].0 + 1 };
+            let bytes = self.read_extent(extent).await.ok()?;
+            let verify = |addr: &BlockAddr| {
+                let image = &bytes[(addr.offset() - extent.start.offset()) as usize..][..BLOCK_BYTES];
+                Some((*addr, Block::verify(image, self.superblock.seal_key, *addr).ok()?))
+            };
+            Some(run.iter().filter_map(verify).collect::<Vec<_>>())
+        };
+        join_all(addrs.chunk_by(are_neighbours).map(read)).await.into_iter().flatten().flatten().collect()
     }
 
     /// The newest image of a block that must be there.

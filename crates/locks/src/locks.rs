@@ -38,6 +38,11 @@ impl Locks {
         Self { node: Node::start(cluster, config, holder) }
     }
 
+    /// How many locks this node caches at most.
+    pub fn cached_max(&self) -> usize {
+        self.node.with(|state| state.cache.cached_max)
+    }
+
     /// Takes a key that nobody has heard of, exclusively and without a message.
     /// Panics unless `key.born` is this node.
     pub fn create(&self, key: Key) -> Guard {

@@ -10,6 +10,7 @@ mod handle;
 mod inline;
 mod loss;
 mod mapping;
+mod prefetched;
 mod read;
 mod resize;
 mod set_aside;
@@ -25,6 +26,7 @@ pub use growth::Growth;
 pub(crate) use growth::Openers;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
+pub(crate) use prefetched::Prefetched;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 

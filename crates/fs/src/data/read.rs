@@ -31,6 +31,12 @@ impl Fs {
         if offset >= end {
             return Ok(Bytes::new());
         }
+        if offset == 0 {
+            self.directories.walks.read(locked.id);
+        }
+        if let Some(bytes) = locked.read_prefetched(offset..end) {
+            return Ok(bytes);
+        }
         let stored = self.read_stored(locked, offset..end).await?;
         Ok(match &*locked.buffer.borrow() {
             None => stored,

@@ -73,7 +73,7 @@ impl Fs {
     /// see resolved before it relies on the file's links.
     pub(crate) async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
-        self.load_shared(file, guard).await.map(Exclusive)
+        self.load_shared(file, guard).await.map(Exclusive::new)
     }
 
     /// Like [`Fs::load_exclusive`], but also loads a file that is half deleted. Only the sweep may see one.
@@ -81,14 +81,14 @@ impl Fs {
         assert!(guard.key() == Lock::File(file).key() && guard.mode() == Mode::Exclusive);
         let locked = self.find_inode(file, guard).await?;
         self.await_durable(locked.rests_on.get()).await?;
-        Ok(Exclusive(locked))
+        Ok(Exclusive::new(locked))
     }
 
     /// Takes up the lock of a file that this node has just created, which it holds by birth.
     pub(crate) fn newborn(&self, file: FileId) -> Exclusive {
         let inode = self.inodes.borrow()[&file].clone();
 
-        Exclusive(Shared::new(inode, self.locks.create(Lock::File(file).key())))
+        Exclusive::new(Shared::new(inode, self.locks.create(Lock::File(file).key())))
     }
 
     /// Loads `file` without waiting for what it rests on, which the caller must see to.
@@ -119,18 +119,48 @@ impl Fs {
                 (block.clone(), self.trail(block))
             }
         };
+        let locked = self.enter(block, guard);
+        // A directory that has just changed may be about to get more than the one entry.
+        if locked.contended_until == Instant::ZERO && locked.guard().mode() == Mode::Shared {
+            self.follow(trail);
+        }
+        Ok(locked)
+    }
 
+    /// Enters the inode in `block` into the table, unless another call has been quicker.
+    fn enter(&self, block: Block, guard: Guard) -> Shared {
         let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
             Some(left) => env::now() + left,
             None => Instant::ZERO,
         };
-        // A directory that has just changed may be about to get more than the one entry.
-        if contended_until == Instant::ZERO && guard.mode() == Mode::Shared {
-            self.follow(trail);
-        }
         let mut inodes = self.inodes.borrow_mut();
-        let inode = inodes.entry(file).or_insert_with(|| Inode::new(block, contended_until)).clone();
-        Ok(Shared::new(inode, guard))
+        let entry = inodes.entry(block.owner().as_file());
+        Shared::new(entry.or_insert_with(|| Inode::new(block, contended_until)).clone(), guard)
+    }
+
+    /// Whether the table has `file`, so that this node has its lock.
+    pub(crate) fn is_loaded(&self, file: FileId) -> bool {
+        self.inodes.borrow().contains_key(&file)
+    }
+
+    /// Loads files whose locks have just been granted, reading inodes that lie together in one command. Returns
+    /// those that are new to the table and ready for use. Any trouble is left for whoever wants the file.
+    pub(crate) async fn load_all(&self, granted: Vec<(FileId, Guard)>) -> Vec<Shared> {
+        let (mut loaded, mut unread) = (Vec::new(), Vec::new());
+        for (file, guard) in granted.into_iter().filter(|(file, _)| !self.is_loaded(*file)) {
+            match guard.take_value().and_then(|value| self.unpack(file, &value)) {
+                Some((block, _trail)) => loaded.push(self.enter(block, guard)),
+                None if self.journal.dirty(file.block()).is_none() => unread.push((file, guard)),
+                None => {}
+            }
+        }
+        let blocks = self.read_scattered(unread.iter().map(|(file, _)| file.block()).collect()).await;
+        for (file, guard) in unread {
+            let block = blocks.get(&file.block()).filter(|block| block.is(BlockKind::Inode, file));
+            loaded.extend(block.map(|block| self.enter(block.clone(), guard)));
+        }
+        loaded.retain(|locked| !locked.is_prepared() && !locked.is_half_deleted());
+        loaded
     }
 
     /// Reads the inode of `file` from the disk.

@@ -37,6 +37,8 @@ pub(crate) struct Inode {
     /// Keeps readers out of the buffer while a handoff writes it back. The lock cache cannot, since it
     /// admits readers during the handoff of an exclusive lock.
     buffer_gate: OnceCell<Arc<RwLock<()>>>,
+    /// All of a small file's bytes, if they were read ahead of a walk.
+    pub prefetched: Cell<Option<Bytes>>,
     /// The tree nodes changed last, which the next holder is likely to want.
     pub recent_nodes: RefCell<Vec<Block>>,
     /// The last transaction that changed it on this node.
@@ -76,6 +78,7 @@ impl Inode {
             buffer: RefCell::default(),
             writing_back: Cell::new(false),
             buffer_gate: OnceCell::new(),
+            prefetched: Cell::default(),
             recent_nodes: RefCell::default(),
             last_change: Cell::default(),
             rests_on: Cell::default(),
@@ -190,13 +193,18 @@ impl Deref for Shared {
 pub(crate) struct Exclusive(Shared);
 
 impl Exclusive {
+    fn new(locked: Shared) -> Self {
+        locked.prefetched.take();
+        Self(locked)
+    }
+
     pub fn into_guard(self) -> Guard {
         self.0.guard.expect("only a handoff goes without a guard, and it asks for none")
     }
 
     /// For the handoff of an exclusive lock, during which the lock cache admits no other writer.
     pub fn during_handoff(inode: Rc<Inode>) -> Self {
-        Self(Shared { inode, _reading_buffer: None, guard: None })
+        Self::new(Shared { inode, _reading_buffer: None, guard: None })
     }
 }
 

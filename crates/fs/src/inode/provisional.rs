@@ -36,7 +36,7 @@ impl Provisional<'_> {
     /// Loads `file` for a writer that has its lock. It may have a prepared link.
     pub async fn load_exclusive(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
         assert_eq!(guard.mode(), Mode::Exclusive);
-        self.load_shared(file, guard).await.map(Exclusive)
+        self.load_shared(file, guard).await.map(Exclusive::new)
     }
 
     /// Holds the outcome back until the transaction `lsn` is durable as well.

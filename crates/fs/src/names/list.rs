@@ -45,7 +45,7 @@ impl Fs {
                 Consulted::There(answer) => answer,
                 Consulted::Here(locked) => {
                     if from == 0 {
-                        self.directories.walks.listed(dir);
+                        self.note_listing(&locked);
                     }
                     list_locked(self, &locked, from, take).await?;
                     return Ok(if is_whole { self.valid_until(&locked) } else { Instant::ZERO });

@@ -78,7 +78,7 @@ impl Fs {
                     valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
                 });
             };
-            self.visited(dir, name);
+            self.note_lookup(dir, target.file);
             let version = parent.as_ref().map(|parent| parent.block().version());
             let attr = match self.shared_at_once(target.file) {
                 Some(locked) => Some(self.attr(&locked)),

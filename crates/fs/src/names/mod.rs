@@ -4,7 +4,6 @@
 //! `owner`. Whatever the kernel has found by its lookups is checked again here under the locks, since another
 //! node may have been quicker.
 
-mod ahead;
 mod damaged;
 mod entries;
 mod hints;
@@ -13,10 +12,10 @@ mod list;
 mod lookup;
 mod make;
 mod owner;
+mod prefetch;
 mod remove;
 mod rename;
 mod scope;
-mod trail;
 
 pub(crate) use owner::{Consulted, KnownNames, Question, Tenure};
 
@@ -27,5 +26,5 @@ pub(crate) struct Directories {
     pub damaged: damaged::Damaged,
     routes: owner::Routes,
     pub accesses: owner::Accesses,
-    walks: ahead::Walks,
+    pub walks: prefetch::Walks,
 }

@@ -13,6 +13,7 @@ mod ledger;
 mod losses;
 mod names;
 mod owners;
+mod prefetching;
 mod rig;
 mod runaways;
 mod seams;

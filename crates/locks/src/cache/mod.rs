@@ -48,7 +48,7 @@ pub(crate) struct Cache {
     /// One for each partition, so that neither a report nor a table's growth touches all entries.
     shards: Vec<Shard>,
     books: Books,
-    cached_max: usize,
+    pub(crate) cached_max: usize,
     /// The keys of deleted things, whose locks are to be given up together.
     forgotten: Vec<Key>,
     ticks: u32,

@@ -244,6 +244,13 @@ impl Client {
         self.read_at(&open, offset, length).await
     }
 
+    /// Opens `known` only for as long as one read takes.
+    pub(super) async fn read_from_start(&self, known: Known) -> Option<()> {
+        let (span, (handle, attr)) = self.look(known, "open", self.fs.open(known.id)).await?;
+        self.saw_attr(span, &attr);
+        self.read_at(&Open { handle, known }, 0, 64 << 10).await
+    }
+
     pub(super) async fn read_at(&self, open: &Open, offset: u64, asked: u64) -> Option<()> {
         let read = self.fs.read(&open.handle, offset, asked as usize);
         let (span, bytes) = self.look(open.known, ("read", offset, asked), read).await?;

@@ -27,7 +27,7 @@ const HEAVY_ONE_IN: u64 = 100;
 pub enum Activity {
     Lookup,
     List,
-    /// Goes through a listing in order, as `du` and `rm -r` do, which has files fetched ahead.
+    /// Goes through a listing in order, as `du`, `tar` and `rm -r` do, which has files prefetched.
     Walk,
     Create,
     Mkdir,

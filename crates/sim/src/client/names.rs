@@ -270,9 +270,10 @@ impl Client {
         .map(drop)
     }
 
-    /// Looks up every name of a directory in the order of its listing, and perhaps unlinks the plots' names.
+    /// Looks up every name of a directory in the order of its listing, and perhaps reads or unlinks its files.
     pub(super) async fn walk(&self) -> Option<()> {
-        let (dir, removes, mut names) = (self.any_dir(), one_in(3), Vec::new());
+        let (dir, purpose, mut names) = (self.any_dir(), below(3), Vec::new());
+        let (removes, reads) = (purpose == 0, purpose == 1);
         let places = self.list(dir).await?;
         let list = self.fs.list(dir.id, 0, |listed| {
             names.push(listed.name.to_vec());
@@ -284,7 +285,11 @@ impl Client {
                 _ = self.call("pass a name", self.fs.lookup(dir.id, name)).await?;
                 continue;
             };
-            if !self.lookup(place).await?.ident.is_directory() && removes {
+            let found = self.lookup(place).await?;
+            if found.ident.kind == Kind::Regular && reads {
+                self.read_from_start(found).await?;
+            }
+            if !found.ident.is_directory() && removes {
                 _ = self.change(place, Names::Unlink(place.name()), self.fs.unlink(dir.id, name)).await?;
             }
         }

@@ -1,8 +1,8 @@
-//! Fetching ahead along a *trail*: a run of directories that hold nothing but the next.
+//! Prefetching along a *trail*: a run of directories that hold nothing but the next.
 //!
 //! Whoever enters the first is all but sure to want the rest, and would wait for their locks one after
 //! another. The node that made them knows the whole trail, and sends it along with the first one's lock;
-//! otherwise it is found a step at a time. This only warms caches, as `ahead` does.
+//! otherwise it is found a step at a time.
 
 use std::ops::ControlFlow;
 use std::rc::Rc;
@@ -46,7 +46,7 @@ impl Fs {
     /// Starts fetching the directories of `trail` side by side.
     pub(crate) fn follow(&self, trail: Vec<FileId>) {
         for dir in trail {
-            if dir.is_directory() && self.is_plausible(dir) && !self.inodes.borrow().contains_key(&dir) {
+            if dir.is_directory() && self.is_plausible(dir) && !self.is_loaded(dir) {
                 env::spawn(self.strong().warm_briefly(dir));
             }
         }
@@ -56,7 +56,7 @@ impl Fs {
     /// would have to wait for every lock that it had.
     async fn warm_briefly(self: Rc<Self>, dir: FileId) {
         let fs = self.this.clone();
-        if self.warm(dir, Mode::Shared).await {
+        if self.warm(dir).await {
             env::reached("a directory was fetched ahead on a trail");
         }
         env::sleep(UNUSED_MAX).await;
@@ -67,9 +67,11 @@ impl Fs {
     }
 
     /// Fetches `file` if nobody is using it, and says whether it did.
-    pub(super) async fn warm(self: Rc<Self>, file: FileId, mode: Mode) -> bool {
+    async fn warm(self: Rc<Self>, file: FileId) -> bool {
         let Some(_turn) = self.background_turn() else { return false };
-        let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), mode).await else { return false };
+        let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), Mode::Shared).await else {
+            return false;
+        };
         self.load_shared(file, guard).await.is_ok()
     }
 }

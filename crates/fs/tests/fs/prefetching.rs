@@ -1,0 +1,134 @@
+//! Walks through files that another node made.
+
+use std::time::Duration;
+
+use allmend_env::sleep;
+use allmend_fs::{FileId, Fs, WriteAt};
+
+use crate::rig::*;
+
+const DIRECTORIES: usize = 40;
+const FILES_EACH: usize = 50;
+const FILES: u64 = (DIRECTORIES * FILES_EACH) as u64;
+const FILE_BYTES: u64 = 6000;
+
+fn data(name: &str) -> Vec<u8> {
+    noise(name.parse().unwrap(), FILE_BYTES)
+}
+
+async fn make_tree(fs: &Fs) {
+    for number in 0..DIRECTORIES {
+        let dir = mkdir(fs, fs.root(), &number.to_string()).await;
+        for name in (0..FILES_EACH).map(|file| (number * FILES_EACH + file).to_string()) {
+            put(fs, dir, &name, &data(&name)).await.unwrap();
+        }
+    }
+    sleep(Duration::from_secs(1)).await;
+}
+
+async fn names(fs: &Fs, dir: FileId, sorts: bool) -> Vec<String> {
+    let mut names = Vec::new();
+    let list = fs.list(dir, 0, |listed| {
+        names.extend(String::from_utf8(listed.name.to_vec()).ok().filter(|name| !name.starts_with('.')));
+        true
+    });
+    list.await.unwrap();
+    if sorts {
+        names.sort();
+    }
+    names
+}
+
+/// Shows `visit` every file of the tree with its directory and name. Returns how many of them kept it waiting.
+async fn walk(fs: &Fs, sorts: bool, visit: impl AsyncFn(FileId, &str, FileId)) -> u64 {
+    let mut waits = 0;
+    for name in names(fs, fs.root(), sorts).await {
+        let dir = find(fs, fs.root(), &name).await.unwrap();
+        for name in names(fs, dir, sorts).await {
+            sleep(Duration::from_micros(200)).await;
+            let start = allmend_env::now();
+            visit(dir, &name, find(fs, dir, &name).await.unwrap()).await;
+            waits += u64::from(start.elapsed() > Duration::from_micros(50));
+        }
+    }
+    waits
+}
+
+#[test]
+fn a_walk_through_a_tree_costs_few_messages_in_whatever_order_it_goes() {
+    for sorts in [false, true] {
+        on_volume(512 * MIB, async |rig| {
+            let (maker, walker) = (rig.mount().await, rig.mount().await);
+            maker.run(make_tree).await;
+            let stat_all = walker.run(async move |fs| {
+                let before = fs.stats().cluster.messages_sent;
+                let waits = walk(fs, sorts, async |_, _, _| {}).await;
+                let messages = fs.stats().cluster.messages_sent - before;
+                assert!(waits < FILES / 10 && messages < FILES / 5, "{waits} waits, {messages} messages");
+            });
+            stat_all.await;
+        });
+    }
+}
+
+#[test]
+fn the_inodes_of_a_node_that_has_left_are_read_together() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, walker) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        rig.unmount(&maker).await;
+        let stat_all = walker.run(async |fs| {
+            let before = fs.stats().disk.reads;
+            walk(fs, false, async |_, _, _| {}).await;
+            let reads = fs.stats().disk.reads - before;
+            assert!(reads < FILES / 5, "{reads}");
+        });
+        stat_all.await;
+    });
+}
+
+#[test]
+fn a_walk_that_reads_or_removes_finds_that_prepared_for() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, reader, remover) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let read_all = reader.run(async |fs| {
+            walk(fs, false, async |_, name, file| assert_eq!(contents(fs, file).await, data(name))).await
+        });
+        let remove_all = async |fs: &Fs| {
+            walk(fs, false, async |dir, name, _| _ = fs.unlink(dir, name.as_bytes()).await.unwrap()).await
+        };
+        let waits = [read_all.await, remover.run(remove_all).await];
+        assert!(waits.iter().all(|waits| *waits < FILES / 10), "{waits:?}");
+    });
+}
+
+#[test]
+fn prefetched_contents_never_hide_a_write() {
+    for is_written_here in [true, false] {
+        on_volume(512 * MIB, async |rig| {
+            let (maker, reader) = (rig.mount().await, rig.mount().await);
+            maker.run(make_tree).await;
+            let begin = reader.run(async |fs| {
+                let dir = find(fs, fs.root(), "0").await.unwrap();
+                let names = names(fs, dir, false).await;
+                for name in &names[..5] {
+                    contents(fs, find(fs, dir, name).await.unwrap()).await;
+                }
+                sleep(Duration::from_millis(50)).await;
+                let (untouched, start) = (find(fs, dir, &names[10]).await.unwrap(), allmend_env::now());
+                contents(fs, untouched).await;
+                assert!(start.elapsed() < Duration::from_micros(50), "its contents were not prefetched");
+                find(fs, dir, &names[11]).await.unwrap()
+            });
+            let (file, new) = (begin.await, || noise(u64::MAX, FILE_BYTES));
+            let overwrite = if is_written_here { &reader } else { &maker }.run(async move |fs| {
+                let (handle, _) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &new()).await.unwrap();
+                fs.flush(&handle).await.unwrap();
+            });
+            overwrite.await;
+            assert!(reader.run(async move |fs| contents(fs, file).await).await == new());
+        });
+    }
+}
