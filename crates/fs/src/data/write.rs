@@ -131,9 +131,14 @@ impl Fs {
             let cost = self.cost_of(locked, &tree, stretch).await?;
             (new_blocks, tree_blocks) = (new_blocks + cost.0, tree_blocks + cost.1);
         }
-        if locked.fields().has(Flag::Inline) && locked.buffer.borrow().is_none() {
-            // Three chunks, each of which may split a node on every level.
-            tree_blocks += 3 * split_blocks(&tree);
+        // Bytes in the tree are overwritten in place, like any others. The first write that adds to them pays for all.
+        if locked.fields().has(Flag::Inline) && locked.size() == locked.fields().size.get() {
+            let unpaid = u64::from(locked.buffer.borrow().as_ref().is_some_and(|buffer| buffer.has(0)));
+            (new_blocks, tree_blocks) = match end <= locked.size() {
+                true => (0, 0),
+                // Three chunks, each of which may split a node on every level.
+                false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
+            };
         }
         space.ensure(new_blocks + tree_blocks)?;
         self.put_in_buffer(locked, offset, data, merged).await?;

@@ -109,6 +109,30 @@ fn space_that_a_corrupt_group_offers_is_not_waited_for() {
 }
 
 #[test]
+fn a_file_of_any_size_can_be_overwritten_when_the_volume_is_full() {
+    on_volume(256 * MIB, async |rig| {
+        let overwrite = rig.mount().await.run(async |fs| {
+            let mut files = Vec::new();
+            for bytes in [60, 3000, 10_000] {
+                files.push((put(fs, fs.root(), &bytes.to_string(), &noise(0, bytes)).await.unwrap(), bytes));
+            }
+            for bytes in [MIB, 4096, 0] {
+                fill(fs, format!("filler-{bytes}"), bytes).await;
+            }
+            for (file, bytes) in files {
+                let ((handle, _), new) = (fs.open(file).await.unwrap(), noise(1, bytes));
+                fs.write(&handle, WriteAt::Offset(7), &new[7..]).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(0), &new[..7]).await.unwrap();
+                assert!(matches!(fs.write(&handle, WriteAt::End, &noise(2, MIB)).await, Err(Error::NoSpace)));
+                fs.flush(&handle).await.unwrap();
+                assert!(contents(fs, file).await == new);
+            }
+        });
+        overwrite.await;
+    });
+}
+
+#[test]
 fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
     const BYTES: u64 = 4 * MIB;
     on_volume(256 * MIB, async |rig| {
