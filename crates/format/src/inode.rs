@@ -50,8 +50,12 @@ pub struct Inode {
     pub losses: U32,
     /// What `losses` was when an `fsync` last reported one.
     pub reported_losses: U32,
+    /// While a file is [moving](Flag::Moving), the directory that has its fallback; in that directory, the file.
+    pub partner: FileId,
+    /// The key of that fallback, in the file's inode.
+    pub fallback_key: U64,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 128],
+    spare: [u8; 104],
 }
 
 // A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
@@ -72,6 +76,11 @@ pub enum Flag {
     PreparedLink = 8,
     /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
     Deleting = 16,
+    /// The file has a prepared link and a second name, its *fallback*, which stays only if the prepared name does
+    /// not exist. Its links count both. The directory of the fallback has this flag too.
+    Moving = 32,
+    /// The directory has had an owner, so other nodes may remember its permissions and its name.
+    Described = 64,
 }
 
 impl Inode {

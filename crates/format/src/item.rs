@@ -3,6 +3,7 @@
 //! | keys | a file | an inline file or a symbolic link | a directory |
 //! |---|---|---|---|
 //! | [`CONTENT`] | mappings, by last block | chunks, by number | entries, by hash of name |
+//! | [`RECEIPTS`] | | | receipts, by slot and lane |
 //! | [`XATTRS`] | extended attributes, by hash of name | the same | the same |
 
 use std::ops::RangeInclusive;
@@ -13,10 +14,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::inode::FileKind;
 use crate::node::VALUE_BYTES_MAX;
-use crate::{BlockAddr, Damage, Extent, FileId, Superblock};
+use crate::{BlockAddr, Damage, Extent, FileId, Slot, Superblock};
 
 /// The keys of a file's contents.
 pub const CONTENT: RangeInclusive<u64> = 0..=(1 << 62) - 1;
+
+/// The keys of a directory's receipts.
+pub const RECEIPTS: RangeInclusive<u64> = 1 << 62..=(1 << 63) - 1;
 
 /// The keys of extended attributes.
 pub const XATTRS: RangeInclusive<u64> = 1 << 63..=u64::MAX;
@@ -136,6 +140,56 @@ impl<'a> DirEntry<'a> {
             Self::is_name(name).then_some(Self { file, kind, name })
         };
         parse().ok_or(Damage::Malformed("it holds an impossible directory entry"))
+    }
+}
+
+/// What a directory's owner did for another node's call, in case that node never gets the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The generation of the node that asked.
+    pub generation: u32,
+    /// That node's number for the call.
+    pub serial: u64,
+    /// The file that was moved or removed.
+    pub moved: FileId,
+    /// The file that it replaced or was exchanged with.
+    pub other: Option<FileId>,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawReceipt {
+    generation: U32,
+    serial: U64,
+    moved: FileId,
+    /// The same as `moved` if there is none.
+    other: FileId,
+}
+
+impl Receipt {
+    /// The key for the calls that the nodes of `slot` make in `lane`.
+    pub fn key(slot: Slot, lane: u32) -> u64 {
+        RECEIPTS.start() | u64::from(slot.0) << 32 | u64::from(lane)
+    }
+
+    /// The item's value.
+    pub fn encode(self) -> [u8; size_of::<RawReceipt>()] {
+        let Self { generation, serial, moved, other } = self;
+        let other = other.unwrap_or(moved);
+        zerocopy::transmute!(RawReceipt {
+            generation: generation.into(),
+            serial: serial.into(),
+            moved,
+            other
+        })
+    }
+
+    /// Reads an item's value.
+    pub fn decode(value: &[u8]) -> Result<Self, Damage> {
+        let RawReceipt { generation, serial, moved, other } = RawReceipt::read_from_bytes(value)
+            .map_err(|_| Damage::Malformed("it holds an impossible receipt"))?;
+        let other = (other != moved).then_some(other);
+        Ok(Self { generation: generation.get(), serial: serial.get(), moved, other })
     }
 }
 

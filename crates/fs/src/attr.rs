@@ -2,11 +2,11 @@
 
 use allmend_cluster::Channel;
 use allmend_format::FileId;
-use allmend_format::inode::{FileKind, Inode, PERMISSION_BITS};
+use allmend_format::inode::PERMISSION_BITS;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::IntoBytes;
 
-use crate::inode::{Provisional, Shared, fleeting_attr, now};
+use crate::inode::{Provisional, Shared, now, told_attr};
 use crate::names::{Consulted, Question};
 use crate::txn::Edit;
 use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
@@ -46,11 +46,9 @@ impl Fs {
     ) -> Result<(Attr, Option<Shared>)> {
         let locked = match self.consult(provisional, file, &Stat).await? {
             Consulted::Here(locked) => locked,
-            Consulted::There(bytes) => match Inode::ref_from_bytes(&bytes) {
-                Ok(fields) if FileKind::from_mode(fields.mode.get()).is_some() => {
-                    return Ok((fleeting_attr(file, fields), None));
-                }
-                _ => Box::pin(self.shared(file)).await?,
+            Consulted::There(bytes) => match told_attr(file, &bytes) {
+                Some(attr) => return Ok((attr, None)),
+                None => Box::pin(self.shared(file)).await?,
             },
         };
         // A directory that is busy with other nodes' changes is not kept locked while they become durable.

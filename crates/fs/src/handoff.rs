@@ -12,10 +12,13 @@ use allmend_locks::{Holder, Key, Mode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use zerocopy::{FromBytes, IntoBytes};
 
 use crate::inode::{Exclusive, Inode};
-use crate::{Fs, KernelCache, Lock, Recall};
+use crate::names::Name;
+use crate::{Fs, KernelCache, Lock, Recall, peers};
+
+/// A directory's trail, and the names that a file is known to have.
+type Notes = (Vec<FileId>, Vec<Name>);
 
 impl Holder for Fs {
     fn surrender(
@@ -35,7 +38,6 @@ impl Holder for Fs {
                 _ => None,
             };
             if let Some(inode) = &inode {
-                inode.is_private.set(false);
                 inode.is_recalled.set(keep.is_none());
                 // First, because the kernel may have dirty pages to write.
                 if let Some(kernel) = self.kernel_cache() {
@@ -100,11 +102,11 @@ impl Fs {
         failpoint("fs.handoff.after_release").await;
     }
 
-    /// The value that goes along with a file's lock, to spare the next holder its reads: the length of the
-    /// directory's trail, the trail, the inode, and the tree nodes that changed last.
+    /// The value that goes along with a file's lock, to spare the next holder its reads and questions: the
+    /// [`Notes`], the inode, and the tree nodes that changed last.
     fn pack(&self, inode: &Inode) -> Bytes {
-        let trail = self.trail(inode.block());
-        let mut value = [&[trail.len() as u8], trail.as_bytes()].concat();
+        let notes: Notes = (self.trail(inode.block()), inode.names.all());
+        let mut value = peers::encode(&notes).to_vec();
         let key = self.superblock.seal_key;
         append_without_gap(&inode.block(), key, &mut value);
         inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, key, &mut value));
@@ -112,10 +114,9 @@ impl Fs {
         value.into()
     }
 
-    /// Caches the tree nodes that came with the lock of `file`, and returns its inode and its trail.
-    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<(Block, Vec<FileId>)> {
-        let (steps, value) = value.split_first()?;
-        let (trail, mut value) = <[FileId]>::ref_from_prefix_with_elems(value, usize::from(*steps)).ok()?;
+    /// Caches the tree nodes that came with the lock of `file`, and returns its inode and the notes.
+    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<(Block, Notes)> {
+        let (notes, mut value) = postcard::take_from_bytes(value).ok()?;
         let mut image = [0; BLOCK_BYTES];
         let mut blocks = std::iter::from_fn(|| {
             value = read_with_gap(value, &mut image)?;
@@ -126,7 +127,7 @@ impl Fs {
         {
             self.cache_node(node);
         }
-        Some((inode, trail.to_vec()))
+        Some((inode, notes))
     }
 
     pub(crate) fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {

@@ -38,6 +38,12 @@ pub const IS_NAMED: Channel = Channel(23);
 /// For a directory's owner: change these entries.
 pub const UPDATE: Channel = Channel(24);
 
+/// For a directory's owner: run this call.
+pub const FORWARD: Channel = Channel(25);
+
+/// For a directory's owner: did this call happen?
+pub const RECEIPT: Channel = Channel(26);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

@@ -40,7 +40,7 @@ pub trait Caller {
 }
 
 /// The capabilities that bear on files, numbered as in Linux.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "see capabilities(7)")]
 pub enum Capability {
     Chown = 0,

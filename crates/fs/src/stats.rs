@@ -20,6 +20,7 @@ pub(crate) struct Counters {
     pub ownerships: Cell<u64>,
     pub questions_answered: Cell<u64>,
     pub changes_served: Cell<u64>,
+    pub entries_sent: Cell<u64>,
 }
 
 /// The counters of every layer of a node.

@@ -42,6 +42,8 @@ pub(crate) struct Edit<'a> {
     pub tree: Tree<'a>,
     pub space: &'a Reservation,
     pub fate: Fate,
+    /// The keys of the directory entries that it changes.
+    pub entry_keys: Vec<u64>,
     is_owed: bool,
     /// How many pages the ledger had when this began.
     ledger_pages: usize,
@@ -74,6 +76,7 @@ impl<'a> Edit<'a> {
             tree: Tree::new(fs, root),
             space,
             fate: Fate::Unchanged,
+            entry_keys: Vec::new(),
             is_owed: false,
             ledger_pages: fs.ledger.borrow().pages(),
             locked,
@@ -203,10 +206,12 @@ impl Fs {
         }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         let mut changes = Vec::with_capacity(8);
-        let inodes: Vec<_> = edits.into_iter().filter_map(|edit| self.apply(edit, &mut changes)).collect();
+        let lsn = Lsn(self.journal.last().0 + 1);
+        let inodes: Vec<_> =
+            edits.into_iter().filter_map(|edit| self.apply(edit, lsn, &mut changes)).collect();
         self.ledger.borrow_mut().drain_changes(&mut changes);
         self.counters.transactions.update(|count| count + 1);
-        let lsn = self.journal.append(room, changes);
+        assert_eq!(self.journal.append(room, changes), lsn);
         // Any of them may now betray what another rested on: a file's link count, that its new name was vacant.
         let rests_on = inodes.iter().map(|inode| inode.rests_on.get()).max().unwrap_or_default();
         for inode in inodes {
@@ -235,7 +240,7 @@ impl Fs {
 
     /// Applies `edit` to the ledger and the caches, and adds its blocks to `changes`. Returns the file's
     /// inode, unless the file was deleted.
-    fn apply(&self, edit: Edit<'_>, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
+    fn apply(&self, edit: Edit<'_>, lsn: Lsn, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
         let file = edit.file();
         let Tree { root, changed, .. } = edit.tree;
         let mut ledger = self.ledger.borrow_mut();
@@ -263,14 +268,14 @@ impl Fs {
         let inode = match edit.locked {
             Some(locked) => {
                 changes.push(Change::Write(root.clone()));
+                locked.tenure.record(&edit.entry_keys, root.version(), lsn);
                 locked.set_block(root);
                 locked.inode.clone()
             }
             None => {
                 changes.push(Change::Create(root.clone()));
                 ledger.add_files(1);
-                let inode = Inode::new(root, Instant::ZERO);
-                inode.is_private.set(true);
+                let inode = Inode::new(root, Instant::ZERO, Vec::new());
                 self.inodes.borrow_mut().insert(file, inode.clone());
                 inode
             }

@@ -6,7 +6,7 @@
 use allmend_env::Instant;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A file's attributes.
 #[derive(Clone, Copy, Debug)]
@@ -113,7 +113,7 @@ pub enum IfExists {
 }
 
 /// What a rename does when the new name exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rename {
     /// Replaces it.
     Replace,
@@ -124,7 +124,7 @@ pub enum Rename {
 }
 
 /// The files that a rename found under its two names.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Renamed {
     /// What the old name stood for.
     pub moved: FileId,

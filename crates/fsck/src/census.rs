@@ -5,7 +5,7 @@
 //! nothing. Memory grows with files, names and extents, and not with the size of the volume.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use allmend_format::inode::{FileKind, Flag};
@@ -65,6 +65,10 @@ pub(crate) struct Census {
     pub parents: FxHashMap<FileNumber, FileId>,
     /// For each file with a prepared link, where its name would be: its directory and its hash.
     pub prepared: FxHashMap<FileNumber, (FileId, u32)>,
+    /// For each moving file, and each directory with a fallback: its partner, and the key of that fallback.
+    pub moving: BTreeMap<FileNumber, (FileId, u64)>,
+    /// The fallbacks that count as gone, because their moves have happened: directory, key and file.
+    pub superseded: BTreeSet<(FileNumber, u64, FileId)>,
     /// Why the files that do not exist do not.
     pub missing: FxHashMap<FileNumber, Fault>,
     /// The files that a repair must rewrite.
@@ -166,6 +170,10 @@ impl Census {
             // A repair may move names, so it resolves every prepared link.
             self.flawed.insert(number);
         }
+        if inode.has(Flag::Moving) {
+            self.moving.insert(number, (inode.partner, inode.fallback_key.get()));
+            self.flawed.insert(number);
+        }
         if !is_root {
             self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
         }
@@ -191,7 +199,7 @@ impl Census {
 }
 
 /// The part of an entry's key that [`Name`] keeps.
-fn hash_in(key: u64) -> u32 {
+pub(crate) fn hash_in(key: u64) -> u32 {
     (key >> 8) as u32
 }
 

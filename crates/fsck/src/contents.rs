@@ -7,8 +7,8 @@ use std::fmt;
 
 use allmend_format::inode::{FileKind, Flag, Inode};
 use allmend_format::item::{
-    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS,
-    xattr_keys,
+    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, XATTR_BYTES_MAX,
+    XATTR_PLACE_KEYS, XATTRS, xattr_keys,
 };
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
 
@@ -23,7 +23,7 @@ pub(crate) enum Item<'a> {
     Mapping(Mapping),
     /// An entry, and its key unless it needs another key or another name.
     Entry(DirEntry<'a>, Option<u64>),
-    /// A chunk of inline bytes, or a part of an extended attribute.
+    /// A chunk of inline bytes, a part of an extended attribute, or a receipt.
     Bytes(u64, &'a [u8]),
 }
 
@@ -220,6 +220,9 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
     fn item(&mut self, key: u64, value: &[u8]) {
         let item = match self.layout {
             _ if XATTRS.contains(&key) => self.xattr(key, value),
+            Layout::Entries if RECEIPTS.contains(&key) => {
+                Receipt::decode(value).ok().map(|_| Item::Bytes(key, value))
+            }
             _ if !CONTENT.contains(&key) => None,
             Layout::Mappings => self.mapping(key, value),
             Layout::Entries => self.entry(key, value),

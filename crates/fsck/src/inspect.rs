@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use allmend_device::Disk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
-use allmend_format::item::{CONTENT, DirEntry, Mapping, XATTR_PLACE_KEYS};
+use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, XATTR_PLACE_KEYS};
 use allmend_format::ledger::Entry;
 use allmend_format::record::Record;
 use allmend_format::{
@@ -126,10 +126,18 @@ async fn file(volume: &Volume, block: &Block, out: &mut dyn Write) -> Result<()>
 
 fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     let (inode, file) = (block.inode(), block.owner().as_file());
-    let flags: Vec<_> = [Flag::Inline, Flag::Sparse, Flag::Trimming, Flag::PreparedLink, Flag::Deleting]
-        .into_iter()
-        .filter(|flag| inode.has(*flag))
-        .collect();
+    let flags: Vec<_> = [
+        Flag::Inline,
+        Flag::Sparse,
+        Flag::Trimming,
+        Flag::PreparedLink,
+        Flag::Deleting,
+        Flag::Moving,
+        Flag::Described,
+    ]
+    .into_iter()
+    .filter(|flag| inode.has(*flag))
+    .collect();
     writeln!(out, "inode {file:?}: {:?}, version {}, flags {flags:?}", inode.kind(), block.version())?;
     writeln!(
         out,
@@ -169,6 +177,7 @@ impl Listing<'_> {
 
     fn describe(&self, key: u64, value: &[u8]) -> Option<String> {
         Some(match self.layout {
+            _ if RECEIPTS.contains(&key) => format!("{:?}", Receipt::decode(value).ok()?),
             _ if !CONTENT.contains(&key) && key.is_multiple_of(XATTR_PLACE_KEYS) => {
                 format!("extended attribute \"{}\"", value.escape_ascii())
             }

@@ -10,7 +10,7 @@ use allmend_format::Damage;
 use allmend_format::inode::FileKind;
 
 use crate::Problem;
-use crate::census::{Census, FileNumber, Name};
+use crate::census::{Census, FileNumber, Name, hash_in};
 use crate::volume::Fault;
 
 /// What the names say that each file should be.
@@ -183,13 +183,40 @@ fn resolve_prepared_links(census: &mut Census) {
             census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
         }
     }
+    let prepared_files: Vec<_> = prepared.keys().copied().collect();
     for name in &census.names {
         if prepared.get(&name.file) == Some(&(census[name.directory].id, name.hash)) {
             prepared.remove(&name.file);
         }
     }
+    resolve_moves(census, &prepared_files, |file| !prepared.contains_key(&file));
     for number in prepared.into_keys() {
         let file = &mut census[number];
         file.links = if file.kind == Some(FileKind::Directory) { 0 } else { file.links.saturating_sub(1) };
+    }
+}
+
+/// A moving file's links count its fallback too. Takes that name away where the prepared one `exists`.
+fn resolve_moves(census: &mut Census, prepared: &[FileNumber], exists: impl Fn(FileNumber) -> bool) {
+    let mut moving = std::mem::take(&mut census.moving);
+    for &file in prepared {
+        let Some(&(dir, key)) = moving.get(&file) else { continue };
+        let (id, dir) = (census[file].id, census.find(dir));
+        let Some(dir) = dir.filter(|dir| moving.get(dir).is_some_and(|(partner, _)| *partner == id)) else {
+            continue;
+        };
+        let is_fallback = |name: &Name| (name.directory, name.file, name.hash) == (dir, file, hash_in(key));
+        let Some(fallback) = census.names.iter().position(is_fallback).filter(|_| !id.is_directory()) else {
+            continue;
+        };
+        moving.retain(|number, _| ![file, dir].contains(number));
+        if exists(file) {
+            census.names.swap_remove(fallback);
+            census.superseded.insert((dir, key, id));
+            census[file].links = census[file].links.saturating_sub(1);
+        }
+    }
+    for number in moving.into_keys() {
+        census.blame(number, Problem::BadItem, "it is part of a move of which its partner knows nothing");
     }
 }

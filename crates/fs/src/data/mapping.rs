@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use allmend_format::inode::{FileKind, Flag};
-use allmend_format::item::{CONTENT, Mapping, XATTR_PLACE_KEYS, XATTRS};
+use allmend_format::item::{CONTENT, Mapping, RECEIPTS, XATTR_PLACE_KEYS, XATTRS};
 use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
@@ -138,7 +138,11 @@ impl Edit<'_> {
             match self.tree.first(XATTRS).await? {
                 Some(_) if self.is_full() => return Ok(false),
                 Some(key) => self.remove_all(key..=key | (XATTR_PLACE_KEYS - 1)).await?,
-                None => self.remove_all(CONTENT).await?,
+                None => match self.tree.first(RECEIPTS).await? {
+                    Some(_) if self.is_full() => return Ok(false),
+                    Some(key) => self.remove(key).await?,
+                    None => self.remove_all(CONTENT).await?,
+                },
             }
         }
         Ok(true)

@@ -10,6 +10,7 @@ use allmend_format::{Block, BlockKind, Damage, FileId};
 use allmend_locks::{Guard, Mode};
 
 use super::{Exclusive, Inode, Shared, age};
+use crate::names::Name;
 use crate::{Error, Fs, Lock, Result};
 
 /// A file that another node changed less than this long ago is called contended.
@@ -51,12 +52,16 @@ impl Fs {
 
     /// Locks `file` for changing. A prepared link is resolved first.
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
-        let guard = self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?;
-        let locked = self.load_exclusive(file, guard).await?;
-        if locked.is_prepared() {
-            Box::pin(self.resolve_by_looking(&locked)).await?;
+        loop {
+            let guard = self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?;
+            let locked = self.load_exclusive(file, guard).await?;
+            if !locked.is_prepared() {
+                return Ok(locked);
+            }
+            if let Some(locked) = Box::pin(self.resolve_left_behind(locked)).await? {
+                return Ok(locked);
+            }
         }
-        Ok(locked)
     }
 
     /// Resolves whatever is prepared in `file`, unless somebody else has and the file is gone. The caller holds
@@ -112,14 +117,14 @@ impl Fs {
         if let Some(inode) = self.inodes.borrow().get(&file) {
             return Ok(Shared::new(inode.clone(), guard));
         }
-        let (block, trail) = match value.and_then(|value| self.unpack(file, &value)) {
+        let (block, (trail, names)) = match value.and_then(|value| self.unpack(file, &value)) {
             Some(unpacked) => unpacked,
             None => {
                 let block = Box::pin(self.read_inode(file)).await?;
-                (block.clone(), self.trail(block))
+                (block.clone(), (self.trail(block), Vec::new()))
             }
         };
-        let locked = self.enter(block, guard);
+        let locked = self.enter(block, names, guard);
         // A directory that has just changed may be about to get more than the one entry.
         if locked.contended_until == Instant::ZERO && locked.guard().mode() == Mode::Shared {
             self.follow(trail);
@@ -128,14 +133,14 @@ impl Fs {
     }
 
     /// Enters the inode in `block` into the table, unless another call has been quicker.
-    fn enter(&self, block: Block, guard: Guard) -> Shared {
+    fn enter(&self, block: Block, names: Vec<Name>, guard: Guard) -> Shared {
         let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
             Some(left) => env::now() + left,
             None => Instant::ZERO,
         };
         let mut inodes = self.inodes.borrow_mut();
         let entry = inodes.entry(block.owner().as_file());
-        Shared::new(entry.or_insert_with(|| Inode::new(block, contended_until)).clone(), guard)
+        Shared::new(entry.or_insert_with(|| Inode::new(block, contended_until, names)).clone(), guard)
     }
 
     /// Whether the table has `file`, so that this node has its lock.
@@ -149,7 +154,7 @@ impl Fs {
         let (mut loaded, mut unread) = (Vec::new(), Vec::new());
         for (file, guard) in granted.into_iter().filter(|(file, _)| !self.is_loaded(*file)) {
             match guard.take_value().and_then(|value| self.unpack(file, &value)) {
-                Some((block, _trail)) => loaded.push(self.enter(block, guard)),
+                Some((block, (_trail, names))) => loaded.push(self.enter(block, names, guard)),
                 None if self.journal.dirty(file.block()).is_none() => unread.push((file, guard)),
                 None => {}
             }
@@ -157,7 +162,7 @@ impl Fs {
         let blocks = self.read_scattered(unread.iter().map(|(file, _)| file.block()).collect()).await;
         for (file, guard) in unread {
             let block = blocks.get(&file.block()).filter(|block| block.is(BlockKind::Inode, file));
-            loaded.extend(block.map(|block| self.enter(block.clone(), guard)));
+            loaded.extend(block.map(|block| self.enter(block.clone(), Vec::new(), guard)));
         }
         loaded.retain(|locked| !locked.is_prepared() && !locked.is_half_deleted());
         loaded

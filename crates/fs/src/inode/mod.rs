@@ -20,10 +20,11 @@ use allmend_journal::Lsn;
 use allmend_locks::Guard;
 use bytes::Bytes;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use zerocopy::FromBytes;
 
 pub(crate) use self::provisional::Provisional;
 use crate::data::{Buffer, Openers};
-use crate::names::{KnownNames, Tenure};
+use crate::names::{KnownNames, Name, Tenure};
 use crate::{Attr, Error, Fs, Result};
 
 /// A file whose lock this node holds.
@@ -56,8 +57,6 @@ pub(crate) struct Inode {
     pub tenure: Tenure,
     /// Its names in directories that other nodes own, as far as they are known.
     pub names: KnownNames,
-    /// Set while no other node has had its lock.
-    pub is_private: Cell<bool>,
     /// Set once the file is known to have no capabilities, so that a write need not look for any to remove.
     pub lacks_capabilities: Cell<bool>,
     /// The access ACL, once it has been read, and until it may have changed.
@@ -71,7 +70,7 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
-    pub fn new(block: Block, contended_until: Instant) -> Rc<Self> {
+    pub fn new(block: Block, contended_until: Instant, names: Vec<Name>) -> Rc<Self> {
         Rc::new(Self {
             id: block.owner().as_file(),
             block: RefCell::new(block),
@@ -87,8 +86,7 @@ impl Inode {
             contended_until,
             is_cached_above: Cell::new(false),
             tenure: Tenure::default(),
-            names: KnownNames::default(),
-            is_private: Cell::new(false),
+            names: KnownNames::new(names),
             lacks_capabilities: Cell::new(false),
             acl: RefCell::default(),
             openers: RefCell::default(),
@@ -104,7 +102,6 @@ impl Inode {
 
     pub fn set_block(&self, block: Block) {
         self.block.replace(block);
-        self.tenure.note_change();
     }
 
     /// The attributes as of the last transaction.
@@ -138,7 +135,8 @@ impl Inode {
 
     /// Whether it is part of a change that a directory's owner decides (see `names::owner`).
     pub fn is_prepared(&self) -> bool {
-        self.block.borrow().inode().has(Flag::PreparedLink)
+        let block = self.block.borrow();
+        block.inode().has(Flag::PreparedLink) || block.inode().has(Flag::Moving)
     }
 
     fn is_half_deleted(&self) -> bool {
@@ -254,8 +252,14 @@ impl Fs {
     }
 }
 
+/// The attributes in the `fields` that another node has sent, unless those make no sense.
+pub(crate) fn told_attr(file: FileId, fields: &[u8]) -> Option<Attr> {
+    let fields = inode::Inode::ref_from_bytes(fields).ok()?;
+    FileKind::from_mode(fields.mode.get()).map(|_| fleeting_attr(file, fields))
+}
+
 /// The attributes that `fields` give, marked as not to be cached.
-pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
+fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
     let (size, blocks) = match (fields.kind(), fields.size.get(), fields.blocks.get()) {
         (FileKind::Directory, _, blocks) => {
             (blocks.saturating_add(1).saturating_mul(BLOCK_BYTES as u64), blocks)
@@ -283,7 +287,8 @@ pub(crate) fn fleeting_attr(file: FileId, fields: &inode::Inode) -> Attr {
     }
 }
 
-fn age(time: Time) -> Duration {
+/// How long ago `time` was, by this node's wall clock.
+pub(crate) fn age(time: Time) -> Duration {
     let since_epoch = |time: Time| Duration::new(time.seconds().max(0) as u64, time.nanos());
     since_epoch(now()).saturating_sub(since_epoch(time))
 }

@@ -15,7 +15,7 @@ use allmend_format::FileId;
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 
-use super::{Exclusive, Shared};
+use super::{Exclusive, Inode, Shared};
 use crate::{Fs, Result};
 
 /// The right to use inodes whose state a crash could still undo. It exists only within [`Fs::provisionally`].
@@ -28,8 +28,18 @@ pub(crate) struct Provisional<'a> {
 impl Provisional<'_> {
     /// Loads `file` for a reader that has its lock. It may have a prepared link.
     pub async fn load_shared(&self, file: FileId, guard: Guard) -> Result<Shared> {
+        self.load_part(file, guard, |inode| inode.last_change.get()).await
+    }
+
+    /// Like [`Self::load_shared`], for a reader of only a part. `last_change` says when that part last changed.
+    pub async fn load_part(
+        &self,
+        file: FileId,
+        guard: Guard,
+        last_change: impl FnOnce(&Inode) -> Lsn,
+    ) -> Result<Shared> {
         let locked = self.fs.load_at_once(file, guard).await?;
-        self.rest_on(locked.rests_on.get());
+        self.rest_on(locked.rests_on.get().min(last_change(&locked)));
         Ok(locked)
     }
 

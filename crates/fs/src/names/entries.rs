@@ -41,7 +41,7 @@ impl Tree<'_> {
     }
 
     /// The key of the entry `name` and its target; or, if there is none, a key that it could have.
-    async fn locate(&self, name: &[u8]) -> Result<(u64, Option<Target>)> {
+    pub async fn locate(&self, name: &[u8]) -> Result<(u64, Option<Target>)> {
         let keys = DirEntry::keys(name, &self.fs.superblock);
         let mut vacant = *keys.start();
         let visit = |key: u64, value: &[u8]| {
@@ -68,6 +68,7 @@ impl Edit<'_> {
             Some(Target { file, kind }) => self.insert(key, &DirEntry { file, kind, name }.encode()).await?,
             None => self.remove(key).await?,
         }
+        self.entry_keys.push(key);
         let change = |counts: fn(Target) -> bool| {
             i32::from(target.is_some_and(counts)) - i32::from(old.is_some_and(counts))
         };

@@ -1,22 +1,27 @@
 //! Looking names up.
 //!
-//! A name rests on its directory's lock, and the attributes on the file's own. No lock is waited for
-//! while another is held.
+//! A name rests on its directory's lock, and the attributes on the file's own. In a directory that another node owns,
+//! both rest on the file's (see `owner::known`). No lock is waited for while another is held.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Channel;
 use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
-
+use allmend_format::item::DirEntry;
+use allmend_journal::Lsn;
+use allmend_locks::Mode;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 use super::entries::{Target, check_name};
-use super::owner::Question;
-use crate::inode::{Inode, Shared};
+use super::owner::{ChangeLog, Question};
+use crate::inode::{Inode, Shared, told_attr};
 use crate::tree::Tree;
-use crate::{Caller, EXECUTE, Entry, Error, Fs, Lookup, Result, peers};
+use crate::{Attr, Caller, EXECUTE, Entry, Error, Fs, Lock, Lookup, Result, peers};
 
 /// How long a lookup waits for the attributes of the file that it found. The file's lock may be a dead
 /// node's, and the kernel keeps the whole directory locked until the lookup is answered.
@@ -27,15 +32,51 @@ const QUIET_MIN: Duration = Duration::from_millis(500);
 
 /// Asks a directory's owner what a name stands for.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Find<'a>(pub Cow<'a, [u8]>);
+pub(super) struct Find<'a> {
+    name: Cow<'a, [u8]>,
+    /// Whether to tell what the owner knows of the file, too.
+    wants_details: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Found {
+    pub target: Target,
+    /// Its inode's fields, if its lock is with the owner.
+    fields: Option<Bytes>,
+    /// Whether nobody else has its lock, or the name keeps changing. The owner is then the place to take the name.
+    is_for_owner: bool,
+}
+
+impl<'a> Find<'a> {
+    pub fn new(name: &'a [u8]) -> Self {
+        Self { name: name.into(), wants_details: false }
+    }
+}
 
 impl Question for Find<'_> {
     const CHANNEL: Channel = peers::FIND;
-    type Answer = Option<Target>;
+    type Answer = Option<Found>;
 
-    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Target>> {
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Found>> {
         dir.expect_directory()?;
-        Tree::of(fs, dir).find(&self.0).await
+        let Some(target) = Tree::of(fs, dir).find(&self.name).await? else { return Ok(None) };
+        if !self.wants_details || target.is_directory() {
+            return Ok(Some(Found { target, fields: None, is_for_owner: false }));
+        }
+        let file =
+            fs.shared_at_once(target.file).filter(|file| fs.journal.is_durable(file.last_change.get()));
+        let is_for_owner = fs.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive)
+            || dir.tenure.log(|log| log.is_contended(DirEntry::keys(&self.name, &fs.superblock)))
+                == Some(true);
+        let fields =
+            file.filter(|_| is_for_owner).map(|file| Bytes::copy_from_slice(file.fields().as_bytes()));
+        Ok(Some(Found { target, fields, is_for_owner }))
+    }
+
+    fn last_change(&self, fs: &Fs, dir: &Inode) -> Lsn {
+        let of_name =
+            |log: &ChangeLog| log.last_of_entries(DirEntry::keys(&self.name, &fs.superblock), &fs.journal);
+        dir.tenure.log(of_name).unwrap_or(dir.last_change.get())
     }
 }
 
@@ -66,14 +107,10 @@ impl Fs {
     /// [`Fs::lookup`], which shows `rests_on` the directory if a name that it has found has any validity.
     async fn lookup_noting(&self, dir: FileId, name: &[u8], rests_on: impl FnOnce(&Inode)) -> Result<Lookup> {
         check_name(name)?;
-        if let Some(entry) = self.find_given_name(dir, name) {
-            return Ok(Lookup::Found(entry));
-        }
         let mut vanished = None;
         loop {
-            let (found, parent) = self.answer(dir, &Find(name.into())).await?;
-            self.directories.hints.note(dir, name, found);
-            let Some(target) = found else {
+            let (found, parent) = self.find(dir, name).await?;
+            let Some(found @ Found { target, .. }) = found else {
                 return Ok(Lookup::Absent {
                     valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
                 });
@@ -84,7 +121,7 @@ impl Fs {
                 Some(locked) => Some(self.attr(&locked)),
                 // A walk that only passes through a hot directory does not need them.
                 None if self.remembered_permissions(target.file).is_some() => None,
-                None => match Box::pin(env::timeout(PATIENCE, self.getattr(target.file))).await {
+                None => match Box::pin(env::timeout(PATIENCE, self.fetch_attr(dir, &found))).await {
                     // The file was deleted since the directory was read, so look again. If the name still
                     // stands for the same file then, its inode is damaged.
                     Ok(Err(Error::Stale)) if vanished.replace(target) != Some(target) => continue,
@@ -106,21 +143,47 @@ impl Fs {
         }
     }
 
-    /// Looks up a name that this node itself gave in a hot directory, without asking the owner. The name
-    /// cannot have gone while the file's lock has stayed here.
-    fn find_given_name(&self, dir: FileId, name: &[u8]) -> Option<Entry> {
-        let Target { file, kind } =
-            self.is_owned_elsewhere(dir).then(|| self.directories.hints.guess(dir, name))??;
-        let locked = self.shared_at_once(file).filter(|locked| locked.names.has(dir, name))?;
-        env::reached("a name was answered for by its file's lock");
-        Some(Entry { file, kind, attr: Some(self.attr(&locked)), valid_until: Instant::ZERO })
+    /// What `name` stands for, and the directory if that was read here and the answer may be cached.
+    async fn find(&self, dir: FileId, name: &[u8]) -> Result<(Option<Found>, Option<Rc<Inode>>)> {
+        let hints = &self.directories.hints;
+        if !self.is_owned_elsewhere(dir) {
+            let (found, parent) = self.answer(dir, &Find::new(name)).await?;
+            hints.note(dir, name, found.as_ref().map(|found| found.target));
+            return Ok((found, parent));
+        }
+        if let Some(target) = self.known_name(dir, name) {
+            return Ok((Some(Found { target, fields: None, is_for_owner: false }), None));
+        }
+        let asked_at = env::now();
+        let (found, parent) = self.answer(dir, &Find { name: name.into(), wants_details: true }).await?;
+        let target = found.as_ref().map(|found| found.target);
+        hints.note_from_owner(dir, name, target, found.as_ref().is_some_and(|found| found.is_for_owner));
+        self.learn_name(dir, name, target, asked_at);
+        Ok((found, parent))
+    }
+
+    /// The attributes of what a lookup has found in `dir`, if they cannot be had at once.
+    async fn fetch_attr(&self, dir: FileId, found: &Found) -> Result<Attr> {
+        let file = found.target.file;
+        if file.is_directory() || self.locks.holds(Lock::File(file).key()).is_some() {
+            return self.getattr(file).await;
+        }
+        // The kernel's size of an open file follows news that the owner's answer could have crossed.
+        let told = found.fields.as_deref().filter(|_| !self.is_open(file));
+        match told.and_then(|fields| told_attr(file, fields)) {
+            Some(attr) => Ok(attr),
+            None if self.directories.routes.mode_to_fetch(dir, file) == Mode::Shared => {
+                self.getattr(file).await
+            }
+            None => self.exclusive(file).await.map(|locked| self.attr(&locked)),
+        }
     }
 
     /// The file that `name` in `dir` stands for, and how long that holds. Takes only the lock of `dir`.
     pub async fn resolve(&self, dir: FileId, name: &[u8]) -> Result<(Option<FileId>, Instant)> {
-        let (found, parent) = self.answer(dir, &Find(name.into())).await?;
+        let (found, parent) = self.answer(dir, &Find::new(name)).await?;
         Ok((
-            found.map(|target| target.file),
+            found.map(|found| found.target.file),
             parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
         ))
     }

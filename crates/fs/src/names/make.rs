@@ -82,15 +82,18 @@ impl Fs {
             return Err(Error::NotPermitted);
         }
         self.with_space(async |space| {
+            let mut tries = 0;
+            while let Some(owner) = self.owner_of(dir, tries).await? {
+                let ask = async { Asker::new(self, dir, owner, caller, space).await?.link(file, name).await };
+                if let Some(entry) = Box::pin(ask).await? {
+                    return Ok(entry);
+                }
+                tries += 1;
+            }
             let (child, parent) = self.lock_pair(file, dir).await?;
             self.expect_vacant(&parent, name).await?;
-            child.permissions(self).await?.check_link(caller)?;
-            parent.permissions(self).await?.check_change(caller)?;
-            match child.kind() {
-                FileKind::Directory => return Err(Error::NotPermitted),
-                _ if child.fields().links == 0 => return Err(Error::NotFound),
-                _ => self.write_back(&child).await?,
-            }
+            self.before_linking(&child, &parent.permissions(self).await?, caller).await?;
+            child.names.changed();
             let (time, mut edits) =
                 (now(), [Edit::new(self, &child, space), Edit::new(self, &parent, space)]);
             edits[0].add_links(1, time)?;
@@ -99,6 +102,22 @@ impl Fs {
             Ok(self.entry(&parent, &child))
         })
         .await
+    }
+
+    /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`.
+    pub(super) async fn before_linking(
+        &self,
+        file: &Exclusive,
+        permissions: &Permissions,
+        caller: &dyn Caller,
+    ) -> Result<()> {
+        file.permissions(self).await?.check_link(caller)?;
+        permissions.check_change(caller)?;
+        match file.kind() {
+            FileKind::Directory => Err(Error::NotPermitted),
+            _ if file.fields().links == 0 => Err(Error::NotFound),
+            _ => self.write_back(file).await,
+        }
     }
 
     /// Locks `file` and `dir` in their order, with nothing prepared in either.

@@ -17,7 +17,7 @@ mod remove;
 mod rename;
 mod scope;
 
-pub(crate) use owner::{Consulted, KnownNames, Question, Tenure};
+pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]
@@ -26,5 +26,7 @@ pub(crate) struct Directories {
     pub damaged: damaged::Damaged,
     routes: owner::Routes,
     pub accesses: owner::Accesses,
+    listings: owner::Listings,
+    lanes: owner::Lanes,
     pub walks: prefetch::Walks,
 }

@@ -1,16 +1,15 @@
 //! Taking a name away. A file that loses its last becomes an orphan in the same transaction.
 
 use allmend_env::failpoint;
-use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Time};
-use allmend_locks::Mode;
+use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
-use super::owner::{Asker, Reach};
+use super::owner::{Asker, Call, CallId};
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Caller, Error, Fs, Result, Root};
+use crate::{Caller, Error, Fs, Renamed, Result, Root};
 
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
@@ -31,42 +30,71 @@ impl Fs {
         is_directory: bool,
         caller: &dyn Caller,
     ) -> Result<FileId> {
+        check_name(name)?;
         self.directories.walks.removed_from(dir);
         self.with_space(async |space| {
-            self.provisionally(async |it| self.remove(it, dir, name, is_directory, caller, space).await).await
+            let mut tries = 0;
+            while let Some(owner) = self.owner_of(dir, tries).await? {
+                let ask = self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
+                if let Some(file) = Box::pin(ask).await? {
+                    return Ok(file);
+                }
+                tries += 1;
+            }
+            self.provisionally(async |it| {
+                self.remove_here(it, (dir, name), is_directory, caller, space, None).await
+            })
+            .await
         })
         .await
     }
 
-    async fn remove(
+    /// One try at a removal from a directory that `owner` is thought to own.
+    async fn remove_through(
         &self,
-        provisional: &Provisional<'_>,
-        dir: FileId,
+        (dir, owner): (FileId, NodeId),
         name: &[u8],
         is_directory: bool,
         caller: &dyn Caller,
         space: &Reservation,
-    ) -> Result<FileId> {
-        check_name(name)?;
-        for tries in 0.. {
-            let Reach::There(owner) = self.reach(dir, Mode::Exclusive, tries).await? else { break };
-            let ask =
-                async { Asker::new(self, dir, owner, caller, space).await?.remove(name, is_directory).await };
-            if let Some(file) = Box::pin(ask).await? {
-                return Ok(file);
-            }
+        tries: &mut u32,
+    ) -> Result<Option<FileId>> {
+        if *tries == 0 && !self.is_for_owner(dir, name) {
+            return Asker::new(self, dir, owner, caller, space).await?.remove(name, is_directory).await;
         }
+        let call = Call::Remove { name: (dir, name.into()), is_directory };
+        let removed = self.forward((dir, owner), &call, caller, tries).await?;
+        Ok(removed.inspect(|_| self.directories.hints.note(dir, name, None)).map(|files| files.moved))
+    }
+
+    /// Whether to leave it to the owner of `dir` to take `name` from its file, rather than fetch the file.
+    pub(super) fn is_for_owner(&self, dir: FileId, name: &[u8]) -> bool {
+        let hints = &self.directories.hints;
+        hints.is_for_owner(dir, name)
+            || hints.guess(dir, name).is_some_and(|it| self.is_owned_elsewhere(it.file))
+    }
+
+    /// Removes a name in one transaction here, for this node or as a call that was `forwarded` to it.
+    pub(super) async fn remove_here(
+        &self,
+        provisional: &Provisional<'_>,
+        (dir, name): (FileId, &[u8]),
+        is_directory: bool,
+        caller: &dyn Caller,
+        space: &Reservation,
+        forwarded: Option<CallId>,
+    ) -> Result<FileId> {
         let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
         self.before_losing_name(child).await?;
         let time = now();
-        let mut edits = [Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
+        let mut edits = vec![Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         failpoint("fs.unlink.before_commit").await;
-        self.commit(edits).await?;
+        self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
         self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)

@@ -4,14 +4,12 @@
 //! directory ends up below itself: see `lineage`.
 
 use allmend_env::failpoint;
-use allmend_format::FileId;
-use allmend_locks::Mode;
+use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
-use super::owner::{Asker, Reach};
+use super::owner::{Asker, Call, CallId, TRIES_MAX};
 use super::remove::expect_removable;
-use super::scope::Scope;
-use crate::inode::now;
+use crate::inode::{Provisional, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Rename, Renamed, Result, Root, WRITE};
@@ -34,36 +32,89 @@ impl Fs {
 
     /// [`Fs::rename`], for `caller`.
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
-        let [(from_dir, from), (to_dir, to)] = names;
-        check_name(from).and(check_name(to))?;
+        names.iter().try_for_each(|(_, name)| check_name(name))?;
         self.with_space(async |space| {
-            for tries in (0..).take_while(|_| from_dir == to_dir && rule != Rename::Exchange) {
-                let Reach::There(owner) = self.reach(from_dir, Mode::Exclusive, tries).await? else { break };
-                let ask = async {
-                    Asker::new(self, from_dir, owner, caller, space).await?.rename(from, to, rule).await
-                };
+            let mut tries = 0;
+            while let owners @ ([Some(_), _] | [_, Some(_)]) = self.owners_of(names, tries).await? {
+                let ask = self.rename_through(owners, names, rule, caller, space, &mut tries);
                 if let Some(renamed) = Box::pin(ask).await? {
                     return Ok(renamed);
                 }
+                tries += 1;
             }
-            self.provisionally(async |provisional| {
-                self.rename_locked(&self.lock_names(provisional, names).await?, names, rule, caller, space)
-                    .await
-            })
-            .await
+            self.provisionally(async |it| self.rename_here(it, names, rule, caller, space, None).await).await
         })
         .await
     }
 
-    async fn rename_locked(
+    async fn owners_of(
         &self,
-        scope: &Scope<2>,
+        [(from_dir, _), (to_dir, _)]: Names<'_>,
+        tries: u32,
+    ) -> Result<[Option<NodeId>; 2]> {
+        let first = self.owner_of(from_dir, tries).await?;
+        Ok([first, if to_dir == from_dir { first } else { self.owner_of(to_dir, tries).await? }])
+    }
+
+    /// One try at a rename whose directories are thought to have these `owners` on other nodes, one at least.
+    async fn rename_through(
+        &self,
+        owners: [Option<NodeId>; 2],
         names: Names<'_>,
         rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
+        tries: &mut u32,
+    ) -> Result<Option<Renamed>> {
+        let ([(from_dir, from), (to_dir, to)], hints) = (names, &self.directories.hints);
+        let is_shared = |side: usize| {
+            let is_served_here =
+                self.inodes.borrow().get(&names[side].0).is_some_and(|it| it.tenure.is_serving());
+            owners[side].is_some() || is_served_here
+        };
+        // Two shared directories that trade names get one owner. All nodes pick the same, so that they stay there.
+        let joins = from_dir != to_dir && is_shared(0) && is_shared(1);
+        let side = usize::from(if joins { to_dir < from_dir } else { owners[0].is_none() });
+        let (dir, Some(owner)) = (names[side].0, owners[side]) else {
+            *tries = TRIES_MAX;
+            return Ok(None);
+        };
+
+        let guesses = names.map(|(dir, name)| hints.guess(dir, name));
+        let is_plain = from_dir == to_dir
+            || !guesses.iter().flatten().any(|it| it.is_directory())
+                && (side == 1 || guesses[1].is_none() && caller.may_remove(None));
+        let is_for_owner = names.iter().any(|(dir, name)| self.is_for_owner(*dir, name));
+        if *tries == 0
+            && is_plain
+            && !joins
+            && !is_for_owner
+            && rule != Rename::Exchange
+            && names[0] != names[1]
+        {
+            let asker = Asker::new(self, dir, owner, caller, space).await?;
+            return match side {
+                _ if from_dir == to_dir => asker.rename(from, to, rule).await,
+                0 => asker.move_out(from, (to_dir, to)).await,
+                _ => asker.move_in((from_dir, from), to, rule).await,
+            };
+        }
+        let call = Call::Rename { names: names.map(|(dir, name)| (dir, name.into())), rule, joins };
+        self.forward((dir, owner), &call, caller, tries).await
+    }
+
+    /// Renames in one transaction here, for this node or as a call that was `forwarded` to it.
+    pub(super) async fn rename_here(
+        &self,
+        provisional: &Provisional<'_>,
+        names: Names<'_>,
+        rule: Rename,
+        caller: &dyn Caller,
+        space: &Reservation,
+        forwarded: Option<CallId>,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
+        let scope = self.lock_names(provisional, names).await?;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
         let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
@@ -121,7 +172,7 @@ impl Fs {
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;
-        self.commit(edits).await?;
+        self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
         self.directories.hints.note(from_dir, from, swapped);
         self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;

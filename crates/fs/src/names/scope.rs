@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::FileId;
+use allmend_format::inode::Flag;
 use allmend_locks::{Guard, Key, Mode};
+use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 
 use super::entries::Target;
@@ -19,7 +21,7 @@ use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
 
 /// How long one directory is held at first while another is waited for.
-const PATIENCE: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_millis(20);
 
 /// Exclusive locks on `N` names.
 pub struct Scope<const N: usize> {
@@ -28,9 +30,11 @@ pub struct Scope<const N: usize> {
     /// Whether each is a directory that has the other name somewhere below it. Not known if the first is absent.
     pub encloses: [bool; N],
     /// The directories and targets that have been loaded.
-    inodes: Vec<Exclusive>,
+    pub(super) inodes: Vec<Exclusive>,
     /// The further directories on whose parents `encloses` rests.
     pub(super) ancestors: Vec<Shared>,
+    /// The access locks of those targets that other nodes may remember by name.
+    accesses: Vec<Guard>,
     /// The locks whose inodes have not been loaded.
     guards: Vec<Guard>,
 }
@@ -75,35 +79,38 @@ impl Fs {
         names: [(FileId, &[u8]); N],
     ) -> Result<Scope<N>> {
         let mut guesses = names.map(|(dir, name)| self.directories.hints.guess(dir, name));
-        let mut above = Vec::new();
+        let (mut above, mut described) = (Vec::new(), Vec::new());
         loop {
             let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
-            let changed = dirs.chain(locks_of(guesses)).map(|lock| (lock.key(), Mode::Exclusive));
+            let changed = dirs
+                .chain(locks_of(guesses))
+                .chain(described.iter().copied())
+                .map(|lock| (lock.key(), Mode::Exclusive));
             let read = above.iter().map(|dir| (Lock::File(*dir).key(), Mode::Shared));
             let mut keys: Vec<_> = changed.chain(read).collect();
             keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
             keys.dedup_by_key(|(key, _)| *key);
-            let were_here =
-                names.map(|(dir, _)| self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive));
             let guards = self.lock_inodes(&keys).await?;
             let mut scope = Scope {
                 targets: [None; N],
                 encloses: [false; N],
                 inodes: Vec::new(),
                 ancestors: Vec::new(),
+                accesses: Vec::new(),
                 guards,
             };
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 scope.load(provisional, dir).await?;
                 scope.inode(dir).expect_directory()?;
-                if !were_here[index] {
-                    self.own_if_in_demand(scope.inode(dir)).await?;
-                }
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
             let is_complete = self.complete(provisional, &mut scope).await?;
             let prepared = scope.inodes.iter().find(|inode| inode.is_prepared()).map(|inode| inode.id);
-            if is_complete && prepared.is_none() && self.place_in_tree(&mut scope, names, &mut above).await? {
+            if is_complete
+                && prepared.is_none()
+                && self.add_accesses(&mut scope, &mut described)
+                && self.place_in_tree(&mut scope, names, &mut above).await?
+            {
                 for target in scope.targets.into_iter().flatten() {
                     scope.inode(target.file).names.changed();
                 }
@@ -115,6 +122,25 @@ impl Fs {
                 self.resolve_prepared(file).await?;
             }
         }
+    }
+
+    /// Adds the access locks of the targets that need one. False if any is missing, and now among `described`.
+    fn add_accesses<const N: usize>(&self, scope: &mut Scope<N>, described: &mut Vec<Lock>) -> bool {
+        for dir in scope.targets.into_iter().flatten().map(|target| target.file) {
+            let lock = Lock::Access(dir.block());
+            if !scope.inode(dir).fields().has(Flag::Described)
+                || scope.accesses.iter().any(|it| it.key() == lock.key())
+            {
+                continue;
+            }
+            let Some(index) = scope.guards.iter().position(|guard| guard.key() == lock.key()) else {
+                described.push(lock);
+                return false;
+            };
+            scope.accesses.push(scope.guards.swap_remove(index));
+            self.directories.accesses.forget(dir.block());
+        }
+        true
     }
 
     /// Finds what the targets enclose. False if that takes locks which are busy, and are now among `above`.
@@ -145,7 +171,8 @@ impl Fs {
     /// Takes the locks of inodes in their order.
     ///
     /// A directory whose link is prepared is held while its parent is waited for, whichever comes first
-    /// in that order. So whoever wants two directories lets go of all from time to time.
+    /// in that order. So whoever wants two directories lets go of all from time to time. And since one of
+    /// them may be serving other nodes, it first fetches each lock with nothing held.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
         let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
         if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
@@ -153,19 +180,21 @@ impl Fs {
         }
         let mut patience = PATIENCE;
         loop {
+            let missing = locks
+                .iter()
+                .filter(|(key, mode)| self.locks.holds(*key) < Some(*mode) || patience > PATIENCE);
+            try_join_all(missing.map(async |&(key, mode)| self.locks.lock(key, mode).await.map(drop)))
+                .await?;
             if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
                 return Ok(guards?);
             }
             env::reached("a caller let go of one directory to wait for another");
-            for &(key, mode) in locks {
-                drop(self.locks.lock(key, mode).await?);
-            }
             patience *= 2;
         }
     }
 
     /// Adds the targets' inodes to `scope`. To wait now for a lock that was not guessed would break the
-    /// order, so such a lock is only tried. False if it was not to be had.
+    /// order, so such a lock is only tried, and not even that while other nodes wait for the directory. False if it was not to be had.
     async fn complete<const N: usize>(
         &self,
         provisional: &Provisional<'_>,
@@ -175,9 +204,11 @@ impl Fs {
             // It may have been taken only to be read, as a directory that lay above.
             scope.guards.retain(|guard| guard.key() != lock.key() || guard.mode() == Mode::Exclusive);
             if !scope.has(lock) {
-                let Some(guard) = self.locks.try_lock(lock.key(), Mode::Exclusive).await? else {
-                    return Ok(false);
+                let guard = match scope.inodes.iter().any(|dir| dir.tenure.is_serving()) {
+                    true => self.locks.lock_cached(lock.key(), Mode::Exclusive),
+                    false => self.locks.try_lock(lock.key(), Mode::Exclusive).await?,
                 };
+                let Some(guard) = guard else { return Ok(false) };
                 scope.guards.push(guard);
             }
         }

@@ -12,7 +12,6 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::Flag;
-use allmend_locks::Guard;
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -143,16 +142,13 @@ impl Fs {
     async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
-            let Some((guard, access)) = self.lock_orphan(file, busy).await? else {
+            let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
                 return Ok(Outcome::InUse);
             };
             let step = match self.load_orphan(file, guard).await {
                 Ok(locked) => self.work_off_step(&locked).await,
                 Err(error) => Err(error),
             };
-            if let Some(access) = access {
-                self.locks.forget(access.key());
-            }
             match step {
                 Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
@@ -164,25 +160,13 @@ impl Fs {
         Ok(Outcome::Done)
     }
 
-    /// The lock of `file`, and that on its permissions if any node may remember them past its end.
-    async fn lock_orphan(&self, file: FileId, busy: Busy) -> Result<Option<(Guard, Option<Guard>)>> {
-        if !self.may_be_remembered(file) {
-            let guard = self.lock_unless(busy, Lock::File(file)).await?;
-            if guard.is_none() || !self.may_be_remembered(file) {
-                return Ok(guard.map(|guard| (guard, None)));
-            }
-        }
-        let Some(access) = self.lock_unless(busy, Lock::Access(file.block())).await? else { return Ok(None) };
-        self.directories.accesses.forget(file.block());
-        Ok(self.lock_unless(busy, Lock::File(file)).await?.map(|guard| (guard, Some(access))))
-    }
-
     /// Trims the file, unlists it or deletes it, as far as one transaction goes.
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
         self.resolve_by_looking(locked).await?;
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);
+        let mut access = None;
         if fields.has(Flag::Trimming) {
             edit.trim().await?;
         } else if fields.links != 0 {
@@ -191,6 +175,10 @@ impl Fs {
             env::reached("an orphan was still open");
             return Ok(Outcome::InUse);
         } else {
+            if fields.has(Flag::Described) {
+                let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
+                access = Some(guard);
+            }
             edit.fields().set(Flag::Deleting, true);
             if edit.empty().await? {
                 edit.fate = Fate::Deleted;
@@ -204,6 +192,7 @@ impl Fs {
         }
         if fate == Fate::Deleted {
             self.locks.forget(Lock::File(file).key());
+            access.inspect(|access| self.locks.forget(access.key()));
         }
         failpoint("fs.orphan.after_commit").await;
         Ok(Outcome::Progress)

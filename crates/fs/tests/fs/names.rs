@@ -288,8 +288,8 @@ fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
             }
         });
         make.await;
-        // By then the directory has no holder.
-        sleep(Duration::from_secs(1)).await;
+        // By then the directory has no owner.
+        sleep(Duration::from_secs(2)).await;
         let walk = walker.run(async |fs| {
             let names = some_names(fs, fs.root(), 2, usize::MAX).await.0;
             for name in names.iter().step_by(50) {

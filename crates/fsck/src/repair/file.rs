@@ -96,6 +96,11 @@ impl<'a> Draft<'a> {
             Item::Node(_) => self.nodes += 1,
             Item::Mapping(mapping) => self.mappings.push(mapping),
             Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
+            Item::Entry(entry, Some(key))
+                if self.survey.census.superseded.contains(&(self.number, key, entry.file)) =>
+            {
+                self.changed = true;
+            }
             Item::Entry(entry, key) => {
                 let kind = self.kind_if_rightly_named(entry.file);
                 self.changed |= kind != Some(entry.kind);
@@ -214,6 +219,7 @@ impl<'a> Draft<'a> {
         }
         .into();
         inode.set(Flag::PreparedLink, false);
+        inode.set(Flag::Moving, false);
         inode.links = census[self.number].links.into();
         inode.set(Flag::Deleting, inode.has(Flag::Deleting) && inode.links == 0);
         let holder =

@@ -2,20 +2,24 @@
 //!
 //! Every call in a directory begins with a check of its permissions. They hardly ever change, so they have a
 //! lock of their own, [`Lock::Access`], which the askers keep while the directory's own lock is elsewhere.
-//! Whoever changes them, or frees the directory, takes it first. What an owner says of them is remembered only
-//! if that lock has been here since before the question.
+//! What an owner says of them is remembered only if that lock has been here since before the question.
+//!
+//! Whoever changes them, or moves, removes or frees the directory, takes that lock too. Most directories never
+//! have an owner and are spared that: an owner sets [`Flag::Described`], durably, before it describes one.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use allmend_cluster::Channel;
+use allmend_format::inode::Flag;
 use allmend_format::{BlockAddr, FileId};
+use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Consulted, Question};
-use crate::inode::{Exclusive, Shared};
+use super::{Consulted, KnownNames, Question};
+use crate::inode::{Exclusive, Inode, Shared};
 use crate::tree::Tree;
 use crate::{Fs, Lock, Permissions, Result, acl, peers};
 
@@ -45,6 +49,10 @@ impl Question for Describe {
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Description> {
         Description::of(fs, dir).await
     }
+
+    fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
+        dir.tenure.log(|log| log.last_of_attributes()).unwrap_or(dir.last_change.get())
+    }
 }
 
 /// What the access locks that are here cover. Each is named for a block, and covers every directory that has
@@ -55,6 +63,8 @@ pub(crate) struct Accesses(RefCell<FxHashMap<BlockAddr, FxHashMap<FileId, Rc<Acc
 /// What is remembered of one directory.
 pub(super) struct Access {
     pub description: Description,
+    /// Its name in its parent, as learnt since it was described.
+    pub names: KnownNames,
 }
 
 impl Accesses {
@@ -100,7 +110,7 @@ impl Fs {
                 Consulted::There(description) => Ok((description, true)),
             })
             .await?;
-        let access = Rc::new(Access { description });
+        let access = Rc::new(Access { description, names: KnownNames::new(Vec::new()) });
         if guard.is_some() && is_an_owners {
             let mut accesses = self.directories.accesses.0.borrow_mut();
             accesses.entry(dir.block()).or_default().insert(dir, access.clone());
@@ -108,22 +118,26 @@ impl Fs {
         Ok(access)
     }
 
-    /// Whether another node may remember the permissions of `file`. A no stands only under the file's lock.
-    pub(crate) fn may_be_remembered(&self, file: FileId) -> bool {
-        // Whoever unpacks an archive sets the mode of every directory that it has just made.
-        file.is_directory() && !self.inodes.borrow().get(&file).is_some_and(|inode| inode.is_private.get())
-    }
-
     /// Locks `file` for a change of its owner, group, mode or ACLs.
     pub(crate) async fn exclusive_access(&self, file: FileId) -> Result<(Exclusive, Option<Guard>)> {
-        if !self.may_be_remembered(file) {
+        if !self.is_owned_elsewhere(file) {
             let locked = self.exclusive(file).await?;
-            if !self.may_be_remembered(file) {
+            if !locked.fields().has(Flag::Described) {
                 return Ok((locked, None));
             }
         }
         let access = self.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
         self.directories.accesses.forget(file.block());
         Ok((self.exclusive(file).await?, Some(access)))
+    }
+
+    /// The access lock of `dir`, which is about to be freed, unless somebody is using it or awaits a receipt.
+    pub(crate) async fn try_end_access(&self, dir: FileId) -> Result<Option<Guard>> {
+        let Some(guard) = self.locks.try_lock(Lock::Access(dir.block()).key(), Mode::Exclusive).await? else {
+            return Ok(None);
+        };
+        self.directories.accesses.forget(dir.block());
+        let is_awaited = self.directories.lanes.awaits(dir) || self.locks.pinned_elsewhere(&guard).await?;
+        Ok((!is_awaited).then_some(guard))
     }
 }

@@ -1,27 +1,55 @@
-//! The names that a node knows a file to have, without asking their directories' owners.
+//! A file's lock is also a lease on its names.
 //!
-//! Nobody can take a name from a file without its exclusive lock. So what is true of the file's names at one moment
-//! while its lock is here stays true until the lock goes, or until this node changes them itself.
+//! Nobody can give a file a name or take one without its exclusive lock. So what is true of the file's names at one
+//! moment while its lock is here stays true until the lock goes, or until this node changes them itself. A lookup of
+//! such a name asks no owner, and a change disturbs only the nodes that have read that very file.
+//!
+//! A subdirectory that has an owner of its own keeps its lock. Its name rests on its access lock instead, which
+//! whoever moves or removes it takes as well (see `access`).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
+use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
+use allmend_locks::Mode;
+
+use crate::names::entries::Target;
+use crate::{Fs, Lock};
 
 /// A file with more names than this has the oldest forgotten.
 const NAMES_MAX: usize = 4;
 
+/// A directory, and a name in it.
+pub(crate) type Name = (FileId, Box<[u8]>);
+
 /// Some of one file's names. It is kept with what the lock covers, and goes with that.
-#[derive(Default)]
 pub(crate) struct KnownNames {
-    names: RefCell<Vec<(FileId, Box<[u8]>)>>,
+    names: RefCell<Vec<Name>>,
+    /// None of the file's names has changed since this moment.
+    steady_since: Cell<Instant>,
 }
 
 impl KnownNames {
+    /// For a lock that has just come, with the `names` that its last holder knew.
+    pub fn new(names: Vec<Name>) -> Self {
+        Self { names: RefCell::new(names), steady_since: Cell::new(env::now()) }
+    }
+
+    /// What goes along with the lock.
+    pub fn all(&self) -> Vec<Name> {
+        self.names.borrow().clone()
+    }
+
     pub fn has(&self, dir: FileId, name: &[u8]) -> bool {
         self.names.borrow().iter().any(|known| known.0 == dir && *known.1 == *name)
     }
 
-    /// Adds a name that the file has had at some moment since its names were last [changed](Self::changed).
+    /// Whether the answer to a question that was asked at that time still holds for this file.
+    pub fn is_steady_since(&self, asked_at: Instant) -> bool {
+        self.steady_since.get() < asked_at
+    }
+
+    /// Adds a name that the file surely has now.
     pub fn add(&self, dir: FileId, name: &[u8]) {
         if !self.has(dir, name) {
             let mut names = self.names.borrow_mut();
@@ -30,8 +58,46 @@ impl KnownNames {
         }
     }
 
-    /// Forgets all, because this node has given the file a name or taken one, or is about to.
+    /// Forgets all, and the answers that are on their way, because this node is changing the file's names.
     pub fn changed(&self) {
         self.names.take();
+        self.steady_since.set(env::now());
+    }
+}
+
+impl Fs {
+    /// What `name` stands for in a directory that another node owns, if a lock that is here vouches for it.
+    pub(crate) fn known_name(&self, dir: FileId, name: &[u8]) -> Option<Target> {
+        let target = self.is_owned_elsewhere(dir).then(|| self.directories.hints.guess(dir, name))??;
+        self.with_known_names(target.file, |names| names.has(dir, name)).filter(|has| *has)?;
+        env::reached("a name was answered for by its file's lock");
+        self.check_route(dir);
+        Some(target)
+    }
+
+    /// Notes what the owner of `dir` has said of `name`, to a question that was asked at that time.
+    pub(crate) fn learn_name(&self, dir: FileId, name: &[u8], found: Option<Target>, asked_at: Instant) {
+        match found {
+            Some(target) => self.with_known_names(target.file, |names| {
+                if names.is_steady_since(asked_at) {
+                    names.add(dir, name);
+                }
+            }),
+            None => {
+                self.directories.routes.with(dir, |route| route.last_absent = Some((name.into(), asked_at)))
+            }
+        };
+    }
+
+    /// Shows `work` the known names of `file`, if a lock on which they rest is here and no call is changing them.
+    fn with_known_names<T>(&self, file: FileId, work: impl FnOnce(&KnownNames) -> T) -> Option<T> {
+        let inode = self.inodes.borrow().get(&file).filter(|inode| !inode.is_prepared()).cloned();
+        match inode {
+            Some(inode) => {
+                let _guard = self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?;
+                Some(work(&inode.names))
+            }
+            None => Some(work(&self.remembered_access(file)?.names)),
+        }
     }
 }

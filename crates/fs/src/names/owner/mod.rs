@@ -9,12 +9,22 @@
 //! - `tenure`: when a node becomes an owner, and when it stops.
 //! - `route`: finding the owner, and asking it questions.
 //! - `access`, `known`: what other nodes may remember without asking.
-//! - `asker`, `update`, `prepared`: a change whose files stay with the node that asks for it.
+//! - `changes`, `listing`: telling them only what is new.
+//!
+//! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
+//!
+//! - `asker`, `update`, `prepared`: the files stay with the node that asks.
+//! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
 
 mod access;
 mod asker;
+mod changes;
+mod credentials;
+mod forward;
 mod known;
+mod listing;
 mod prepared;
+mod receipt;
 mod route;
 mod tenure;
 mod update;
@@ -22,9 +32,13 @@ mod update;
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
-pub(crate) use known::KnownNames;
+pub(super) use changes::ChangeLog;
+pub(super) use forward::Call;
+pub(crate) use known::{KnownNames, Name};
+pub(super) use listing::Listings;
+pub(super) use receipt::{CallId, Lanes};
 pub(crate) use route::{Consulted, Question};
-pub(super) use route::{Reach, Routes};
+pub(super) use route::{Reach, Routes, TRIES_MAX};
 pub(crate) use tenure::Tenure;
 
 impl crate::Fs {
@@ -33,9 +47,11 @@ impl crate::Fs {
         self.serve_question::<crate::attr::Stat>();
         self.serve_question::<crate::xattr::GetXattr>();
         self.serve_question::<super::lookup::Find>();
-        self.serve_question::<super::list::List>();
+        self.serve_question::<listing::List>();
         self.serve_question::<access::Describe>();
         self.serve_question::<prepared::IsNamed>();
+        self.serve_question::<CallId>();
         self.serve_updates();
+        self.serve_forwarded_calls();
     }
 }

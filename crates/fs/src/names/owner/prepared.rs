@@ -10,14 +10,20 @@
 //!
 //! A directory is made or removed in the same way. It is empty while its link is prepared, and stays so, because
 //! whoever would look into it or add to it resolves the link first.
+//!
+//! A file that *moves* between an owned directory and one that the asker has to itself gets both names for a while.
+//! The one at the owner is prepared. The other is its *fallback*, and stays only if the prepared name does not exist.
+//! That is the same whichever way the file moves. The fallback's directory is marked, and whoever locks it resolves the
+//! file first, so nobody sees two names or none.
 
 use std::ops::ControlFlow;
 
 use allmend_cluster::Channel;
 use allmend_env as env;
-use allmend_format::FileId;
 use allmend_format::inode::Flag;
 use allmend_format::item::DirEntry;
+use allmend_format::{Damage, FileId};
+use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Question;
@@ -25,7 +31,7 @@ use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
-use crate::{Error, Fs, Result, peers};
+use crate::{Error, Fs, Lock, Result, peers};
 
 /// Asks whether an entry that hashes like `key` stands for `file`.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +65,14 @@ impl Edit<'_> {
         fields.set(Flag::PreparedLink, true);
         self.fate = Fate::Listed;
     }
+
+    /// Makes the entry under `key`, in the directory that `dir` edits, this file's fallback.
+    pub(super) fn prepare_fallback(&mut self, dir: &mut Edit<'_>, key: u64) {
+        (self.fields().partner, dir.fields().partner) = (dir.file(), self.file());
+        self.fields().fallback_key = key.into();
+        self.fields().set(Flag::Moving, true);
+        dir.fields().set(Flag::Moving, true);
+    }
 }
 
 impl Fs {
@@ -67,6 +81,32 @@ impl Fs {
         match self.answer(dir, &IsNamed { key, file }).await {
             Err(Error::NotFound | Error::Stale) => Ok(false),
             answer => Ok(answer?.0),
+        }
+    }
+
+    /// Resolves what is prepared in `locked`. If that means letting go of it, returns `None`.
+    pub(crate) async fn resolve_left_behind(&self, locked: Exclusive) -> Result<Option<Exclusive>> {
+        let (fields, id) = (locked.fields(), locked.id);
+        if fields.has(Flag::PreparedLink) {
+            return self.resolve_by_looking(&locked).await.map(|()| Some(locked));
+        }
+        if !id.is_directory() || fields.partner.is_directory() || !self.is_plausible(fields.partner) {
+            return Err(unmatched(id));
+        }
+        // The file comes before its fallback's directory in the order of locks.
+        drop(locked);
+        env::reached("a directory waited for a file that was moving");
+        let file = match Box::pin(self.exclusive(fields.partner)).await {
+            Err(Error::Stale) => None,
+            file => Some(file?),
+        };
+        // With the file resolved and still locked, or gone, a mark that names it can only be damage.
+        let dir =
+            self.load_exclusive(id, self.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?).await?;
+        drop(file);
+        match dir.fields() {
+            now if now.has(Flag::Moving) && now.partner == fields.partner => Err(unmatched(id)),
+            _ => Ok((!dir.is_prepared()).then_some(dir)),
         }
     }
 
@@ -92,13 +132,47 @@ impl Fs {
         if !edit.fields().has(Flag::Trimming) {
             edit.fate = Fate::Unlisted;
         }
-        if !exists {
+        let is_moving = edit.fields().has(Flag::Moving);
+        if !exists || is_moving {
             edit.lose_name(now())?;
+        }
+        if is_moving {
+            return Box::pin(self.resolve_move(edit, exists)).await;
         }
         self.commit([edit]).await.map(drop)
     }
 
-    fn could_be_directory(&self, dir: FileId) -> bool {
+    /// Commits `edit` of a moving file, together with the end of its fallback if the prepared name `exists`.
+    async fn resolve_move(&self, mut edit: Edit<'_>, exists: bool) -> Result<()> {
+        let (file, id, key) = (edit.file(), edit.fields().partner, edit.fields().fallback_key.get());
+        if file.is_directory() || !self.could_be_directory(id) {
+            return Err(unmatched(file));
+        }
+        let dir =
+            self.load_exclusive(id, self.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?).await?;
+        let name_of = |_, value: &[u8]| {
+            let entry = DirEntry::decode(value)?;
+            Ok(ControlFlow::Break((entry.file == file).then(|| entry.name.to_vec())))
+        };
+        let name =
+            Tree::of(self, &dir).scan(key..=key, name_of).await?.flatten().ok_or_else(|| unmatched(file))?;
+        let mut dir_edit = Edit::new(self, &dir, edit.space).owed();
+        if exists {
+            dir_edit.set_entry(&name, None, now()).await?;
+        }
+        edit.fields().set(Flag::Moving, false);
+        dir_edit.fields().set(Flag::Moving, false);
+        self.commit([edit, dir_edit]).await.map(drop)
+    }
+
+    pub(super) fn could_be_directory(&self, dir: FileId) -> bool {
         dir.is_directory() && (self.is_plausible(dir) || dir == self.root())
     }
+}
+
+fn unmatched(inode: FileId) -> Error {
+    Error::corrupt(
+        inode.block(),
+        Damage::Malformed("it is part of a move of which its partner knows nothing"),
+    )
 }

@@ -8,20 +8,31 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_cluster::Channel;
+use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::access::Describe;
+use super::tenure::LULL;
 use crate::inode::{Inode, Provisional, Shared};
 use crate::{Fs, Lock, Result};
 
 /// After this many tries at owners, a call insists on the lock, under which it cannot lose a race.
-const TRIES_MAX: u32 = 8;
+pub const TRIES_MAX: u32 = 8;
+
+/// An owner that answered this long ago is taken to be there still.
+const JUST_NOW: Duration = Duration::from_millis(20);
+
+/// After removing this many files in a row that it had just fetched, a node fetches the next one exclusively.
+const REMOVALS_IN_A_ROW: u32 = 3;
 
 /// The owners that this node has heard of.
 pub struct Routes(RefCell<LruCache<FileId, Route, FxBuildHasher>>);
@@ -31,6 +42,23 @@ pub(super) struct Route {
     owner: NodeId,
     /// How often this node has turned to it, since [`Fs::take_busy_owners`] was last called.
     uses: u64,
+    /// When it last answered a question.
+    heard_at: Instant,
+    /// Whether no change has been sent to it since.
+    is_fresh: bool,
+    /// The last name that it called absent, and when it was asked.
+    pub last_absent: Option<(Box<[u8]>, Instant)>,
+    /// The last file that a lookup had to fetch, until it is removed.
+    fetched: Option<FileId>,
+    /// How many such files before it were removed, in a row.
+    removals: u32,
+}
+
+impl Route {
+    /// Whether the owner has only just shown that it is alive. Says so once.
+    pub fn take_sign_of_life(&mut self) -> bool {
+        std::mem::take(&mut self.is_fresh) && self.heard_at.elapsed() < JUST_NOW
+    }
 }
 
 impl Default for Routes {
@@ -49,7 +77,37 @@ impl Routes {
     }
 
     fn note(&self, dir: FileId, owner: NodeId) {
-        self.0.borrow_mut().insert(dir, Route { owner, uses: 0 });
+        self.0.borrow_mut().insert(
+            dir,
+            Route {
+                owner,
+                uses: 0,
+                heard_at: env::now(),
+                is_fresh: false,
+                last_absent: None,
+                fetched: None,
+                removals: 0,
+            },
+        );
+    }
+
+    /// How a lookup in `dir` had best fetch `file`. A kernel looks a name up before it removes it, and to fetch
+    /// the lock shared would then cost a second trip.
+    pub fn mode_to_fetch(&self, dir: FileId, file: FileId) -> Mode {
+        let is_doomed = self.with(dir, |route| {
+            if route.fetched.replace(file).is_some() {
+                route.removals = 0;
+            }
+            route.removals >= REMOVALS_IN_A_ROW
+        });
+        if is_doomed == Some(true) { Mode::Exclusive } else { Mode::Shared }
+    }
+
+    pub(super) fn note_removal(&self, dir: FileId, file: FileId) {
+        self.with(dir, |route| {
+            let was_fetched = route.fetched.take_if(|fetched| *fetched == file).is_some();
+            route.removals = route.removals.saturating_add(was_fetched.into());
+        });
     }
 }
 
@@ -68,6 +126,11 @@ pub(crate) trait Question: Serialize {
 
     /// Reads the answer from `dir`, on the node that has it locked.
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
+
+    /// The last transaction that can have changed the answer.
+    fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
+        dir.last_change.get()
+    }
 }
 
 /// The two ways in which a directory can be read.
@@ -98,6 +161,33 @@ impl Fs {
         match self.locks.lock_cached(Lock::File(dir).key(), mode) {
             Some(guard) => Ok(Reach::Here(guard)),
             None => Box::pin(self.reach_slowly(dir, mode, tries >= TRIES_MAX)).await,
+        }
+    }
+
+    /// The node that is thought to own `dir`, for a caller that wants to change it. Otherwise the lock is fetched.
+    pub(crate) async fn owner_of(&self, dir: FileId, tries: u32) -> Result<Option<NodeId>> {
+        if self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive) {
+            return Ok(None);
+        }
+        Ok(match self.reach(dir, Mode::Exclusive, tries).await? {
+            Reach::Here(_) => None,
+            Reach::There(owner) => Some(owner),
+        })
+    }
+
+    /// Sees, in the background, that `dir` still has an owner if none has been heard from for long. A node that
+    /// knows all the names that it uses would otherwise never find out, nor let its kernel cache them.
+    pub(super) fn check_route(&self, dir: FileId) {
+        let is_due = |route: &mut Route| {
+            let is_due = route.heard_at.elapsed() > LULL;
+            if is_due {
+                (route.heard_at, route.is_fresh) = (env::now(), false);
+            }
+            is_due.then_some(route.owner)
+        };
+        if let Some(owner) = self.directories.routes.with(dir, is_due).flatten() {
+            let fs = self.strong();
+            env::spawn(async move { drop(env::timeout(LULL, fs.ask_owner(owner, dir, &Describe)).await) });
         }
     }
 
@@ -156,7 +246,8 @@ impl Fs {
         for tries in 0.. {
             match self.reach(dir, Mode::Shared, tries).await? {
                 Reach::Here(guard) => {
-                    let mut locked = provisional.load_shared(dir, guard).await?;
+                    let mut locked =
+                        provisional.load_part(dir, guard, |dir| question.last_change(self, dir)).await?;
                     if Q::NEEDS_RESOLVED && locked.is_prepared() {
                         drop(locked);
                         locked = Box::pin(self.shared(dir)).await?;
@@ -180,8 +271,11 @@ impl Fs {
         question: &Q,
     ) -> Option<Q::Answer> {
         let answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &(dir, question)).await.flatten();
-        if answer.is_none() {
-            self.directories.routes.forget(dir);
+        match answer {
+            Some(_) => {
+                _ = self.directories.routes.with(dir, |it| (it.heard_at, it.is_fresh) = (env::now(), true))
+            }
+            None => self.directories.routes.forget(dir),
         }
         answer
     }
@@ -218,11 +312,11 @@ impl Fs {
             let guard = fs.as_owner(dir, Mode::Shared).await?;
             fs.counters.questions_answered.update(|count| count + 1);
             let answer = fs.provisionally(async |provisional| {
-                let locked = provisional.load_shared(dir, guard).await?;
-                provisional.rest_on(locked.last_change.get());
+                let locked = provisional.load_part(dir, guard, |dir| question.last_change(&fs, dir)).await?;
+                provisional.rest_on(question.last_change(&fs, &locked));
                 let is_clear = !(Q::NEEDS_RESOLVED && locked.is_prepared());
                 let answer = question.answer(&fs, &locked).await.ok().filter(|_| is_clear);
-                if answer.is_none() || !locked.tenure.is_worth_a_question(&locked) {
+                if answer.is_none() || !locked.tenure.is_worth_a_question() {
                     locked.disown();
                 }
                 Ok(answer)
