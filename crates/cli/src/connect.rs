@@ -11,7 +11,9 @@ use anyhow::Context;
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
 pub struct DiskArgs {
-    /// The disk: iscsi://HOST:PORT[/TARGET/LUN]. Give several portals as HOST:PORT,HOST:PORT.
+    /// The disk: iscsi://HOST:PORT[/TARGET/LUN]. Give several portals as HOST:PORT,HOST:PORT. Where the
+    /// volume is mounted, its directory will do.
+    #[arg(value_parser = crate::mounts::url_or_mount_point)]
     pub url: Url,
     /// A file with the disk's CHAP secret, as USER:SECRET.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]

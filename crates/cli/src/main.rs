@@ -13,6 +13,7 @@ mod measure;
 mod mkfs;
 mod mount;
 mod mount_helper;
+mod mounts;
 mod process;
 mod remount;
 mod size;

@@ -4,13 +4,15 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use allmend_cluster::{SlotState, SlotStatus, Status};
+use allmend_monitor::Capacity;
+use serde_json::json;
 
 use crate::connect::DiskArgs;
 use crate::process::print;
 
 const RECOVERIES_SHOWN: usize = 10;
 
-/// Show each slot's owner, state and generation, and the last recoveries
+/// Show the free space, each slot's owner, state and generation, and the last recoveries
 ///
 /// It only reads the disk, so it works from any machine, whether or not the volume is mounted.
 ///
@@ -20,12 +22,12 @@ const RECOVERIES_SHOWN: usize = 10;
 ///
 /// PATHS counts the paths on which the node is registered with the disk.
 ///
-/// With --json the output is one object: volume, view, reserved, keys, registrations, paths, exclusive, and
+/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, exclusive, and
 /// slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
 /// last_recovery for every slot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  allmend status iscsi://127.0.0.1:3260
+  allmend status /mnt/farm
   allmend status iscsi://127.0.0.1:3260 --json | jq '.slots[] | select(.state != \"free\")'")]
 pub struct Args {
     #[command(flatten)]
@@ -36,21 +38,28 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let status = allmend_env::block_on(async {
+    let (status, capacity) = allmend_env::block_on(async {
         let (disk, superblock) = args.disk.open_volume().await?;
-        anyhow::Ok(allmend_cluster::status(&disk, &superblock).await?)
+        anyhow::Ok((allmend_cluster::status(&disk, &superblock).await?, Capacity::read(&disk).await))
     })?;
-    print(if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status).join("\n") })?;
+    if args.json {
+        let mut object = json!(status);
+        object["capacity"] = json!(capacity);
+        print(format_args!("{object:#}"))?;
+    } else {
+        print(describe(&status, capacity).join("\n"))?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe(status: &Status) -> Vec<String> {
+fn describe(status: &Status, capacity: Option<Capacity>) -> Vec<String> {
     let Status { volume, view, keys, registrations, slots, .. } = status;
     let taken = slots.iter().filter(|slot| slot.state != SlotState::Free).count();
     let mut lines = vec![format!(
         "volume {volume}: {taken} of {} slots taken, view {view}, {keys} keys in {registrations} registrations",
         slots.len()
     )];
+    lines.extend(capacity.map(|capacity| capacity.to_string()));
     if !status.reserved {
         lines.push("The disk has lost its reservation. Stop every node and run `allmend fsck`.".to_owned());
     }

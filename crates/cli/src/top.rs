@@ -4,26 +4,31 @@ use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{sleep, timeout};
 use allmend_monitor::{Observer, Screen};
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 
 use crate::connect::DiskArgs;
+use crate::mounts;
 use crate::process::{print, quit_signal, raise_file_limit};
 
 const INTERVAL_MIN: Duration = Duration::from_millis(500);
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Watch every node's rate, waits, journal and lease, the hottest locks, and who waits for whom
+/// Watch every node's rate and latency, the busiest users, the hottest locks, and who waits for whom
 ///
 /// It finds the nodes from the disk and asks each at its ordinary port, so it works from any machine that
 /// reaches both. It takes no slot and no lock. The arrow keys scroll, and q quits.
 ///
-/// CALLS counts what the kernel could not answer from its caches. A hot lock either moves between nodes
+/// CALLS counts what the kernel could not answer from its caches, and 99% of those took no longer than P99.
+/// JRNL is how full the journal is. A node that has died is listed for an hour, or until it is back.
+///
+/// A hot lock either moves between nodes
 /// (HANDOFFS), or is a directory's and stays with one node, to which the others turn (ASKS). A path is the
 /// one by which a node last reached the file, and a rename elsewhere may have changed it since.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  allmend top iscsi://127.0.0.1:3260
+  allmend top /mnt/farm
   allmend top iscsi://127.0.0.1:3260 --json | jq '.waits[] | select(.waited_seconds > 1)'")]
 pub struct Args {
     #[command(flatten)]
@@ -34,7 +39,7 @@ pub struct Args {
     /// Print one picture as text, and exit. This is the default unless the output is a terminal.
     #[arg(long)]
     once: bool,
-    /// Print one picture as JSON, with volume, trouble, nodes, hot and waits, and exit.
+    /// Print one picture as JSON, with volume, trouble, capacity, nodes, gone, users, hot and waits, and exit.
     #[arg(long)]
     json: bool,
 }
@@ -48,8 +53,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
+    /// Only the disk says where the nodes are. Without it, those of this machine can still be read through their mounts.
+    fn show_local_nodes(&self) {
+        for (dir, _) in mounts::all().into_iter().filter(|(_, url)| *url == self.disk.url) {
+            let mut buffer = vec![0; 64 << 10];
+            let state = match rustix::fs::getxattr(&dir, allmend_fuse::STATS_ATTRIBUTE, &mut buffer[..]) {
+                Ok(length) => {
+                    let stats: serde_json::Value =
+                        serde_json::from_slice(&buffer[..length]).unwrap_or_default();
+                    let (calls, lapses) = (&stats["fuse"]["unanswered"], &stats["cluster"]["lease_lapses"]);
+                    format!("running, with {calls} calls waiting; its lease has lapsed {lapses} times before")
+                }
+                Err(error) => error.to_string(),
+            };
+            _ = print(format_args!("The node on {}: {state}", dir.display()));
+        }
+    }
+
     async fn watch(&self) -> Result<()> {
-        let (disk, superblock) = self.disk.open_volume().await?;
+        let opened = timeout(DISK_PATIENCE, self.disk.open_volume()).await;
+        let (disk, superblock) = opened
+            .unwrap_or_else(|_| Err(anyhow!("the disk does not answer")))
+            .inspect_err(|_| self.show_local_nodes())?;
         let mut observer = Observer::start(disk, superblock).await?;
         let mut next = async || {
             sleep(self.interval).await;

@@ -9,7 +9,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::{Farm, Node, Setup, wait_for, wait_until};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 
@@ -97,6 +97,52 @@ fn top_and_the_log_say_who_waits_for_whom_while_a_node_is_paused() {
 }
 
 #[test]
+fn top_and_status_take_a_mount_point_and_show_space_latency_users_and_the_dead() {
+    let farm = Farm::new(3);
+    let mount = farm.path(0, "").display().to_string();
+    farm.shell("mkdir -m 777 0/shots; head -c 1G /dev/zero >0/big");
+    farm.node(2).kill();
+    let work = |_| {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(7000)).unwrap();
+        fs::write(farm.path(1, "shots/frame"), "pixels").unwrap();
+    };
+    while_busy(1, work, || {
+        let picture = wait_for("the dead node to be missed", || {
+            Some(top(&farm)).filter(|it| it["gone"][0]["name"] == "node2")
+        });
+        assert_eq!(picture["users"][0]["uid"], 7000, "{picture:#}");
+        assert!(find(&picture["nodes"], "name", "node1").unwrap()["load"]["p99_seconds"].is_f64());
+        let text = farm.must(["top", &mount]);
+        assert!(
+            text.contains(" of 3 nodes well") && text.contains("not back") && text.contains("GiB free"),
+            "{text}"
+        );
+        assert!(text.lines().all(|line| line.chars().count() <= 78), "{text}");
+    });
+    assert!(farm.node(1).stats()["fuse"]["users"].is_null(), "any user can read these");
+    wait_until("the space in use to show", || {
+        let status: Value = serde_json::from_str(&farm.must(["status", &mount, "--json"])).unwrap();
+        status["capacity"]["free_bytes"] == farm.node(0).free_bytes()
+    });
+    farm.run(["status", "/"]).expect_refusal("mounted on");
+
+    let twin = farm.spawn_as(3, "node1", "", |_| {});
+    twin.wait_for_log("is also called node1");
+    farm.mount(2);
+    assert_eq!(top(&farm)["gone"], json!([]));
+    farm.finish();
+}
+
+#[test]
+fn top_shows_the_nodes_of_its_own_machine_while_the_disk_is_away() {
+    let farm = Farm::new(1);
+    farm.disk().kill();
+    farm.run(["top", &farm.path(0, "").display().to_string()]).expect_refusal("running, with");
+    farm.start_disk();
+    farm.finish();
+}
+
+#[test]
 fn top_draws_on_a_terminal_and_quits_on_q() {
     let farm = Farm::new(1);
     let (program, url, screen) = (env!("CARGO_BIN_EXE_allmend"), farm.url(), farm.dir().join("screen"));
@@ -141,6 +187,7 @@ fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
     let (head, page) = response.split_once("\r\n\r\n").unwrap();
     assert!(head.starts_with("HTTP/1.1 200"), "{head}");
     assert!(page.contains("allmend_calls_total{call=\"mkdir\"} 3\n"), "{page}");
+    assert!(page.contains("allmend_call_duration_seconds_count{call=\"mkdir\"} 3\n"), "{page}");
     fs::write(farm.dir().join("page"), page).unwrap();
     promtool(&farm, &format!("check metrics < {}/page", farm.dir().display()));
     promtool(&farm, "check rules alerts.yml");
@@ -151,10 +198,22 @@ fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
         words.filter(|word| word.starts_with(prefix)).map(str::to_owned).collect()
     };
     let rules = fs::read_to_string(format!("{PACKAGING}/alerts.yml")).unwrap();
-    for name in [words(page, "allmend_"), words(&rules, "allmend_")].concat() {
-        let has_value = |line: &str| line.split([' ', '{']).next() == Some(&name);
+    let dashboard = fs::read_to_string(format!("{PACKAGING}/dashboard.json")).unwrap();
+    for name in [page, &rules, &dashboard].into_iter().flat_map(|text| words(text, "allmend_")) {
+        // A histogram's own name stands for several series.
+        let names = [name.clone(), format!("{name}_count")];
+        let has_value = |line: &str| names.iter().any(|name| line.split([' ', '{']).next() == Some(name));
         assert!(page.lines().any(has_value), "{name} has no value");
     }
+    let panels = serde_json::from_str::<Value>(&dashboard).unwrap()["panels"].take();
+    let queries = panels.as_array().unwrap().iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let as_rule =
+        |(number, query): (usize, &Value)| json!({"record": format!("panel{number}"), "expr": query["expr"]});
+    let queries =
+        json!({"groups": [{"name": "panels", "rules": queries.enumerate().map(as_rule).collect::<Value>()}]});
+    fs::write(farm.dir().join("queries"), queries.to_string().replace("$__rate_interval", "1m")).unwrap();
+    promtool(&farm, &format!("check rules {}/queries", farm.dir().display()));
+
     let advice = fs::read_to_string(format!("{PACKAGING}/../docs/operations.md")).unwrap();
     for alert in words(&rules, "Allmend") {
         assert!(advice.contains(&alert), "operations.md does not mention {alert}");

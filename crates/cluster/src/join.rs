@@ -115,6 +115,10 @@ impl Claim<'_> {
                     return Ok(node);
                 }
             }
+            if let Some((slot, control)) = own().find(|(_, control)| control.tenant.is_some()) {
+                let (node, name) = (control.node_in(*slot), &control.name);
+                tracing::warn!("node {node} is also called {name}; give each node a --name of its own");
+            }
         }
         loop {
             if let Some(node) = self.take_free(&controls).await? {

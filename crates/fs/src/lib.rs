@@ -61,6 +61,7 @@ pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
 pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
 pub use space::Unmapping;
+pub use space::read_usage;
 pub use stats::{FsStats, Stats};
 pub use types::*;
 

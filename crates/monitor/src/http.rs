@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use allmend_env::net::{Listener, Stream};
 use allmend_env::{Lobby, timeout, yield_now};
+use futures::future::LocalBoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const CLIENTS_MAX: usize = 16;
@@ -15,7 +16,7 @@ const REQUEST_BYTES_MAX: usize = 8 << 10;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Makes the page, unless the node has gone.
-type Page = Rc<dyn Fn() -> Option<String>>;
+type Page = Rc<dyn Fn() -> LocalBoxFuture<'static, Option<String>>>;
 
 pub(crate) async fn serve(listener: Listener, page: Page) {
     let mut lobby = Lobby::new(CLIENTS_MAX);
@@ -37,7 +38,7 @@ async fn answer(mut stream: Stream, page: &Page) -> io::Result<()> {
     }
     let mut words = request.split(|byte| b" ?".contains(byte));
     let (status, body) = match (words.next(), words.next()) {
-        (Some(b"GET"), Some(b"/metrics")) => match page() {
+        (Some(b"GET"), Some(b"/metrics")) => match page().await {
             Some(page) => ("200 OK", page),
             None => ("503 Service Unavailable", "The volume is not mounted.\n".to_owned()),
         },

@@ -2,15 +2,18 @@
 //!
 //! On a node, a [`Reporter`] answers Prometheus and `allmend top`. Anywhere else, an [`Observer`] finds the
 //! nodes from the disk and puts their reports together as a [`Picture`]. A node does nothing for any of
-//! this until it is asked, and answers without a lock or the disk, so it can be watched while it is stuck.
+//! this until it is asked, and answers without a lock and without waiting long for the disk, so it can be watched while it is stuck.
 
+mod capacity;
 mod http;
+mod latency;
 mod metrics;
 mod observer;
 mod picture;
 mod report;
 mod screen;
 
+pub use capacity::Capacity;
 pub use observer::Observer;
 pub use picture::Picture;
 pub use report::Reporter;

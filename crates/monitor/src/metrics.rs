@@ -5,11 +5,16 @@
 
 use serde_json::Value;
 
+use crate::latency::{Histogram, Latencies};
+
 /// The name, where the value is among the node's counters, and the help. A name with a label in
 /// braces has one series for each field of an object.
 #[rustfmt::skip]
 const METRICS: &[(&str, &str, &str)] = &[
     ("mounted_seconds", "/node/mounted_seconds", "How long this incarnation has been mounted."),
+    ("volume_size_bytes", "/capacity/size_bytes", "The space that the volume has for files."),
+    ("volume_free_bytes", "/capacity/free_bytes", "How much of it was free a few seconds ago."),
+    ("volume_files", "/capacity/files", "The files and directories on the volume."),
     ("calls_total{call}", "/fuse/calls", "Requests from the kernel. What it answers from its caches is not seen."),
     ("calls_in_progress", "/fuse/unanswered", "Requests from the kernel that are not answered yet."),
     ("io_errors_total", "/fuse/io_errors", "Requests that failed with EIO, for a disk error or corrupt metadata."),
@@ -73,7 +78,26 @@ pub(crate) fn render(stats: &Value) -> String {
             _ => {}
         }
     }
+    lines.extend(latencies(&Latencies::of(stats)));
     lines.join("\n") + "\n"
+}
+
+fn latencies(Latencies { bounds_seconds, calls }: &Latencies) -> Vec<String> {
+    const NAME: &str = "allmend_call_duration_seconds";
+    let mut lines = vec![
+        format!("# HELP {NAME} How long the node took to answer requests from the kernel."),
+        format!("# TYPE {NAME} histogram"),
+    ];
+    for (call, Histogram { counts, sum_seconds }) in calls {
+        let mut total = 0;
+        for (bound, count) in bounds_seconds.iter().map(f64::to_string).chain(["+Inf".into()]).zip(counts) {
+            total += count;
+            lines.push(format!("{NAME}_bucket{{call=\"{call}\",le=\"{bound}\"}} {total}"));
+        }
+        lines.push(format!("{NAME}_sum{{call=\"{call}\"}} {sum_seconds}"));
+        lines.push(format!("{NAME}_count{{call=\"{call}\"}} {total}"));
+    }
+    lines
 }
 
 fn heading(name: &str, help: &str) -> [String; 2] {

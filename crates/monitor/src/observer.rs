@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use allmend_cluster::{SlotState, SlotStatus, Status, Visit};
 use allmend_device::Disk;
-use allmend_env::timeout;
+use allmend_env::{timeout, wall_clock};
 use allmend_format::{NodeId, Superblock};
 use futures::future::join_all;
 
-use crate::Picture;
-use crate::picture::Sighting;
+use crate::picture::{Gone, Sighting};
 use crate::report::{REPORT, Report};
+use crate::{Capacity, Picture};
 
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -49,8 +49,13 @@ impl Observer {
             Ok(Err(error)) => Some(format!("cannot read the disk: {error}")),
             Err(_) => Some("the disk does not answer".to_owned()),
         };
+        let capacity = match trouble {
+            None => timeout(DISK_PATIENCE, Capacity::read(&self.disk)).await.ok().flatten(),
+            Some(_) => None,
+        };
         let sightings = self.ask_all().await;
-        Picture::new(self.status.volume.clone(), trouble, &sightings)
+        let gone = Gone::among(&self.status.slots, wall_clock());
+        Picture { capacity, gone, ..Picture::new(self.status.volume.clone(), trouble, &sightings) }
     }
 
     async fn ask_all(&mut self) -> Vec<Sighting> {

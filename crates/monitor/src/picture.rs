@@ -1,13 +1,21 @@
 //! The whole cluster at one moment, put together from the nodes' reports. No I/O, no clock.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use allmend_cluster::SlotState;
+use allmend_cluster::{SlotState, SlotStatus};
 use allmend_format::NodeId;
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::Capacity;
+use crate::latency::Latencies;
 use crate::report::{Hot, Report, Waiting};
+
+/// How long a node that has died, and has not come back, is still missed.
+const MISSED_FOR: Duration = Duration::from_secs(3600);
+
+const USERS_MAX: usize = 10;
 
 /// What one round found of one node.
 pub(crate) struct Sighting {
@@ -26,6 +34,11 @@ pub struct Picture {
     pub(crate) trouble: Option<String>,
     /// Those in trouble first, then the busiest.
     pub(crate) nodes: Vec<Node>,
+    /// The latest first.
+    pub(crate) gone: Vec<Gone>,
+    pub(crate) capacity: Option<Capacity>,
+    /// The busiest first.
+    pub(crate) users: Vec<User>,
     /// The hottest first.
     pub(crate) hot: Vec<Hot>,
     /// The longest first.
@@ -41,9 +54,27 @@ pub(crate) struct Node {
     pub load: Option<Load>,
 }
 
+/// A node that has lately died and been recovered.
+#[derive(Serialize)]
+pub(crate) struct Gone {
+    pub node: String,
+    pub name: String,
+    pub seconds_ago: u64,
+}
+
+/// What one user asks of all nodes together.
+#[derive(Default, Serialize)]
+pub(crate) struct User {
+    pub uid: u32,
+    pub calls_per_second: f64,
+    pub bytes_per_second: f64,
+}
+
 #[derive(Serialize)]
 pub(crate) struct Load {
     pub calls_per_second: f64,
+    /// A bound on 99% of those calls. `None` if there were none.
+    pub p99_seconds: Option<f64>,
     pub read_bytes_per_second: f64,
     pub written_bytes_per_second: f64,
     pub lock_waits_per_second: f64,
@@ -102,7 +133,63 @@ impl Picture {
         let heat = |hot: &Hot| hot.handoffs_per_second + hot.asks_per_second;
         hot.sort_by(|left, right| heat(right).total_cmp(&heat(left)));
         waits.sort_by(|left, right| right.waiting.waited_seconds.total_cmp(&left.waiting.waited_seconds));
-        Self { volume, trouble, nodes, hot, waits }
+        Self {
+            volume,
+            trouble,
+            nodes,
+            gone: Vec::new(),
+            capacity: None,
+            users: User::busiest(sightings),
+            hot,
+            waits,
+        }
+    }
+}
+
+impl Gone {
+    /// Those whose slots have had no tenant since, and whose names no node has now.
+    pub(crate) fn among(slots: &[SlotStatus], now: SystemTime) -> Vec<Self> {
+        let is_back =
+            |name: &str| slots.iter().any(|slot| slot.state != SlotState::Free && slot.name == name);
+        let gone = |slot: &SlotStatus| {
+            let last = slot
+                .last_recovery
+                .as_ref()
+                .filter(|last| last.generation == slot.generation.wrapping_sub(1))?;
+            let ago = now
+                .duration_since(UNIX_EPOCH)
+                .ok()?
+                .saturating_sub(Duration::from_millis(last.ended_unix_ms));
+            let node = NodeId { slot: slot.slot, generation: last.generation }.to_string();
+            (slot.state == SlotState::Free && ago < MISSED_FOR && !is_back(&last.dead)).then(|| Self {
+                node,
+                name: last.dead.clone(),
+                seconds_ago: ago.as_secs(),
+            })
+        };
+        let mut gone: Vec<_> = slots.iter().filter_map(gone).collect();
+        gone.sort_by_key(|gone| gone.seconds_ago);
+        gone
+    }
+}
+
+impl User {
+    fn busiest(sightings: &[Sighting]) -> Vec<Self> {
+        let mut users = BTreeMap::<u32, Self>::new();
+        for (earlier, report) in sightings.iter().filter_map(|it| it.earlier.as_ref().zip(it.report.as_ref()))
+        {
+            let known = report.stats["fuse"]["users"].as_object().into_iter().flatten();
+            for uid in known.filter_map(|(uid, _)| uid.parse().ok()) {
+                let rate = |field| rate(&earlier.stats, &report.stats, &format!("/fuse/users/{uid}/{field}"));
+                let user = users.entry(uid).or_insert_with(|| Self { uid, ..Self::default() });
+                user.calls_per_second += rate("calls");
+                user.bytes_per_second += rate("bytes");
+            }
+        }
+        let mut users: Vec<_> = users.into_values().filter(|user| user.calls_per_second > 0.0).collect();
+        users.sort_by(|left, right| right.calls_per_second.total_cmp(&left.calls_per_second));
+        users.truncate(USERS_MAX);
+        users
     }
 }
 
@@ -123,13 +210,12 @@ impl Node {
 }
 
 impl Load {
-    /// Rates go by the node's own clock. With no `earlier` counters they are those since it mounted.
     fn between(earlier: &Value, stats: &Value) -> Self {
         let gauge = |pointer| stats.pointer(pointer).map_or(0.0, total);
-        let rise = |pointer| gauge(pointer) - earlier.pointer(pointer).map_or(0.0, total);
-        let rate = |pointer| rise(pointer) / rise("/node/mounted_seconds").max(1e-3);
+        let rate = |pointer| rate(earlier, stats, pointer);
         Self {
             calls_per_second: rate("/fuse/calls"),
+            p99_seconds: Latencies::of(stats).p99_since(&Latencies::of(earlier)),
             read_bytes_per_second: rate("/disk/read_bytes"),
             written_bytes_per_second: rate("/disk/written_bytes"),
             lock_waits_per_second: rate("/locks/waits"),
@@ -142,6 +228,13 @@ impl Load {
             ready_paths: gauge("/node/ready_paths"),
         }
     }
+}
+
+/// Rates go by the node's own clock. With no `earlier` counters they are those since it mounted.
+fn rate(earlier: &Value, stats: &Value, pointer: &str) -> f64 {
+    let rise =
+        |pointer| stats.pointer(pointer).map_or(0.0, total) - earlier.pointer(pointer).map_or(0.0, total);
+    rise(pointer).max(0.0) / rise("/node/mounted_seconds").max(1e-3)
 }
 
 /// A number, or the sum of an object's.

@@ -1,6 +1,6 @@
 //! What a node says of itself. It travels as JSON, so that tools and nodes need not be of one version.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -8,13 +8,13 @@ use std::time::Duration;
 use allmend_cluster::Channel;
 use allmend_device::{PathState, PathStatus};
 use allmend_env::net::Listener;
-use allmend_env::{Instant, now};
+use allmend_env::{Instant, now, timeout};
 use allmend_fs::{Fs, Lock};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{http, metrics};
+use crate::{Capacity, http, metrics};
 
 pub(crate) const REPORT: Channel = Channel(64);
 
@@ -23,6 +23,9 @@ const LISTED_MAX: usize = 20;
 
 /// Heat is measured over at least this long, so that several watchers do not spoil each other's figures.
 const WINDOW_MIN: Duration = Duration::from_millis(400);
+
+const CAPACITY_LIFE: Duration = Duration::from_secs(2);
+const CAPACITY_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -70,13 +73,23 @@ pub struct Reporter {
     mounted: Instant,
     /// When the last window ended, and what was hot in it.
     heat: RefCell<(Instant, Vec<Hot>)>,
+    capacity: Cell<Option<Capacity>>,
+    /// When to read that again. `None` while it is being read.
+    capacity_due: Cell<Option<Instant>>,
 }
 
 impl Reporter {
     /// Starts to answer `allmend top`. `stats` gives the counters of every layer.
     pub fn start(fs: &Rc<Fs>, stats: impl Fn() -> Value + 'static) -> Rc<Self> {
         let heat = RefCell::new((now(), Vec::new()));
-        let reporter = Rc::new(Self { fs: Rc::downgrade(fs), stats: Box::new(stats), mounted: now(), heat });
+        let reporter = Rc::new(Self {
+            fs: Rc::downgrade(fs),
+            stats: Box::new(stats),
+            mounted: now(),
+            heat,
+            capacity: Cell::default(),
+            capacity_due: Some(Instant::ZERO).into(),
+        });
         let this = reporter.clone();
         fs.cluster().serve_visitors(REPORT, move |_| {
             let report = this.fs.upgrade().map(|fs| this.report(&fs));
@@ -87,8 +100,28 @@ impl Reporter {
 
     /// Starts to answer Prometheus on `listener`.
     pub fn serve_metrics(self: Rc<Self>, listener: Listener) {
-        let page = move || Some(metrics::render(&self.stats(&*self.fs.upgrade()?)));
-        allmend_env::spawn(http::serve(listener, Rc::new(page)));
+        allmend_env::spawn(http::serve(listener, Rc::new(move || self.clone().page().boxed_local())));
+    }
+
+    async fn page(self: Rc<Self>) -> Option<String> {
+        self.refresh_capacity().await;
+        let mut stats = self.stats(&*self.fs.upgrade()?);
+        stats["capacity"] = json!(self.capacity.get());
+        Some(metrics::render(&stats))
+    }
+
+    /// Anyone can ask for the page, so the disk is read only now and then, and by one task at a time.
+    async fn refresh_capacity(self: &Rc<Self>) {
+        let Some(disk) = self.fs.upgrade().map(|fs| fs.cluster().disk().clone()) else { return };
+        if self.capacity_due.get().is_some_and(|due| due <= now()) {
+            self.capacity_due.set(None);
+            let this = self.clone();
+            let read = allmend_env::spawn(async move {
+                this.capacity.set(Capacity::read(&disk).await);
+                this.capacity_due.set(Some(now() + CAPACITY_LIFE));
+            });
+            _ = timeout(CAPACITY_PATIENCE, read).await;
+        }
     }
 
     fn report(&self, fs: &Fs) -> Report {

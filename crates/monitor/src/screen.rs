@@ -1,4 +1,4 @@
-//! A [`Picture`] as three tables, on a terminal or as plain text.
+//! A [`Picture`] as tables of 80 columns, on a terminal or as plain text.
 
 use std::io;
 
@@ -11,11 +11,14 @@ use ratatui::{DefaultTerminal, Frame};
 use tokio::sync::mpsc;
 
 use crate::Picture;
-use crate::picture::{Load, Node, Wait};
+use crate::picture::{Gone, Load, Node, User, Wait};
 use crate::report::{Hot, Subject};
 
-/// On a terminal, the tables of locks and of waits leave the rest of the height to the nodes.
+/// On a terminal, the other tables leave the rest of the height to the nodes.
 const LOCK_ROWS_MAX: usize = 8;
+/// What 80 leave within a border.
+const COLUMNS: usize = 78;
+const NAME_COLUMNS: usize = 10;
 const PAGE_ROWS: usize = 10;
 const LONG_WAIT_SECONDS: f64 = 1.0;
 
@@ -32,7 +35,7 @@ struct Row {
 
 /// The whole picture, with no row left out.
 pub fn as_text(picture: &Picture) -> String {
-    let mut lines = vec![summary(picture)];
+    let mut lines = summary(picture).to_vec();
     for Table { title, heading, rows } in tables(picture).into_iter().filter(|table| !table.rows.is_empty()) {
         lines.extend([String::new(), title.to_owned(), heading]);
         lines.extend(rows.into_iter().map(|row| row.text));
@@ -83,14 +86,15 @@ impl Drop for Screen {
 }
 
 fn draw(frame: &mut Frame, picture: &Picture, first_node: usize) {
-    let [mut nodes, hot, waits] = tables(picture);
+    let [mut nodes, users, hot, waits] = tables(picture);
     nodes.rows.drain(..first_node);
-    let rows_max = LOCK_ROWS_MAX.min(usize::from(frame.area().height) / 7);
+    let rows_max = LOCK_ROWS_MAX.min(usize::from(frame.area().height) / 10);
     let height = |table: &Table| Constraint::Length(table.rows.len().min(rows_max) as u16 + 3);
-    let heights = [Constraint::Length(1), Constraint::Fill(1), height(&hot), height(&waits)];
-    let [top, areas @ ..] = Layout::vertical(heights).areas::<4>(frame.area());
-    frame.render_widget(line(summary(picture), picture.trouble.is_some()).bold(), top);
-    for (Table { title, heading, rows }, area) in [nodes, hot, waits].into_iter().zip(areas) {
+    let heights = [Constraint::Length(2), Constraint::Fill(1), height(&users), height(&hot), height(&waits)];
+    let [top, areas @ ..] = Layout::vertical(heights).areas::<5>(frame.area());
+    let lines = summary(picture).map(|text| line(text, picture.trouble.is_some()).bold());
+    frame.render_widget(Paragraph::new(lines.to_vec()), top);
+    for (Table { title, heading, rows }, area) in [nodes, users, hot, waits].into_iter().zip(areas) {
         let rows = rows.into_iter().map(|row| line(row.text, row.is_alarming));
         let lines: Vec<_> = [Line::from(heading).bold()].into_iter().chain(rows).collect();
         frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(title)), area);
@@ -101,30 +105,36 @@ fn line(text: String, is_alarming: bool) -> Line<'static> {
     if is_alarming { Line::from(text).red() } else { Line::from(text) }
 }
 
-fn summary(Picture { volume, trouble, nodes, .. }: &Picture) -> String {
+/// The two lines above the tables.
+fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> [String; 2] {
     let sum =
         |of: fn(&Load) -> f64| nodes.iter().flat_map(|node| &node.load).fold(0.0, |sum, it| sum + of(it));
-    format!(
-        "{}{} of {} nodes well, {:.0} calls/s, {:.1} MB/s read, {:.1} MB/s written, volume {volume}",
-        trouble.as_ref().map_or(String::new(), |trouble| format!("{trouble}; ")),
+    let load = format!(
+        "{} of {} nodes well, {:.0} calls/s, {:.1} MB/s read, {:.1} MB/s written",
         nodes.iter().filter(|node| node.is_well()).count(),
-        nodes.len(),
+        nodes.len() + gone.len(),
         sum(|load| load.calls_per_second),
         sum(|load| load.read_bytes_per_second) / 1e6,
         sum(|load| load.written_bytes_per_second) / 1e6,
-    )
+    );
+    let state = trouble.clone().or(capacity.map(|it| it.to_string())).unwrap_or("size unknown".to_owned());
+    [load, format!("volume {volume:.8}: {state}")]
 }
 
-fn tables(Picture { nodes, hot, waits, .. }: &Picture) -> [Table; 3] {
-    let width = nodes.iter().map(|node| node.name.chars().count()).fold(8, usize::max);
+fn tables(Picture { nodes, gone, users, hot, waits, .. }: &Picture) -> [Table; 4] {
     [
         Table {
             title: "Nodes",
             heading: format!(
-                "{:width$} NODE   STATE      CALLS/s WAITS/s WAITING JOURNAL  LEASE COMMITS/s READ MB/s WRITE MB/s PATHS",
+                "{:NAME_COLUMNS$} NODE   STATE      CALLS/s    P99 WAITING JRNL RD MB/s WR MB/s PATHS",
                 "NAME"
             ),
-            rows: nodes.iter().map(|node| node_row(node, width)).collect(),
+            rows: gone.iter().map(gone_row).chain(nodes.iter().map(node_row)).collect(),
+        },
+        Table {
+            title: "Busiest users",
+            heading: "       UID CALLS/s    MB/s".to_owned(),
+            rows: users.iter().map(user_row).collect(),
         },
         Table {
             title: "Hottest locks",
@@ -133,51 +143,89 @@ fn tables(Picture { nodes, hot, waits, .. }: &Picture) -> [Table; 3] {
         },
         Table {
             title: "Who waits for whom",
-            heading: format!("  WAITED  {:width$}  {:width$}  MODE       WHAT", "NAME", "FOR"),
-            rows: waits.iter().map(|wait| wait_row(wait, width)).collect(),
+            heading: format!("  WAITED {:NAME_COLUMNS$} {:NAME_COLUMNS$} MODE      WHAT", "NAME", "FOR"),
+            rows: waits.iter().map(wait_row).collect(),
         },
     ]
 }
 
-fn node_row(node: &Node, width: usize) -> Row {
+fn gone_row(Gone { node, name, seconds_ago }: &Gone) -> Row {
+    let text = format!(
+        "{} {node:6} dead       recovered {} min ago, and not back",
+        name_cell(name),
+        seconds_ago / 60
+    );
+    Row { text, is_alarming: true }
+}
+
+fn node_row(node: &Node) -> Row {
     let load = node.load.as_ref().map_or("does not answer".to_owned(), |load| {
         format!(
-            "{:7.0} {:7.0} {:7} {:6.0}% {:4.0}ms {:9.0} {:9.1} {:10.1} {:3}/{}",
+            "{:7.0} {:>6} {:7} {:3.0}% {:7.1} {:7.1} {:3}/{}",
             load.calls_per_second,
-            load.lock_waits_per_second,
+            match load.p99_seconds {
+                None => "-".to_owned(),
+                Some(seconds @ 1.0..) => format!("{seconds}s"),
+                Some(seconds) => format!("{}ms", (seconds * 1e6).round() / 1e3),
+            },
             load.waiting,
             load.journal_used_percent,
-            load.lease_seconds * 1e3,
-            load.commits_per_second,
             load.read_bytes_per_second / 1e6,
             load.written_bytes_per_second / 1e6,
             load.ready_paths,
             load.paths,
         )
     });
-    let state = format!("{:?}", node.state).to_lowercase();
+    let state = match &node.load {
+        Some(load) if load.lease_seconds == 0.0 => "no lease".to_owned(),
+        _ => format!("{:?}", node.state).to_lowercase(),
+    };
     Row {
-        text: format!("{:width$} {:6} {state:10} {load}", node.name, node.node),
+        text: format!("{} {:6} {state:10} {load}", name_cell(&node.name), node.node),
         is_alarming: !node.is_well() || node.load.as_ref().is_some_and(|load| load.ready_paths < load.paths),
     }
 }
 
-fn hot_row(hot: &Hot) -> Row {
-    let text =
-        format!("{:10.0} {:7.0}  {}", hot.handoffs_per_second, hot.asks_per_second, what(&hot.subject));
-    Row { text, is_alarming: false }
+fn user_row(User { uid, calls_per_second, bytes_per_second }: &User) -> Row {
+    Row {
+        text: format!("{uid:10} {calls_per_second:7.0} {:7.1}", bytes_per_second / 1e6),
+        is_alarming: false,
+    }
 }
 
-fn wait_row(Wait { name, on_name, waiting }: &Wait, width: usize) -> Row {
+fn hot_row(hot: &Hot) -> Row {
+    let rates = format!("{:10.0} {:7.0}  ", hot.handoffs_per_second, hot.asks_per_second);
+    Row { text: followed_by(rates, &hot.subject), is_alarming: false }
+}
+
+fn wait_row(Wait { name, on_name, waiting }: &Wait) -> Row {
     let on = on_name.as_deref().or(waiting.on.as_deref()).unwrap_or("keepers");
-    let (seconds, mode, what) = (waiting.waited_seconds, &waiting.mode, what(&waiting.subject));
-    let note = if waiting.stalled { ", held by a suspected or dead node" } else { "" };
+    let (seconds, mode) = (waiting.waited_seconds, &waiting.mode);
+    let note = if waiting.stalled { "stalled: " } else { "" };
+    let start = format!("{seconds:7.3}s {} {} {mode:9} {note}", name_cell(name), name_cell(on));
     Row {
-        text: format!("{seconds:7.3}s  {name:width$}  {on:width$}  {mode:9}  {what}{note}"),
+        text: followed_by(start, &waiting.subject),
         is_alarming: waiting.stalled || seconds >= LONG_WAIT_SECONDS,
     }
 }
 
-fn what(Subject { lock, path }: &Subject) -> String {
-    path.as_ref().map_or(lock.clone(), |path| format!("{path} ({lock})"))
+/// Ends a row with as much of `subject` as fits.
+fn followed_by(start: String, Subject { lock, path }: &Subject) -> String {
+    let what = end_of(path.as_ref().unwrap_or(lock), COLUMNS.saturating_sub(start.chars().count()));
+    start + &what
+}
+
+/// A host's name without its domain. Names mostly differ at their ends.
+fn name_cell(name: &str) -> String {
+    let host = name.split_once('.').filter(|_| name.len() > NAME_COLUMNS).map_or(name, |(host, _)| host);
+    format!("{:NAME_COLUMNS$}", end_of(host, NAME_COLUMNS))
+}
+
+/// The end of `text`, in at most `columns`. Users choose the names of files, so no control character is shown.
+fn end_of(text: &str, columns: usize) -> String {
+    let shown: Vec<_> = text.chars().map(|it| if it.is_control() { '?' } else { it }).collect();
+    match shown.len().saturating_sub(columns) {
+        0 => shown.into_iter().collect(),
+        excess => ['…'].into_iter().chain(shown.into_iter().skip(excess + 1)).collect(),
+    }
 }

@@ -30,3 +30,4 @@ pub(crate) use orphan::Orphans;
 pub(crate) use pool::{Claim, Pool, Reservation};
 pub use unmap::Unmapping;
 pub(crate) use usage::Census;
+pub use usage::read_usage;

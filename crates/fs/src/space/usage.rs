@@ -6,17 +6,21 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use allmend_device::Disk;
 use allmend_env::{self as env, Instant};
-use allmend_format::{Block, Slot};
+use allmend_format::{BLOCK_BYTES, Block, Slot, Superblock};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::peers::TOTALS;
-use crate::{Fs, Result, Usage};
+use crate::{Fs, Result, Usage, read_superblock};
 
 /// How long the other nodes' figures are reused, and how long one is waited for.
 const FRESH: Duration = Duration::from_millis(100);
+
+/// A read without a lock may overlap a write, and is then repeated.
+const READS_MAX: usize = 3;
 
 /// The newest totals that this node has heard of, slot by slot.
 #[derive(Default)]
@@ -41,6 +45,34 @@ impl Totals {
     }
 }
 
+fn add_up<'a>(superblock: &Superblock, totals: impl Iterator<Item = &'a Totals> + Clone) -> Usage {
+    let sum =
+        |field: fn(&Totals) -> i64| totals.clone().map(field).fold(0, i64::saturating_add).max(0) as u64;
+    let blocks = superblock.space_blocks();
+    let free_blocks = blocks.saturating_sub(sum(|totals| totals.used_blocks));
+    Usage { blocks, free_blocks, files: sum(|totals| totals.files) + 1 }
+}
+
+/// How full the volume on `disk` was at each node's last checkpoint, a second or two ago. It asks no node and takes no
+/// lock. `None` if a ledger cannot be read.
+pub async fn read_usage(disk: &Disk) -> Option<Usage> {
+    let superblock = read_superblock(disk).await.ok()?;
+    let head = |slot| superblock.ledger_page(slot, 0);
+    for _ in 0..READS_MAX {
+        let table =
+            disk.read(head(Slot(0)).offset(), usize::from(superblock.slots) * BLOCK_BYTES).await.ok()?;
+        let totals: Option<Vec<_>> = (superblock.all_slots().zip(table.chunks(BLOCK_BYTES)))
+            .map(|(slot, bytes)| {
+                Some(Totals::of(&Block::verify(bytes, superblock.seal_key, head(slot)).ok()?))
+            })
+            .collect();
+        if let Some(totals) = totals {
+            return Some(add_up(&superblock, totals.iter()));
+        }
+    }
+    None
+}
+
 impl Fs {
     /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted
     /// file's blocks when they have been freed.
@@ -52,11 +84,7 @@ impl Fs {
         }
         let mut totals = self.census.totals.borrow_mut();
         totals.extend(self.own_totals().map(|own| (self.cluster.me().slot, own)));
-        let sum =
-            |field: fn(&Totals) -> i64| totals.values().map(field).fold(0, i64::saturating_add).max(0) as u64;
-        let blocks = self.superblock.space_blocks();
-        let free_blocks = blocks.saturating_sub(sum(|totals| totals.used_blocks));
-        Ok(Usage { blocks, free_blocks, files: sum(|totals| totals.files) + 1 })
+        Ok(add_up(&self.superblock, totals.values()))
     }
 
     /// Brings the totals of all other slots up to date.

@@ -17,7 +17,7 @@ const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 /// Room for the counters to grow between asking for their length and reading them.
-const STATS_SLACK_BYTES: usize = 1024;
+const STATS_SLACK_BYTES: usize = 4096;
 
 impl Adapter {
     pub(super) async fn getxattr(&self, inode: &Inode, request: &mut Request) -> Answer {

@@ -1,0 +1,75 @@
+//! How long each kind of request has taken, and how much each user has asked for.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde_json::{Value, json};
+
+use crate::kernel::abi::Opcode;
+
+/// The upper bounds of a histogram's buckets. One more takes all that is longer.
+const BOUNDS_US: [u64; 12] =
+    [30, 100, 300, 1_000, 3_000, 10_000, 30_000, 100_000, 300_000, 1_000_000, 3_000_000, 30_000_000];
+
+/// A user with a range of subordinate ids could make more. The counts then start afresh.
+const USERS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Meters {
+    latencies: RefCell<FxHashMap<u32, Histogram>>,
+    users: RefCell<FxHashMap<u32, Demand>>,
+}
+
+#[derive(Default)]
+struct Histogram {
+    counts: [u64; BOUNDS_US.len() + 1],
+    sum: Duration,
+}
+
+#[derive(Default)]
+struct Demand {
+    calls: u64,
+    bytes: u64,
+}
+
+impl Meters {
+    /// Counts a request of user `uid` that has been answered, and that read or wrote `bytes`.
+    pub fn count(&self, opcode: Opcode, took: Duration, uid: u32, bytes: u32) {
+        let mut latencies = self.latencies.borrow_mut();
+        let histogram = latencies.entry(opcode as u32).or_default();
+        histogram.counts[BOUNDS_US.partition_point(|bound| Duration::from_micros(*bound) < took)] += 1;
+        histogram.sum += took;
+
+        // The kernel sends these in nobody's name.
+        if matches!(opcode, Opcode::Release | Opcode::Releasedir) {
+            return;
+        }
+        let mut users = self.users.borrow_mut();
+        if users.len() > USERS_MAX {
+            users.clear();
+        }
+        let demand = users.entry(uid).or_default();
+        demand.calls += 1;
+        demand.bytes += u64::from(bytes);
+    }
+
+    /// The buckets' bounds, and for each kind of request that has been seen, how many fell in each bucket.
+    pub fn latencies(&self) -> Value {
+        let latencies = self.latencies.borrow();
+        let calls = latencies.iter().filter_map(|(number, Histogram { counts, sum })| {
+            let name = format!("{:?}", Opcode::from_number(*number)?).to_lowercase();
+            Some((name, json!({"counts": counts, "sum_seconds": sum.as_secs_f64()})))
+        });
+        json!({"bounds_seconds": BOUNDS_US.map(|bound| bound as f64 / 1e6), "calls": calls.collect::<Value>()})
+    }
+
+    /// By user id, the requests and the bytes read and written. It is for administrators only.
+    pub fn users(&self) -> Value {
+        let users = self.users.borrow();
+        users
+            .iter()
+            .map(|(uid, it)| (uid.to_string(), json!({"calls": it.calls, "bytes": it.bytes})))
+            .collect()
+    }
+}
