@@ -29,6 +29,10 @@ committed, or sent to a directory's owner, does complete.
 **Undoing the reply.** The kernel never learns of the inode or the handle, so they are forgotten. It has not moved a rename's dentries, nor changed
 a size. And it may forget the call's own inodes meanwhile, which it never could before: a `link` to a FIFO would have tripped an assertion.
 
+**Locks.** A reviewer found two that I had missed. An abandoned `FLUSH` unlocked when it ended, but a lock's owner is an address in the
+kernel, and by then the restarted job could have that address, and lose its lock. And an abandoned `SETLK` could be granted after its
+process had closed its files. The first now unlocks as it is abandoned, and the second gives up.
+
 ## Figures
 
 Three nodes, 24 jobs making random calls on a few shared names, the disk stalled, and all jobs killed; 50 rounds. The 1,200 jobs were

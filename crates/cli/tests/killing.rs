@@ -14,20 +14,24 @@ use common::{Farm, Process, Setup, Signal, in_parallel, wait_until};
 const EXIT_MAX: Duration = Duration::from_secs(10);
 const OUTAGE: Duration = Duration::from_secs(600);
 
-/// Starts a line of Python on node 0, and returns when it has got through `prelude` and stopped itself.
+const STOP: &str = "os.kill(os.getpid(), signal.SIGSTOP)";
+
+/// Starts some Python on node 0, and returns when it has got through `prelude` and stopped itself.
 fn start(farm: &Farm, prelude: &str, script: &str) -> Process {
-    let mut command = Command::new("prlimit");
-    let program = format!(
-        "import os, signal, sys\nos.chdir(sys.argv[1])\n{prelude}\nos.kill(os.getpid(), signal.SIGSTOP)\n{script}"
-    );
-    command.args(["--core=0", "python3", "-c", &program]).arg(farm.path(0, ""));
-    let job = farm.start(command);
+    let job = start_unstopped(farm, &format!("{prelude}\n{STOP}\n{script}"));
     job.wait_until_paused();
     job
 }
 
-fn wait_until_in_a_call(job: &Process) {
-    let wchan = || fs::read_to_string(format!("/proc/{}/wchan", job.pid())).unwrap();
+fn start_unstopped(farm: &Farm, script: &str) -> Process {
+    let mut command = Command::new("prlimit");
+    let program = format!("import os, signal, sys\nos.chdir(sys.argv[1])\n{script}");
+    command.args(["--core=0", "python3", "-c", &program]).arg(farm.path(0, ""));
+    farm.start(command)
+}
+
+fn wait_until_in_a_call(pid: impl std::fmt::Display) {
+    let wchan = || fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap();
     wait_until("the job to wait for a reply", || wchan().contains("request_wait_answer"));
 }
 
@@ -93,7 +97,7 @@ fn a_job_that_waits_for_a_dead_disk_can_be_killed_and_changes_nothing_afterwards
     disk.stall(OUTAGE).unwrap();
     jobs.iter().for_each(Process::resume);
     for (job, signal) in jobs.iter().zip([Signal::KILL, Signal::TERM, Signal::QUIT].into_iter().cycle()) {
-        wait_until_in_a_call(job);
+        wait_until_in_a_call(job.pid());
         kill(job, signal);
     }
 
@@ -125,7 +129,7 @@ fn a_job_that_catches_its_signal_or_exits_by_itself_still_waits_for_the_disk() {
     disk.stall(OUTAGE).unwrap();
     jobs.iter().for_each(Process::resume);
     for job in [&jobs[0], &jobs[2]] {
-        wait_until_in_a_call(job);
+        wait_until_in_a_call(job.pid());
     }
     jobs[0].signal(Signal::TERM);
     // By the time that this one has been let go of twice, in its call and in its close, so would the others be.
@@ -176,4 +180,61 @@ while True:
     }
     assert!(counter("/fuse/calls_abandoned") > 0);
     farm.finish();
+}
+
+#[test]
+fn a_killed_job_neither_keeps_a_lock_nor_gets_one_late() {
+    let farm = Farm::new(2);
+    let open = |name| format!("import fcntl; fd = os.open('{name}', os.O_CREAT | os.O_RDWR)");
+    // The parent shares the descriptor, so no release ends what its child leaves behind.
+    let with_child = |name, work| {
+        let prelude = format!(
+            "{}\nif os.fork(): signal.pause()\nprint(os.getpid(), 'is the child', flush=True)",
+            open(name)
+        );
+        let job = start_unstopped(&farm, &format!("{prelude}\n{work}"));
+        let child = job.wait_for_log("is the child").split(' ').next().unwrap().to_owned();
+        wait_until("the child to stop", || state_of(&child) == "T");
+        (job, child)
+    };
+    let jobs = [
+        with_child(
+            "held",
+            format!("fcntl.lockf(fd, fcntl.LOCK_EX); os.write(fd, b'x'); {STOP}; os.fsync(fd)"),
+        ),
+        with_child("wanted", format!("{STOP}; fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)")),
+    ];
+    let disk = Control::new(farm.dir().join("disk"));
+    disk.stall(OUTAGE).unwrap();
+    wait_until("the lease to end", || farm.run_command(lookup(&farm)).status.code() == Some(137));
+    for (_, child) in &jobs {
+        signal(child, Signal::CONT);
+        wait_until_in_a_call(child);
+        signal(child, Signal::KILL);
+        wait_until("the child to die", || state_of(child) == "Z");
+    }
+    disk.stall(Duration::ZERO).unwrap();
+    wait_until("the calls to end", || farm.node(0).counter("/fuse/unanswered") == 0);
+    for name in ["held", "wanted"] {
+        let file = fs::File::options().write(true).open(farm.path(1, name)).unwrap();
+        rustix::fs::fcntl_lock(&file, rustix::fs::FlockOperation::NonBlockingLockExclusive).expect(name);
+    }
+    drop(jobs);
+    farm.finish();
+}
+
+/// Looks up a name, and is killed if that takes a second.
+fn lookup(farm: &Farm) -> Command {
+    let mut command = Command::new("timeout");
+    command.args(["--foreground", "-s", "KILL", "1", "stat"]).arg(farm.path(0, "absent"));
+    command
+}
+
+fn state_of(pid: &str) -> String {
+    fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().split(' ').nth(2).unwrap().to_owned()
+}
+
+fn signal(pid: &str, signal: Signal) {
+    rustix::process::kill_process(rustix::process::Pid::from_raw(pid.parse().unwrap()).unwrap(), signal)
+        .unwrap();
 }

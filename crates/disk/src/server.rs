@@ -194,7 +194,9 @@ fn admit(
     connections_max: u64,
 ) -> io::Result<()> {
     let is_trusted = |uid| uid == 0 || uid == geteuid().as_raw();
-    if target.is_private && !caller::user(peer, stream.local_addr()?).is_some_and(is_trusted) {
+    // A stranger's connection that has been reset leaves its port to the next caller, whose user is then the one found.
+    let is_admitted = |local| caller::user(peer, local).is_some_and(is_trusted) && stream.peer_addr().is_ok();
+    if target.is_private && !stream.local_addr().is_ok_and(is_admitted) {
         // An error would be logged and would pause the acceptor, and a stranger can call without end.
         return Ok(());
     }

@@ -32,7 +32,7 @@ use self::quota::Quota;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
 use crate::peers::{OBSTACLE, OBSTACLE_GONE};
-use crate::{Error, Fs, Handle, Lock, Result};
+use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
 /// How long a node waits for a lock to clear on behalf of another node. The caller there may have given up,
 /// so the node answers after this long, and is asked again if the lock is still wanted.
@@ -143,6 +143,8 @@ impl Fs {
             return Err(Error::Invalid);
         }
         self.cluster.lease().await?;
+        // A caller that was killed during a wait has closed its files, so nothing would end its lock.
+        interrupt::check()?;
         if !self.advisory.covers(file, claim) {
             if let Locker::Flock(_) = claim.locker {
                 // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
@@ -152,6 +154,7 @@ impl Fs {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
+            interrupt::check()?;
             let new = || Locked { table: Table::default(), waiters: Rc::default(), _turn: turn.pin() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         }

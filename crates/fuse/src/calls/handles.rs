@@ -191,15 +191,23 @@ impl Adapter {
 
     /// Some process has closed a descriptor, which ends its `fcntl` locks on the file.
     pub(super) async fn flush(&self, request: &mut Request) -> Answer {
-        let FlushIn { handle, lock_owner, .. } = request.take()?;
-        let open = self.handle(handle)?;
+        let flush: FlushIn = request.take()?;
+        let open = self.handle(flush.handle)?;
         let answer = match open.counted.rights & WRITE {
             0 => Ok(Reply::Empty),
             // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
             _ => self.confirm(&open, self.fs.flush(&open.handle), |_| {}).await,
         };
-        _ = self.fs.unlock(&open.handle, Locker::Fcntl(lock_owner), Claim::WHOLE_FILE);
+        if !self.interrupts.is_abandoned(request) {
+            self.end_locks(&flush);
+        }
         answer
+    }
+
+    pub(super) fn end_locks(&self, flush: &FlushIn) {
+        if let Ok(open) = self.handle(flush.handle) {
+            _ = self.fs.unlock(&open.handle, Locker::Fcntl(flush.lock_owner), Claim::WHOLE_FILE);
+        }
     }
 
     pub(super) async fn fsync(&self, request: &mut Request) -> Answer {

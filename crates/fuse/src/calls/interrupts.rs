@@ -23,7 +23,7 @@ use zerocopy::FromBytes;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::{InHeader, NodeId, Opcode, OpenOut};
+use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
@@ -39,11 +39,22 @@ pub struct Interrupts {
     hurried_until: Cell<Instant>,
 }
 
-struct Waiting {
+/// What it takes to abandon one call.
+pub struct Waiting {
     opcode: Opcode,
-    interrupt: Interrupt,
+    header: InHeader,
+    flush: Option<FlushIn>,
+    pub interrupt: Interrupt,
     signalled: Notify,
     is_abandoned: Cell<bool>,
+}
+
+impl Waiting {
+    pub fn new(opcode: Opcode, request: &Request) -> Self {
+        let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
+        let (interrupt, signalled, is_abandoned) = Default::default();
+        Self { opcode, header: request.header, flush, interrupt, signalled, is_abandoned }
+    }
 }
 
 impl Interrupts {
@@ -70,23 +81,21 @@ impl Interrupts {
 }
 
 impl Adapter {
-    /// Finishes a `call` that has to wait, and that heeds `interrupt`. Meanwhile it watches the sender.
+    /// Finishes a `call` that has to wait. Meanwhile it watches the sender.
     pub(super) fn finish(
         self: Rc<Self>,
-        (opcode, header): (Opcode, InHeader),
-        interrupt: Interrupt,
+        waiting: Waiting,
         mut call: impl Future<Output = ()> + Unpin,
     ) -> impl Future<Output = ()> {
         // This is done at once, since the `INTERRUPT` may be read before the task first runs.
-        let waiting =
-            Rc::new(Waiting { opcode, interrupt, signalled: Notify::new(), is_abandoned: false.into() });
+        let (header, waiting) = (waiting.header, Rc::new(waiting));
         self.interrupts.waiting.borrow_mut().insert(header.unique, waiting.clone());
         async move {
             tokio::select! {
                 biased;
                 () = &mut call => {}
                 () = self.sender_killed(&waiting, header.thread) => {
-                    self.abandon(&waiting, header);
+                    self.abandon(&waiting);
                     call.await;
                 }
             }
@@ -111,12 +120,14 @@ impl Adapter {
         self.cache.kernel.killed(thread).await;
     }
 
-    fn abandon(&self, waiting: &Waiting, header: InHeader) {
+    fn abandon(&self, waiting: &Waiting) {
         count(&self.interrupts.abandoned);
         self.interrupts.hurried_until.set(now() + GRACE);
         waiting.is_abandoned.set(true);
         waiting.interrupt.raise();
-        self.cache.kernel.reply(header.unique, Err(Errno::INTR));
+        // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
+        waiting.flush.iter().for_each(|flush| self.end_locks(flush));
+        self.cache.kernel.reply(waiting.header.unique, Err(Errno::INTR));
     }
 
     /// Takes back what an abandoned call has noted of the kernel, which will never have its `answer`.

@@ -174,7 +174,11 @@ fn has_fatal_signal(status: &[u8]) -> Option<bool> {
     let mask = |name| u64::from_str_radix(field(status, name)?.trim(), 16).ok();
     let fatal: u64 =
         [libc::SIGKILL, libc::SIGQUIT, libc::SIGABRT, libc::SIGXCPU].map(|it| 1 << (it - 1)).iter().sum();
-    let spared = mask("SigBlk:")? | mask("SigIgn:")? | mask("SigCgt:")?;
+    let spared = match numbers(status, "TracerPid:")?[..] {
+        [0] => mask("SigBlk:")? | mask("SigIgn:")? | mask("SigCgt:")?,
+        // A debugger can take any other back.
+        _ => !(1 << (libc::SIGKILL - 1)),
+    };
     Some((mask("SigPnd:")? | mask("ShdPnd:")?) & !spared & fatal != 0)
 }
 
