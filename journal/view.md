@@ -40,3 +40,17 @@ them all. Suspicions and their clearing are not on the disk anywhere else, and a
 |---|--:|--:|--:|
 | each for itself | 723 | 26,575 | 6.8 s |
 | one for all | 69 | 10,021 | 1.3 s |
+
+**That alone made things worse.** On real machines (eight of 8 cores with 64 nodes each, and one for the disk, 1 to 2 ms apart) all had joined after 12 s, and none was serving after 41 s. The wrong
+guess was that the view was the bottleneck. A mount needs one lock, every lock table had died, and each first keeper rebuilt its own by asking every member: 131,000 connections and half a million
+calls. That filled the network, which made suspects, and each suspicion started the rebuilds again. The slow view had only spread that load out. Two more changes followed, which were not measured apart:
+
+- One member collects the reports for all rebuilds (`locks/src/census.rs`). It takes 1,022 connections at most.
+- A node that follows the view reads only its head, 512 bytes and not 8.5 KiB, unless the head has started afresh since its own copy.
+
+| until each of 512 nodes has written and listed a shared directory | first start | after `kill -9` of all |
+|---|---|---|
+| `ab92d23` | 18.9, 10.7 and 10.8 s | 21 s; twice not one within 41 s |
+| `38aa178` | 2.5, 2.2 and 2.1 s | 4.6, 6.0 and 4.5 s, with no wrong suspicion |
+
+The first run of `ab92d23` was on another set of such machines. The other five alternated on one set.
