@@ -6,6 +6,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## Membership and recovery
 
 - [failure-detection](failure-detection.md): signs of life go over the network, and verdicts come from the disk.
+- [void-leases](void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
 - [slot-protocol](slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [multipath](multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [view](view.md): 1,024 members behind a compare-and-write of one sector.

@@ -1,12 +1,13 @@
 //! The handle through which the layers above are a member of the cluster.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
 use allmend_device::Disk;
 use allmend_env::net::Listener;
 use allmend_env::{Instant, failpoint, now};
+use allmend_format::slot::NOTE_BYTES_MAX;
 use allmend_format::view::State;
 use allmend_format::{NodeId, Superblock};
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub(crate) struct Node {
     /// verdict.
     pub is_isolated: Cell<bool>,
     pub duties: Duties,
+    /// Whom to tell before this node comes back from being void.
+    pub on_void: RefCell<Vec<Box<dyn Fn()>>>,
     /// The session as the layers above use it. Its commands do not overtake others, as those of `me` do.
     disk: Disk,
 }
@@ -87,6 +90,7 @@ impl Cluster {
             is_isolated: Cell::new(false),
             disk,
             duties: Duties::default(),
+            on_void: RefCell::default(),
         });
         node.me.spawn(node.clone(), crate::watch::keep_watch);
         node.me.spawn(node.clone(), partition::take_part_in_surveys);
@@ -127,6 +131,28 @@ impl Cluster {
         }
         // Boxed, to keep small the future of every operation that passes here.
         Box::pin(self.0.me.unless_stopped(self.0.me.lease.valid())).await
+    }
+
+    /// Has `tell` called whenever this node is about to come back from being [void](Standing::Void). Its view
+    /// still shows it so, and it has had no lease since others could first see that. Whoever caches things must
+    /// not skip that view.
+    pub fn on_void(&self, tell: impl Fn() + 'static) {
+        self.0.on_void.borrow_mut().push(Box::new(tell));
+    }
+
+    /// Has this node's heartbeats carry `note` from now on, for others to read if it falls silent.
+    pub fn set_note(&self, note: Vec<u8>) {
+        assert!(note.len() <= NOTE_BYTES_MAX);
+        self.0.me.note.replace(note);
+    }
+
+    /// The note in the slot of `node`, which may be another tenant's. Like a message, it never arrives ahead of
+    /// its writer's view.
+    pub async fn note_of(&self, node: NodeId) -> Option<Vec<u8>> {
+        let me = &self.0.me;
+        let heartbeat = me.pulse_at(node.slot.0, me.superblock.heartbeat_offset(node.slot)).await.ok()??;
+        self.refresh_view(heartbeat.view).await;
+        (me.views.number() >= heartbeat.view).then_some(heartbeat.note)
     }
 
     /// Stops this node as if it had crashed. The others fence and recover it.

@@ -1,11 +1,13 @@
 //! Writing this node's heartbeat, and reading those of others.
 //!
-//! One write does three jobs: it tells the others that the node lives, renews its lease, and
-//! shows whether it has been fenced. Only one is ever in flight, so they land in order.
+//! One write does three jobs: it tells the others that the node lives, renews its lease, and shows whether it
+//! has been fenced. In a slot it is a compare-and-write against the one before, so it also shows whether
+//! somebody has marked that one (see `void`). Only one is ever in flight, so they land in order.
 
 use std::collections::BTreeMap;
 
-use allmend_env::{Alarm, failpoint, now, random};
+use allmend_device::Swap;
+use allmend_env::{Alarm, failpoint, now, random, reached};
 use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
@@ -13,6 +15,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::registrant::Registrant;
+use crate::silence::Silence;
 use crate::{Error, Result, Stopped};
 
 /// Sectors this close together are cheaper to read in one command than in two.
@@ -50,28 +53,88 @@ impl Registrant {
 
     /// Writes one heartbeat.
     pub async fn beat(&self) -> Result<()> {
-        let mut count = self.beats.lock().await;
-        *count += 1;
+        let mut last = self.last_heartbeat.lock().await;
         let writer = self.as_writer();
         let (index, offset) = self.heartbeat_place(writer);
-        let heartbeat = Heartbeat { key: self.key, count: *count, reach: self.reach.borrow().clone() };
-        let sector = Bytes::copy_from_slice(&heartbeat.encode(self.superblock.volume, index));
+        // The time comes first: a peer may count the lease out from when it hears of the new count.
         let sent = now();
-        self.disk.write(offset, sector).await?;
+        self.heartbeats_sent.update(|count| count + 1);
+        let heartbeat = Heartbeat {
+            key: self.key,
+            count: self.heartbeats_sent.get(),
+            reach: self.reach.borrow().clone(),
+            is_marked: false,
+            view: self.views.number(),
+            note: self.note.borrow().clone(),
+        };
+        let sector = heartbeat.encode(self.superblock.volume, index);
+        let is_swapped = match last.as_ref().filter(|(place, _)| writer.node.is_some() && *place == offset) {
+            Some((_, expected)) => match self.swap_heartbeat(offset, *expected, &sector).await {
+                // A sector that can no longer be read may still be written.
+                Err(Error::Disk(allmend_device::Error::Medium(_))) => false,
+                swapped => swapped.map(|()| true)?,
+            },
+            None => false,
+        };
+        if !is_swapped {
+            self.lease.doubt();
+            self.disk.write(offset, Bytes::copy_from_slice(&sector)).await?;
+        }
+        *last = Some((offset, sector));
         failpoint("cluster.heartbeat.after_write").await;
         self.clock.beat(self.disk.session());
         self.count(|stats| stats.heartbeats += 1);
         // Only a heartbeat in a slot renews the lease, since that is where the others count it out from.
         if writer.node.is_some() {
-            let had_lapsed = self.lease.renew(sent);
-            self.count(|stats| stats.lease_lapses += u64::from(had_lapsed));
+            self.lease.note_beat(sent);
+            if self.lease.needs_view() {
+                self.views.refresh().await?;
+                self.lease.note_view_read();
+            }
+            self.renew_lease();
         }
         Ok(())
     }
 
+    /// Puts `new` in this node's heartbeat sector. If that does not hold `expected`, the lease is in doubt.
+    async fn swap_heartbeat(&self, offset: u64, mut expected: Sector, new: &Sector) -> Result<()> {
+        while self.disk.compare_and_write(offset, &expected, new).await? == Swap::Miscompare {
+            expected = self.disk.read(offset, SECTOR_BYTES).await?.as_chunks().0[0];
+            // A command that was sent twice miscompares against itself.
+            if expected == *new {
+                break;
+            }
+            reached("a heartbeat found that the last had been changed");
+            self.lease.doubt();
+            self.lease.cut_short();
+        }
+        Ok(())
+    }
+
+    /// Extends the lease as far as the last heartbeat and the view allow.
+    pub fn renew_lease(&self) {
+        let is_trusted = self.node.get().is_some_and(|node| self.views.roster().trusts(node));
+        let had_lapsed = self.lease.renew(is_trusted);
+        self.count(|stats| stats.lease_lapses += u64::from(had_lapsed));
+    }
+
+    /// Marks the heartbeat of `node` durably, even if it is marked already. False unless it is still the one
+    /// that `silence` has watched.
+    pub async fn mark_heartbeat(&self, node: NodeId, silence: &Silence) -> Result<bool> {
+        let (index, offset) = (node.slot.0, self.superblock.heartbeat_offset(node.slot));
+        while let Some(found) = self.pulse_at(index, offset).await?.filter(|found| silence.is_of(found)) {
+            let marked = Heartbeat { is_marked: true, ..found.clone() };
+            let [old, new] = [found, marked].map(|heartbeat| heartbeat.encode(self.superblock.volume, index));
+            if self.disk.compare_and_write(offset, &old, &new).await? == Swap::Done {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether this node's heartbeats are reaching the disk on time.
     pub fn is_beating(&self) -> bool {
-        self.lease.renewed().elapsed() < self.timing.suspect_after
+        self.lease.last_beat().elapsed() < self.timing.suspect_after
     }
 
     /// What the sector holds where `writer` beats.
@@ -108,7 +171,7 @@ impl Registrant {
 
     /// Reads one heartbeat sector. A bad sector counts as no sign of life: if it were an error, its node
     /// could never be recovered.
-    async fn pulse_at(&self, index: u16, offset: u64) -> Result<Pulse> {
+    pub async fn pulse_at(&self, index: u16, offset: u64) -> Result<Pulse> {
         match self.disk.read(offset, SECTOR_BYTES).await {
             Err(allmend_device::Error::Medium(_)) => Ok(None),
             bytes => Ok(self.decode_pulse(&bytes?.as_chunks().0[0], index)),

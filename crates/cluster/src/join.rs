@@ -59,6 +59,7 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
         exclusive::clear_if_abandoned(me).await?;
         me.record_in_view(|roster| roster.admit(node)).await?;
     }
+    me.renew_lease();
     failpoint("cluster.join.after_view").await;
     Ok(())
 }
@@ -74,7 +75,7 @@ pub(crate) async fn leave(me: &Registrant) -> Result<()> {
 async fn give_up_slot(me: &Registrant) -> Result<()> {
     if let Some(node) = me.node.take() {
         // A heartbeat still in flight must not land on the next tenant's.
-        drop(me.beats.lock().await);
+        drop(me.last_heartbeat.lock().await);
         failpoint("cluster.leave.before_free").await;
         let free = |control: &mut Control| {
             if control.tenant_if(node).is_some() {

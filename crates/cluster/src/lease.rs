@@ -19,9 +19,23 @@ use crate::{Fenced, Result, Timing};
 #[derive(Default)]
 pub(crate) struct Lease {
     end: Cell<Instant>,
+    /// When the last heartbeat that succeeded was sent.
+    last_beat: Cell<Instant>,
+    doubt: Cell<Doubt>,
     /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
     renewal: Notify,
+}
+
+/// Whether the lease may have been declared void (see `void`). Heartbeats go on meanwhile, but renew nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Doubt {
+    #[default]
+    None,
+    /// A heartbeat has replaced, or is about to replace, something that may be a mark.
+    ViewUnread,
+    /// The view has been read since. The doubt ends when it trusts this node.
+    ViewRead,
 }
 
 impl Lease {
@@ -32,17 +46,49 @@ impl Lease {
         self.end.get()
     }
 
-    /// When the heartbeat that last renewed it was sent.
-    pub fn renewed(&self) -> Instant {
-        self.end.get() - Timing::LEASE
+    pub fn last_beat(&self) -> Instant {
+        self.last_beat.get()
     }
 
-    /// Notes that the heartbeat that was `sent` at that time has succeeded. True if the lease had run out.
-    pub fn renew(&self, sent: Instant) -> bool {
-        if self.is_over.get() {
+    /// Notes that the heartbeat that was `sent` at that time has succeeded.
+    pub fn note_beat(&self, sent: Instant) {
+        if !self.is_over.get() {
+            self.last_beat.set(sent);
+        }
+    }
+
+    /// Notes that the next heartbeat may replace a mark.
+    pub fn doubt(&self) {
+        if !planted(Bug::RenewUnawares) {
+            self.doubt.set(Doubt::ViewUnread);
+        }
+    }
+
+    /// Ends what is left of the lease. If a mark is found while some is, this machine's clock has stood still.
+    pub fn cut_short(&self) {
+        self.end.update(|end| end.min(now()));
+    }
+
+    pub fn needs_view(&self) -> bool {
+        self.doubt.get() == Doubt::ViewUnread
+    }
+
+    /// Notes a read of the view that was sent after the last heartbeat had succeeded.
+    pub fn note_view_read(&self) {
+        self.doubt.set(Doubt::ViewRead);
+    }
+
+    /// Extends the lease as far as the last heartbeat allows, given whether this node's copy of the view
+    /// trusts it. True if the lease had run out.
+    pub fn renew(&self, is_trusted: bool) -> bool {
+        if is_trusted && self.doubt.get() == Doubt::ViewRead {
+            self.doubt.set(Doubt::None);
+        }
+        let end = self.last_beat.get() + Timing::LEASE;
+        if self.is_over.get() || self.doubt.get() != Doubt::None || end <= self.end.get() {
             return false;
         }
-        let before = self.end.replace(sent + Timing::LEASE);
+        let before = self.end.replace(end);
         self.renewal.notify_waiters();
         before != Instant::ZERO && before <= now()
     }
@@ -50,10 +96,11 @@ impl Lease {
     pub fn end_for_good(&self) {
         self.is_over.set(true);
         self.end.set(Instant::ZERO);
+        self.last_beat.set(Instant::ZERO);
     }
 
     /// Waits until the lease is valid. A node whose lease has lapsed need not stop: the next heartbeat that
-    /// succeeds proves that nobody has fenced it, so all that it holds is still its own.
+    /// succeeds proves that nobody has fenced it, and the lease returns once it knows what is still its own.
     pub async fn valid(&self) {
         while self.end() <= now() {
             self.renewal.notified().await;

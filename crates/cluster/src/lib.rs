@@ -34,6 +34,7 @@ mod strays;
 mod view;
 mod view_batch;
 mod view_store;
+mod void;
 mod watch;
 
 pub use cluster::Cluster;

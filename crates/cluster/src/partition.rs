@@ -78,7 +78,7 @@ async fn report(node: &Node, survey: u64) {
             if peers.has_answered(other, *probes.entry(other).or_insert_with(|| peers.challenge(other))) {
                 answered.insert(other.slot);
                 heard += 1;
-            } else if roster.state(other) != Some(State::Suspect) {
+            } else if !roster.state(other).is_some_and(State::is_suspected) {
                 unheard += 1;
             }
         }

@@ -91,11 +91,7 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
     failpoint("cluster.recover.before_expire").await;
     let expire = |roster: &mut Roster| {
         if !is_replayed.get() {
-            roster.shift(
-                node,
-                &[State::Active, State::Leaving, State::Suspect, State::Evicted],
-                State::Expired,
-            );
+            roster.shift(node, &[&State::EVICTABLE[..], &[State::Evicted]].concat(), State::Expired);
         }
     };
     me.views.edit(expire).await?;

@@ -12,7 +12,7 @@ use allmend_device::Disk;
 use allmend_env::{Instant, failpoint, now, random, reached, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
 use allmend_format::view::Roster;
-use allmend_format::{NodeId, Superblock};
+use allmend_format::{NodeId, Sector, Superblock};
 use tokio::sync::{Mutex, watch};
 
 use crate::clock::WatchClock;
@@ -55,8 +55,11 @@ pub(crate) struct Registrant {
     pub clock: WatchClock,
     pub lease: Lease,
     pub views: ViewStore,
-    /// The count of the last heartbeat. Locked while one is in flight.
-    pub beats: Mutex<u64>,
+    /// Where the last heartbeat was written, and its bytes. Locked while one is in flight.
+    pub last_heartbeat: Mutex<Option<(u64, Sector)>>,
+    pub heartbeats_sent: Cell<u64>,
+    /// What the heartbeat is to carry for the layers above.
+    pub note: RefCell<Vec<u8>>,
     /// Which members have answered in the current survey, as the heartbeat is to report (see `partition`).
     pub reach: RefCell<Option<Reach>>,
     pub stats: RefCell<Stats>,
@@ -102,7 +105,9 @@ impl Registrant {
             node: Cell::default(),
             lease: Lease::default(),
             views,
-            beats: Mutex::default(),
+            last_heartbeat: Mutex::default(),
+            heartbeats_sent: Cell::default(),
+            note: RefCell::default(),
             reach: RefCell::default(),
             stats: RefCell::default(),
             stopped: watch::Sender::default(),
@@ -125,7 +130,7 @@ impl Registrant {
             self.views.edit(replace).await?;
         }
         // A heartbeat that was refused after this would be taken for a sign of having been fenced.
-        let _beats = self.beats.lock().await;
+        let _beats = self.last_heartbeat.lock().await;
         let is_sentinel = self.views.roster().head.sentinel == self.key;
         let result = if is_sentinel { Ok(()) } else { self.disk.unregister().await };
         self.stop(Stopped::Left);

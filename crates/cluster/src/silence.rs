@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use allmend_env::{Instant, net, now, timeout};
 use allmend_format::NodeId;
-use allmend_format::slot::{ReservationKey, Writer};
+use allmend_format::slot::{Heartbeat, ReservationKey, Writer};
 
 use crate::heartbeat::Pulse;
 use crate::registrant::Registrant;
@@ -33,6 +33,14 @@ pub(crate) struct Silence {
     until: Duration,
 }
 
+/// When a node was first heard, over the network, to have sent one heartbeat.
+#[derive(Clone, Copy)]
+pub(crate) struct Heard {
+    pub count: u64,
+    pub at: Instant,
+    pub watch_time: Duration,
+}
+
 impl Silence {
     /// A record with nothing seen yet.
     pub fn new(me: &Registrant) -> Self {
@@ -47,6 +55,18 @@ impl Silence {
             *self = Self { value, ..Self::new(me) };
         }
         value != before && before.is_some()
+    }
+
+    /// Whether `heartbeat` is the one that stands, with or without a mark.
+    pub fn is_of(&self, heartbeat: &Heartbeat) -> bool {
+        self.value == Some((heartbeat.key, heartbeat.count))
+    }
+
+    /// Counts from when the writer was heard to have sent the heartbeat that stands, if it was.
+    pub fn backdate(&mut self, heard: Heard) {
+        if self.value.is_some_and(|(_, count)| count == heard.count) {
+            (self.first_seen, self.since) = (self.first_seen.min(heard.at), self.since.min(heard.watch_time));
+        }
     }
 
     /// Notes that the last value observed was still there at `watch_time`, when its read began.

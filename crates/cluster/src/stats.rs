@@ -21,6 +21,8 @@ pub struct Stats {
     pub heartbeats: u64,
     /// Times that the lease ran out before it was renewed.
     pub lease_lapses: u64,
+    /// Times that the others declared it void meanwhile, so that this node dropped its shared locks.
+    pub leases_voided: u64,
     /// Views written.
     pub views_written: u64,
     /// Nodes that this one marked as suspects.

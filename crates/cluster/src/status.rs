@@ -153,7 +153,7 @@ fn describe(
         (None, _) | (_, None) => SlotState::Free,
         (Some(tenant), _) if tenant.recoverer.is_some() => SlotState::Recovering,
         (Some(tenant), _) if tenant.fenced => SlotState::Fenced,
-        (_, Some(State::Suspect | State::Evicted | State::Expired)) => SlotState::Suspect,
+        (_, Some(State::Suspect | State::Void | State::Evicted | State::Expired)) => SlotState::Suspect,
         _ if !is_beating => SlotState::Silent,
         (_, Some(State::Absent)) => SlotState::Joining,
         (_, Some(State::Active)) => SlotState::Active,

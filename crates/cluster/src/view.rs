@@ -34,6 +34,9 @@ pub enum Standing {
     Active,
     /// It may be dead. It still holds its locks, keeps none for others, and may yet come back.
     Suspect,
+    /// It is a suspect whose lease is out, so its shared locks block nobody. It is not fenced and may come back,
+    /// so all else that it holds stands.
+    Void,
     /// It is handing over its work, and keeps no locks for others.
     Leaving,
     /// It is fenced and its lease is out, so its shared locks and pins are void. Its journal has
@@ -44,7 +47,7 @@ pub enum Standing {
 impl Standing {
     /// Whether the member is suspected or dead.
     pub fn is_silent(self) -> bool {
-        matches!(self, Self::Suspect | Self::Expired)
+        matches!(self, Self::Suspect | Self::Void | Self::Expired)
     }
 }
 
@@ -69,6 +72,7 @@ impl From<&Roster> for View {
                 State::Active => Standing::Active,
                 State::Leaving => Standing::Leaving,
                 State::Suspect | State::Evicted => Standing::Suspect,
+                State::Void => Standing::Void,
                 State::Expired => Standing::Expired,
             };
             Some(Member { node, standing })

@@ -226,7 +226,7 @@ impl ViewStore {
         let mut audience = Audience::Connected;
         for (slot, entry) in changes {
             let before = std::mem::replace(&mut next.entries[usize::from(slot.0)], entry);
-            let is_failing = |state| matches!(state, State::Suspect | State::Evicted | State::Expired);
+            let is_failing = |state| state != State::Absent && !State::is_trusted(state);
             if is_failing(entry.state) || (is_failing(before.state) && entry.state == State::Absent) {
                 audience = Audience::Everyone;
             }

@@ -8,6 +8,7 @@
 //! | refuses        | (not looked at)         | suspect, at once                       |
 //! | silent         | still for a moment      | suspect                                |
 //! | silent         | beating                 | a survey, for `partition` to judge     |
+//! | any            | still beyond its lease  | void, by its guardian (see `void`)     |
 //! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
 //!
 //! Suspicion is cheap and harmless: a suspect that lives clears itself.
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Alarm, reached};
+use allmend_env::{Alarm, Instant, Task, now, spawn};
 use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
@@ -24,8 +25,8 @@ use crate::cluster::Node;
 use crate::duty::Duty;
 use crate::registrant::Pace;
 use crate::ring::Ring;
-use crate::silence::Silence;
-use crate::{Result, Stopped};
+use crate::silence::{Port, Silence};
+use crate::{Result, Stopped, Timing, void};
 
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
 const BEATS_BEFORE_SURVEY: u32 = 4;
@@ -41,6 +42,8 @@ struct Case {
     silence: Silence,
     /// How many heartbeats it has written while it owed this node an acknowledgement.
     beats_unanswered: u32,
+    /// The last attempt to declare its lease void.
+    voiding: Option<Task<()>>,
 }
 
 /// What this node has seen of the others.
@@ -57,23 +60,23 @@ pub(crate) async fn keep_watch(node: Rc<Node>) {
     let mut watch = Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new() };
     let mut alarm = Alarm::default();
     loop {
-        let pace = watch.look_around().await.unwrap_or_else(|error| {
+        let next_look = watch.look_around().await.unwrap_or_else(|error| {
             tracing::debug!("cannot watch the others: {error}");
-            Pace::Busy
+            node.me.next_at(Pace::Busy)
         });
         tokio::select! {
             biased;
             () = node.peers.refusal.notified() => {}
             _ = views.changed() => {}
-            () = alarm.sleep_until(node.me.next_at(pace)) => {}
+            () = alarm.sleep_until(next_look) => {}
         }
     }
 }
 
 impl Watch {
-    /// Acts on the table above, and says how soon to look again. That is [`Pace::Idle`] only if a look at
-    /// the next tick could find nothing, so idling never delays the discovery of a death.
-    async fn look_around(&mut self) -> Result<Pace> {
+    /// Acts on the table above, and says when to look again. A tick is skipped only if a look
+    /// then could find nothing, so idling never delays the discovery of a death.
+    async fn look_around(&mut self) -> Result<Instant> {
         let timing = self.node.me.timing;
         self.mind_own_standing().await?;
         self.accuse(&self.node.peers.take_refusals(), "its port refuses connections").await?;
@@ -82,6 +85,8 @@ impl Watch {
         let mut overdue = self.unheard(&ring, timing.doubt_after() - timing.tick());
         let is_idle = roster.trusts(self.node.id) && overdue.is_empty() && ring.wards.is_empty();
         overdue.retain(|_, unheard| *unheard >= timing.doubt_after());
+        let undecided = overdue.values().filter(|unheard| **unheard < timing.suspect_after);
+        let next_verdict = undecided.max().map(|unheard| now() + (timing.suspect_after - *unheard));
         self.read_heartbeats(&roster, &ring, &overdue).await?;
 
         let is_silent = |node, case: &Case| match overdue.get(node) {
@@ -94,29 +99,28 @@ impl Watch {
         self.accuse(&silent.collect::<Vec<_>>(), "its heartbeat has stopped").await?;
         self.survey_if_cut_off().await?;
         for ward in &ring.wards {
+            self.void_if_silent(*ward);
             self.recover_if_dead(*ward);
         }
-        Ok(if is_idle { Pace::Idle } else { Pace::Busy })
+        let next_tick = self.node.me.next_at(if is_idle { Pace::Idle } else { Pace::Busy });
+        // The watch clock may be standing still, so the verdict is not asked for again at once.
+        Ok(next_verdict.map_or(next_tick, |at| at.max(now() + timing.tick() / 10).min(next_tick)))
     }
 
     /// Stops this node if it has been evicted or recovered, and clears it if it is wrongly suspected.
     async fn mind_own_standing(&self) -> Result<()> {
-        let Node { me, id, is_leaving, is_isolated, .. } = &*self.node;
+        let Node { me, id, is_isolated, .. } = &*self.node;
         match me.views.roster().state(*id) {
             Some(State::Evicted) => me.stop(Stopped::Evicted),
             // The disk should refuse the next heartbeat, but this does not depend on it. A node that is
             // leaving gives up its slot before it takes itself out of the view.
             None | Some(State::Expired) if me.node.get().is_some() => me.stop(Stopped::Fenced),
-            Some(State::Suspect) if me.is_beating() && !is_isolated.get() => {
-                let state = || if is_leaving.get() { State::Leaving } else { State::Active };
-                if me.views.edit(|roster| roster.shift(*id, &[State::Suspect], state())).await? {
-                    tracing::info!("this node was suspected, and has cleared itself");
-                    reached("a suspect cleared itself");
-                    me.count(|stats| stats.suspicions_cleared += 1);
-                }
+            Some(state) if state.is_suspected() && me.is_beating() && !is_isolated.get() => {
+                void::clear_self(&self.node).await?;
             }
             _ => {}
         }
+        me.renew_lease();
         Ok(())
     }
 
@@ -169,8 +173,12 @@ impl Watch {
         let pulses = me.pulses(&nodes).await?;
         self.cases.retain(|node, _| nodes.binary_search(node).is_ok());
         for node in nodes {
-            let case =
-                self.cases.entry(node).or_insert(Case { silence: Silence::new(me), beats_unanswered: 0 });
+            let case = self.cases.entry(node).or_insert_with(|| {
+                let mut silence = Silence::new(me);
+                silence.observe(me, &pulses[&node.slot]);
+                peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
+                Case { silence, beats_unanswered: 0, voiding: None }
+            });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
             case.beats_unanswered = match peers.unanswered_by(node) >= me.timing.doubt_after() {
@@ -218,12 +226,31 @@ impl Watch {
         Ok(())
     }
 
+    /// Sets about voiding the lease of `ward` if that is running out. One whose process has ended is fenced
+    /// just as soon.
+    fn void_if_silent(&mut self, ward: NodeId) {
+        let Node { me, peers, .. } = &*self.node;
+        let case = self.cases.get_mut(&ward).expect("every ward has a case");
+        if me.views.roster().state(ward) == Some(State::Suspect)
+            && case.silence.length() >= Timing::LEASE
+            && peers.port(ward) != Port::Refuses
+            && case.voiding.as_ref().is_none_or(Task::is_finished)
+        {
+            let (me, silence) = (Rc::clone(me), case.silence.clone());
+            case.voiding = Some(spawn(async move {
+                if let Ok(Err(error)) = me.unless_stopped(void::declare_void(&me, ward, &silence)).await {
+                    tracing::debug!("cannot void the lease of node {ward}: {error}");
+                }
+            }));
+        }
+    }
+
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
         let silence = &self.cases[&ward].silence;
         let is_dead = match me.views.roster().state(ward) {
-            Some(State::Suspect) => silence.length() >= peers.port(ward).patience(me),
+            Some(State::Suspect | State::Void) => silence.length() >= peers.port(ward).patience(me),
             Some(State::Evicted | State::Expired) => true,
             _ => false,
         };

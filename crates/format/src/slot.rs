@@ -1,7 +1,7 @@
 //! The two sectors that say who uses a slot: its control sector and its heartbeat.
 //!
-//! The control sector changes only by compare-and-write. The heartbeat is overwritten by the
-//! slot's owner alone.
+//! The control sector changes only by compare-and-write. The heartbeat is replaced by the
+//! slot's owner alone, and may be marked by another.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -137,13 +137,22 @@ pub struct Heartbeat {
     pub count: u64,
     /// Whom the writer reaches, while a survey is open.
     pub reach: Option<Reach>,
+    /// Set by another node, which is about to declare the writer's lease void. It is no sign of life.
+    pub is_marked: bool,
+    /// The newest view that the writer knows.
+    pub view: u64,
+    /// What the layers above want known if the writer falls silent. At most [`NOTE_BYTES_MAX`].
+    pub note: Vec<u8>,
 }
+
+/// The longest note in a heartbeat.
+pub const NOTE_BYTES_MAX: usize = 64;
 
 impl InSector for Heartbeat {
     const MAGIC: [u8; 4] = *b"AmHb";
 
     fn is_sound(&self) -> bool {
-        true
+        self.note.len() <= NOTE_BYTES_MAX
     }
 }
 
@@ -222,7 +231,14 @@ mod tests {
         let control = largest_control();
         assert_eq!(Control::decode(&control.encode(VOLUME, 3), VOLUME, 3), Some(control));
         let reach = Reach { survey: u64::MAX, is_final: true, answered: SlotSet([u64::MAX; _]) };
-        let beat = Heartbeat { key: ReservationKey(u64::MAX), count: u64::MAX, reach: Some(reach) };
+        let beat = Heartbeat {
+            key: ReservationKey(u64::MAX),
+            count: u64::MAX,
+            reach: Some(reach),
+            is_marked: true,
+            view: u64::MAX,
+            note: vec![u8::MAX; NOTE_BYTES_MAX],
+        };
         assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
     }
 

@@ -57,11 +57,18 @@ pub enum State {
     Evicted,
     /// It is fenced and its lease is out.
     Expired,
+    /// It is a suspect whose lease is out, and which cannot renew it without seeing this. It may clear itself.
+    Void,
 }
 
 impl State {
     /// The states of a member whose fate is still open.
-    pub const EVICTABLE: [Self; 3] = [Self::Active, Self::Leaving, Self::Suspect];
+    pub const EVICTABLE: [Self; 4] = [Self::Active, Self::Leaving, Self::Suspect, Self::Void];
+
+    /// Whether the member has gone quiet, and may yet clear itself.
+    pub fn is_suspected(self) -> bool {
+        matches!(self, Self::Suspect | Self::Void)
+    }
 
     /// Whether the member is taken to be alive.
     pub fn is_trusted(self) -> bool {

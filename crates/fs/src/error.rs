@@ -48,6 +48,10 @@ pub enum Error {
     /// A transaction was refused, and its call makes room and starts again. No caller sees this.
     #[error("the ledger is too full")]
     Crowded(Lack),
+    /// A shared lock was lost with the lease while a call read under it. The call starts again, so no caller
+    /// sees this.
+    #[error("this node's lease was declared void")]
+    LeaseVoid,
     /// The file was deleted since its id was learned. Looking its name up again settles it.
     #[error("the file no longer exists")]
     Stale,
@@ -99,7 +103,7 @@ impl Error {
             Self::TooDeep => libc::EXDEV,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
-            Self::Stale | Self::Displaced => libc::ESTALE,
+            Self::Stale | Self::Displaced | Self::LeaseVoid => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
         }
     }

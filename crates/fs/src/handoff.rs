@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use allmend_env::{Bug, failpoint, planted};
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId, SealKey};
-use allmend_locks::{Holder, Key, Mode};
+use allmend_locks::{Holder, Key, Mode, WhenIdle};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -50,7 +50,7 @@ impl Holder for Fs {
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;
-                value = inode.as_deref().map(|inode| self.pack(inode));
+                value = inode.as_deref().filter(|_| self.locks.is_wanted(key)).map(|inode| self.pack(inode));
             }
             if let (None, Some(inode)) = (keep, inode) {
                 inode.evicted.set(true);
@@ -59,6 +59,10 @@ impl Holder for Fs {
             value
         }
         .boxed_local()
+    }
+
+    fn when_idle(&self, key: Key) -> WhenIdle {
+        Lock::from_key(key).map_or(WhenIdle::Keep, |lock| self.wish_for_idle(lock))
     }
 
     fn describe(&self, key: Key) -> String {

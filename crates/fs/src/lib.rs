@@ -29,6 +29,7 @@ mod names;
 mod occupant;
 mod peers;
 mod permissions;
+mod silent;
 mod space;
 mod stats;
 mod store;

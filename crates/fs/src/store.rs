@@ -2,9 +2,10 @@
 //!
 //! What is read under a lock is only as good as the lock. A node that was paused meanwhile may
 //! have lost it, and the blocks may be another file's by now, so every read ends by checking the
-//! lease. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
+//! lease, and that the lock has not become void. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
 //! version is current.
 
+use allmend_env::failpoint;
 use allmend_format::node::Child;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
 use bytes::Bytes;
@@ -25,6 +26,7 @@ const RUN_BLOCKS: u64 = 256;
 
 impl Fs {
     pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+        failpoint("fs.read.before").await;
         let bytes = self.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await?;
         self.cluster.lease().await?;
         Ok(bytes)
@@ -44,6 +46,9 @@ impl Fs {
                 break;
             }
             let bytes = self.read_extent(addr.into()).await?;
+            if matches!(kind, BlockKind::Inode | BlockKind::Node) {
+                self.expect_not_void(owner.as_file())?;
+            }
             if bytes == last_read {
                 break;
             }

@@ -10,11 +10,12 @@ use allmend_env::{Instant, failpoint};
 use allmend_format::inode::{self, Flag, Time};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
+use allmend_locks::Birth;
 
 use crate::inode::{Exclusive, Inode};
 use crate::space::{Claim, Reservation};
 use crate::tree::Tree;
-use crate::{Error, Fs, Lack, Result, interrupt};
+use crate::{Error, Fs, Lack, Lock, Result, interrupt};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
@@ -49,6 +50,8 @@ pub(crate) struct Edit<'a> {
     ledger_pages: usize,
     /// `None` for a file that this edit creates.
     locked: Option<&'a Exclusive>,
+    /// For such a file, what allows its lock to be created once this has committed.
+    _birth: Option<Birth>,
     /// The blocks that the file gains.
     claims: Vec<Claim>,
     created_nodes: Vec<BlockAddr>,
@@ -67,7 +70,8 @@ impl<'a> Edit<'a> {
     pub fn create(fs: &'a Fs, file: FileId, mode: u32, claim: Claim, space: &'a Reservation) -> Self {
         let mut block = Block::new(BlockKind::Inode, fs.superblock.volume, file.block(), file.into());
         block.inode_mut().mode = mode.into();
-        Self { claims: vec![claim], ..Self::of_block(fs, block, None, space) }
+        let _birth = Some(fs.locks.expect_birth(Lock::File(file).key()));
+        Self { claims: vec![claim], _birth, ..Self::of_block(fs, block, None, space) }
     }
 
     fn of_block(fs: &'a Fs, mut root: Block, locked: Option<&'a Exclusive>, space: &'a Reservation) -> Self {
@@ -80,6 +84,7 @@ impl<'a> Edit<'a> {
             is_owed: false,
             ledger_pages: fs.ledger.borrow().pages(),
             locked,
+            _birth: None,
             claims: Vec::new(),
             created_nodes: Vec::new(),
             freed_nodes: Vec::new(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::inode::{Exclusive, Shared, now};
 use crate::names::Question;
+use crate::silent::restart_if_void;
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::Edit;
@@ -59,6 +60,10 @@ impl Fs {
 
     /// The names of the attributes of `file`.
     pub async fn listxattr(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
+        restart_if_void(async || self.listxattr_once(file).await).await
+    }
+
+    async fn listxattr_once(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
         let locked = self.shared(file).await?;
         let (mut names, mut bytes) = (Vec::new(), 0);
         let collect = |key: u64, name: &[u8]| {

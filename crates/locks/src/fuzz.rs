@@ -42,7 +42,8 @@ pub fn messages(mut bytes: &[u8]) {
         match choice / 4 % 8 {
             0 => drop(postcard::from_bytes(body).map(|call| state.answer(from, call))),
             1 => {
-                let standings = [Standing::Active, Standing::Suspect, Standing::Leaving, Standing::Expired];
+                let third = [Standing::Leaving, Standing::Void][usize::from(choice % 2)];
+                let standings = [Standing::Active, Standing::Suspect, third, Standing::Expired];
                 adopt(&mut state, [0, 2, 4, 6].map(|shift| standings[usize::from(length >> shift & 3)]));
             }
             2 => {

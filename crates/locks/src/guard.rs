@@ -9,6 +9,7 @@ use crate::key::{Key, Mode};
 use crate::node::Node;
 
 /// While this exists the lock stays on this node, and no conflicting guard exists here or elsewhere.
+/// The exception is a shared guard that has become [void](Guard::is_void).
 #[must_use = "the lock is free again when the guard is dropped"]
 pub struct Guard {
     node: Rc<Node>,
@@ -41,6 +42,18 @@ impl Guard {
     /// Whether another node is known to be waiting for the lock.
     pub fn is_wanted(&self) -> bool {
         self.node.with(|state| state.cache.is_wanted(self.key))
+    }
+
+    /// Whether the lock was lost with this node's lease, so that what it covers may have changed. That can happen
+    /// to a shared guard at any `await`. A no counts only under a valid lease.
+    pub fn is_void(&self) -> bool {
+        self.node.with(|state| state.cache.is_void(self.key))
+    }
+
+    /// Whether a silent node has lost this lock with its lease, and may not have surrendered it yet. It answers
+    /// nothing under it, but what heeds no lease is still there.
+    pub fn has_void_readers(&self) -> bool {
+        self.node.with(|state| state.cache.void_reader(self.key).is_some())
     }
 
     /// Marks the key as in use here, for as long as the pin lasts. Sends nothing.
@@ -103,5 +116,25 @@ impl Drop for Pin {
 impl fmt::Debug for Pin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Pin({})", self.key)
+    }
+}
+
+/// Allows a key to be [created](crate::Locks::create) after others with higher serials, however long after.
+#[must_use = "the key is expected only while this lives"]
+pub struct Birth {
+    node: Rc<Node>,
+    key: Key,
+}
+
+impl Birth {
+    pub(crate) fn expect(node: &Rc<Node>, key: Key) -> Self {
+        node.with(|state| state.cache.births().expect(key));
+        Self { node: node.clone(), key }
+    }
+}
+
+impl Drop for Birth {
+    fn drop(&mut self) {
+        self.node.with(|state| state.cache.births().stop_expecting(self.key));
     }
 }

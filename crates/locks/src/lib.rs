@@ -8,6 +8,7 @@
 //! Everything rests on one invariant: **the current table of a partition lists at least what each
 //! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
 
+mod births;
 mod cache;
 mod census;
 #[doc(hidden)]
@@ -23,13 +24,14 @@ mod post;
 mod state;
 mod stats;
 mod takeover;
+mod upkeep;
 
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 
-pub use guard::{Guard, Pin};
+pub use guard::{Birth, Guard, Pin};
 pub use key::{Key, Mode};
 pub use locks::Locks;
 pub use stats::{Hot, Stats, Wait};
@@ -62,8 +64,28 @@ pub trait Holder {
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>>;
 
+    /// What to do with an exclusive lock, if nobody has taken it so for two seconds.
+    fn when_idle(&self, _key: Key) -> WhenIdle {
+        WhenIdle::Keep
+    }
+
     /// What the lock covers, in words for the log.
     fn describe(&self, key: Key) -> String {
         key.to_string()
     }
+}
+
+/// What a [`Holder`] wants done with an exclusive lock that lies idle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WhenIdle {
+    /// Keep it shared.
+    Downgrade,
+    /// Keep only its pins.
+    GiveBack,
+    /// Ask again in a moment.
+    NotYet,
+    /// Count it as having just been used.
+    InUse,
+    /// Leave it exclusive, and do not ask again.
+    Keep,
 }

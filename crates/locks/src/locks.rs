@@ -15,7 +15,7 @@ use crate::cache::{Outcome, Promise, Want};
 use crate::key::{Key, Mode};
 use crate::message::{Call, Reply, Urge};
 use crate::node::Node;
-use crate::{Config, Guard, Holder, Hot, Stats, Wait};
+use crate::{Birth, Config, Guard, Holder, Hot, Stats, Wait};
 
 /// How long a leaving node waits to be relieved as a keeper. Going without that is safe, only slower.
 const RELIEF_WAIT: Duration = Duration::from_secs(5);
@@ -44,10 +44,16 @@ impl Locks {
     }
 
     /// Takes a key that nobody has heard of, exclusively and without a message.
-    /// Panics unless `key.born` is this node.
+    /// Panics unless `key.born` is this node. Within a space, keys are created in the order of their serials,
+    /// or have been [expected](Self::expect_birth) in that order.
     pub fn create(&self, key: Key) -> Guard {
         self.node.with(|state| state.cache.create(&mut state.post, key));
         Guard::counted(&self.node, key, Mode::Exclusive)
+    }
+
+    /// Announces that `key` may be created, at the latest in the turn in which the result is dropped.
+    pub fn expect_birth(&self, key: Key) -> Birth {
+        Birth::expect(&self.node, key)
     }
 
     /// Takes the lock if that needs no waiting at all.
@@ -87,6 +93,7 @@ impl Locks {
         let mut guards = Vec::with_capacity(locks.len());
         while let Some(&(key, mode, _)) = in_order.get(guards.len()) {
             match self.take(key, Want { mode, urge: Urge::Always, patient: guards.is_empty() }).await? {
+                Ok(_) if guards.iter().any(Guard::is_void) => guards.clear(),
                 Ok(guard) => guards.push(guard),
                 Err(_) => {
                     reached("a caller dropped its locks rather than wait on a silent node");
@@ -111,14 +118,20 @@ impl Locks {
 
     /// Queues for the lock, and returns as [`Self::take`] does.
     async fn wait(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
-        let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
-        let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
-        let taken = self.node.unless_stopped(queued).await?;
-        if taken.is_ok() {
-            failpoint("locks.handoff.after_grant").await;
-            self.node.cluster.lease().await?;
+        loop {
+            let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
+            let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
+            let taken = self.node.unless_stopped(queued).await?;
+            if let Ok(guard) = &taken {
+                failpoint("locks.handoff.after_grant").await;
+                self.node.cluster.lease().await?;
+                if guard.is_void() {
+                    reached("a lock became void before its caller had it");
+                    continue;
+                }
+            }
+            return Ok(taken);
         }
-        Ok(taken)
     }
 
     /// For a [`Holder`] whose surrender of `key` has to wait for calls that need the lock: admits them at the old
@@ -130,9 +143,35 @@ impl Locks {
         self.node.until(|state| !state.cache.is_reclaiming(key)).await;
     }
 
-    /// How this node holds the lock now. It counts as held until its surrender has ended.
+    /// How this node holds the lock now. It counts as held until its surrender has ended, unless it is void.
     pub fn holds(&self, key: Key) -> Option<Mode> {
         self.node.with(|state| state.cache.holds(key))
+    }
+
+    /// As [`Guard::is_void`]. The lock stays void for as long as any guard for it lives.
+    pub fn is_void(&self, key: Key) -> bool {
+        self.node.with(|state| state.cache.is_void(key))
+    }
+
+    /// Whether another node is known to be waiting for the lock.
+    pub fn is_wanted(&self, key: Key) -> bool {
+        self.node.with(|state| state.cache.is_wanted(key))
+    }
+
+    /// Waits until the [void readers](Guard::has_void_readers) of `key` have surrendered or are fenced, or until
+    /// this node no longer holds it exclusively.
+    pub async fn outlast_void_readers(&self, key: Key) -> Result<(), Stopped> {
+        let ask = async {
+            while let Some(reader) = self.node.with(|state| state.cache.void_reader(key)) {
+                match self.node.call(reader.0, Call::IsVoid(key)).await {
+                    None | Some(Reply::IsVoid(false)) => {
+                        self.node.with(|state| state.cache.strike_void_reader(key, reader));
+                    }
+                    Some(_) => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        self.node.unless_stopped(ask).await
     }
 
     /// Whether this node holds the lock, marked sticky, and is not giving it up.
@@ -150,6 +189,9 @@ impl Locks {
         // The table may list a pin whose release was lost with a keeper, so its nodes have the last word.
         let confirm = async {
             for node in listed {
+                if self.node.placement().is_void(node) {
+                    return true;
+                }
                 let reply = timeout(PIN_WAIT, self.node.call(node, Call::HasPin(guard.key()))).await;
                 if !matches!(reply, Ok(Some(Reply::HasPin(false)))) {
                     return true;

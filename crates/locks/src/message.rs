@@ -95,6 +95,8 @@ pub(crate) enum ToHolder {
 pub(crate) struct Grant {
     pub mode: Mode,
     pub pinned_elsewhere: bool,
+    /// The nodes whose shared locks an exclusive grant has passed, because their leases were void.
+    pub void_readers: Vec<NodeId>,
     pub value: Option<Bytes>,
 }
 
@@ -143,6 +145,8 @@ pub(crate) enum Call {
     HasPin(Key),
     /// Have every member report on this partition, and send the whole table.
     Census(Partition, Epoch),
+    /// Do you still have a void lock on this key? If so, surrender it now.
+    IsVoid(Key),
 }
 
 /// The answer to a [`Call`].
@@ -154,6 +158,7 @@ pub(crate) enum Reply {
     Pins(Epoch, Vec<NodeId>),
     HasPin(bool),
     Tables(Vec<Bytes>),
+    IsVoid(bool),
 }
 
 impl Message {
@@ -185,6 +190,7 @@ impl Call {
             Self::Seal(..) => "seal",
             Self::Install(..) => "install",
             Self::Report(..) => "report",
+            Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
             Self::Pins(_) | Self::HasPin(_) => "pins",
         }

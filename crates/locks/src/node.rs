@@ -17,7 +17,7 @@ use crate::census::{self, Census};
 use crate::message::{self, Call, Reply};
 use crate::placement::Placement;
 use crate::state::State;
-use crate::{Config, Holder, Wait, takeover};
+use crate::{Config, Holder, Wait, takeover, upkeep};
 
 const MESSAGES: Channel = Channel(8);
 const CALLS: Channel = Channel(9);
@@ -32,7 +32,7 @@ const CHORE_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Node {
     pub cluster: Cluster,
     pub census: Census,
-    holder: Weak<dyn Holder>,
+    pub holder: Weak<dyn Holder>,
     state: RefCell<State>,
     /// Rung when there is something to send, surrender or take over.
     work: Bell,
@@ -40,13 +40,19 @@ pub(crate) struct Node {
     ticks: Bell,
     /// Rung when a table wants sweeping or auditing.
     chores: Bell,
+    /// Rung while an exclusive lock may become idle.
+    pub rounds: Bell,
+    /// Rung when this node's watermarks may have risen.
+    pub settled: Bell,
+    /// Rung while void locks wait to be surrendered.
+    pub voids: Bell,
     /// Rung after messages, views and surrenders.
     progress: Notify,
 }
 
 /// Wakes one task, and costs next to nothing when it has been rung already.
 #[derive(Default)]
-struct Bell {
+pub(crate) struct Bell {
     rung: Cell<bool>,
     notify: Notify,
 }
@@ -60,7 +66,7 @@ impl Bell {
     }
 
     /// Returns `delay` after the first ring.
-    async fn wait(&self, delay: Duration) {
+    pub(crate) async fn wait(&self, delay: Duration) {
         self.notify.notified().await;
         if !delay.is_zero() {
             sleep(delay).await;
@@ -72,10 +78,24 @@ impl Bell {
 impl Node {
     pub(crate) fn start(cluster: Cluster, config: Config, holder: Weak<dyn Holder>) -> Rc<Self> {
         let state = RefCell::new(State::new(cluster.me(), cluster.superblock().partitions(), config));
-        let (census, work, ticks, chores, progress) = Default::default();
-        let node = Rc::new(Self { cluster, census, holder, state, work, ticks, chores, progress });
+        let (census, work, ticks, chores, rounds, settled, voids, progress) = Default::default();
+        let node = Rc::new(Self {
+            cluster,
+            census,
+            holder,
+            state,
+            work,
+            ticks,
+            chores,
+            rounds,
+            settled,
+            voids,
+            progress,
+        });
         node.catch_up();
 
+        let weak = Rc::downgrade(&node);
+        node.cluster.on_void(move || weak.upgrade().iter().for_each(|node| node.catch_up()));
         let weak = Rc::downgrade(&node);
         node.cluster.on_message(MESSAGES, move |from, batch| {
             let Some(node) = weak.upgrade() else { return };
@@ -95,6 +115,9 @@ impl Node {
         node.run(node.clone().tick());
         node.run(node.clone().tidy());
         node.run(census::collect(node.clone()));
+        node.run(upkeep::downgrade_idle(node.clone()));
+        node.run(upkeep::publish_watermarks(node.clone()));
+        node.run(upkeep::surrender_void(node.clone()));
         node
     }
 
@@ -106,6 +129,9 @@ impl Node {
         self.work.ring_if(|| post.has_urgent() || cache.has_jobs() || keeper.has_takeovers_to_begin());
         self.ticks.ring_if(|| post.needs_ticks() || cache.needs_ticks());
         self.chores.ring_if(|| keeper.has_chores());
+        self.rounds.ring_if(|| cache.needs_rounds());
+        self.settled.ring_if(|| cache.has_settled_births());
+        self.voids.ring_if(|| cache.has_void_backlog());
         if cache.take_has_reclaimed() {
             self.progress.notify_waiters();
         }
@@ -196,6 +222,9 @@ impl Node {
             });
             batches.into_iter().for_each(|(to, batch)| self.cluster.send(to, MESSAGES, batch));
             probes.into_iter().for_each(|node| self.cluster.suspect(node));
+            for creator in self.with(|state| state.post.take_watermarks_to_fetch()) {
+                self.run(upkeep::fetch_watermarks(self.clone(), creator));
+            }
             jobs.into_iter().for_each(|job| self.run(self.clone().perform(job)));
             takeovers.into_iter().for_each(|partition| self.run(takeover::run(self.clone(), partition)));
         }

@@ -128,6 +128,11 @@ impl Placement {
         matches!(self.standing(node), Some(Standing::Active | Standing::Leaving))
     }
 
+    /// Whether its shared locks have ended with its lease, though it may come back.
+    pub(crate) fn is_void(&self, node: NodeId) -> bool {
+        self.standing(node) == Some(Standing::Void)
+    }
+
     /// Whether it may still be using what it holds.
     pub(crate) fn may_be_alive(&self, node: NodeId) -> bool {
         self.standing(node).is_some_and(|standing| standing != Standing::Expired)

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::Stats;
+use crate::births::Watermarks;
 use crate::message::{self, Message};
 use crate::placement::{Partition, Placement};
 
@@ -31,12 +32,16 @@ pub(crate) struct Post {
     urgent: Vec<NodeId>,
     /// The nodes that the cluster is to check on.
     probes: BTreeSet<NodeId>,
+    /// The watermarks of silent creators that were asked for in this view. `None` until they have been read.
+    watermarks: FxHashMap<NodeId, Option<Watermarks>>,
+    /// The creators whose watermarks are yet to be fetched.
+    to_fetch: Vec<NodeId>,
 }
 
 impl Post {
     pub(crate) fn new(me: NodeId, placement: Rc<Placement>) -> Self {
-        let (stats, batches, urgent, probes) = Default::default();
-        Self { me, placement, stats, batches, urgent, probes }
+        let (stats, batches, urgent, probes, watermarks, to_fetch) = Default::default();
+        Self { me, placement, stats, batches, urgent, probes, watermarks, to_fetch }
     }
 
     pub(crate) fn send(&mut self, to: NodeId, pace: Pace, message: Message) {
@@ -63,6 +68,28 @@ impl Post {
         }
     }
 
+    /// The watermarks of a silent `creator`, if they have been read. Otherwise they are sent for.
+    pub(crate) fn watermarks_of(&mut self, creator: NodeId) -> Option<&Watermarks> {
+        let send_for = || {
+            self.to_fetch.push(creator);
+            None
+        };
+        self.watermarks.entry(creator).or_insert_with(send_for).as_ref()
+    }
+
+    pub(crate) fn take_watermarks_to_fetch(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.to_fetch)
+    }
+
+    pub(crate) fn learn_watermarks(&mut self, watermarks: Watermarks) {
+        self.watermarks.insert(watermarks.creator, Some(watermarks));
+    }
+
+    /// Their creators may have been back since, and have raised them.
+    pub(crate) fn forget_watermarks(&mut self) {
+        self.watermarks.clear();
+    }
+
     /// Makes every batch urgent.
     pub(crate) fn tick(&mut self) {
         for (to, (pace, _)) in &mut self.batches {
@@ -77,7 +104,7 @@ impl Post {
     }
 
     pub(crate) fn has_urgent(&self) -> bool {
-        !self.urgent.is_empty() || !self.probes.is_empty()
+        !self.urgent.is_empty() || !self.probes.is_empty() || !self.to_fetch.is_empty()
     }
 
     pub(crate) fn take_probes(&mut self) -> BTreeSet<NodeId> {

@@ -32,6 +32,7 @@ impl State {
     pub(crate) fn adopt(&mut self, view: &View) {
         let next = Rc::new(self.post.placement.next(view));
         let before = std::mem::replace(&mut self.post.placement, next);
+        self.post.forget_watermarks();
         self.keeper.view_changed(&mut self.post, &before);
         self.cache.view_changed(&mut self.post, &before);
     }
@@ -75,6 +76,7 @@ impl State {
             // This one takes time, so `node` answers it.
             Call::Census(..) => None,
             Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
+            Call::IsVoid(key) => Some(Reply::IsVoid(cache.surrender_if_void(post, key))),
             Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
         };
         reply.unwrap_or(Reply::Unable)

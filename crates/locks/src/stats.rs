@@ -25,6 +25,8 @@ pub struct Stats {
     pub handoffs: u64,
     /// Locks given up unasked.
     pub evictions: u64,
+    /// Exclusive locks that were downgraded or given back because they lay idle.
+    pub idle_downgrades: u64,
     /// Times that [`lock_all`](crate::Locks::lock_all) dropped everything and started again.
     pub restarts: u64,
     /// Partitions that this node took over.

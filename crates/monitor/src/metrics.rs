@@ -42,6 +42,7 @@ const METRICS: &[(&str, &str, &str)] = &[
 
     ("lease_seconds", "/node/lease_seconds", "What is left of the lease. At zero the node answers no call."),
     ("lease_lapses_total", "/cluster/lease_lapses", "Times that the lease ran out before it was renewed."),
+    ("leases_voided_total", "/cluster/leases_voided", "Times that the others passed over what this node had only read."),
     ("heartbeats_total", "/cluster/heartbeats", "Heartbeats written to the disk."),
     ("members", "/node/members", "Nodes in the cluster."),
     ("members_doubted", "/node/doubted_members", "Those that are suspected, or are being recovered."),

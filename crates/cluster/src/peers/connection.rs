@@ -25,6 +25,7 @@ use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
 use super::visitor::VISITOR;
+use crate::silence::Heard;
 use crate::slots::Reading;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -179,7 +180,8 @@ impl Peers {
                 false => Poll::Pending,
             })
             .await;
-            link.borrow_mut().sequence.write(self.me.views.number(), self.me.is_beating(), &mut batch);
+            let (view, heartbeats) = (self.me.views.number(), self.me.heartbeats_sent.get());
+            link.borrow_mut().sequence.write(view, self.me.is_beating(), heartbeats, &mut batch);
             self.me.count(|stats| {
                 stats.socket_writes += 1;
                 stats.bytes_sent += batch.len() as u64;
@@ -241,6 +243,10 @@ impl Peers {
                     }
                     if progress.is_beating {
                         link.last_beat = heard;
+                    }
+                    if link.heartbeat.is_none_or(|last| last.count < progress.heartbeats) {
+                        link.heartbeat =
+                            Some(Heard { count: progress.heartbeats, at: now(), watch_time: heard });
                     }
                     *view = progress.view;
                 }

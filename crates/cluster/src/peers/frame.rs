@@ -34,6 +34,8 @@ pub(super) struct Progress {
     pub next: u64,
     /// The sender's heartbeats are reaching the disk.
     pub is_beating: bool,
+    /// How many it has sent.
+    pub heartbeats: u64,
 }
 
 /// What is numbered, acknowledged, and sent again until it is.
@@ -71,6 +73,7 @@ impl Progress {
         framed(out, PROGRESS, |out| {
             [self.view, self.received, self.next].into_iter().for_each(|field| out.put_u64_le(field));
             out.put_u8(self.is_beating.into());
+            out.put_u64_le(self.heartbeats);
         });
     }
 }
@@ -139,6 +142,7 @@ impl Frame {
                 received: body.try_get_u64_le()?,
                 next: body.try_get_u64_le()?,
                 is_beating: body.try_get_u8()? != 0,
+                heartbeats: body.try_get_u64_le()?,
             }),
             PROBE => Self::Item(Item::Probe),
             MESSAGE => Self::Item(Item::Message { channel: Channel(body.try_get_u8()?), payload: body }),

@@ -25,7 +25,7 @@ fn converse(mut input: BytesMut) -> Result<(), Malformed> {
         }
         sequence.push(Item::Probe);
         let mut out = Vec::new();
-        sequence.write(0, true, &mut out);
+        sequence.write(0, true, 0, &mut out);
         let mut written = BytesMut::from(&out[..]);
         while Frame::take(&mut written).expect("what we write can be read").is_some() {}
         assert!(written.is_empty());
@@ -46,7 +46,7 @@ mod tests {
         let number = || prop_oneof![4 => 0..3u64, 1 => any::<u64>()];
         prop_oneof![
             (number(), number(), number(), any::<bool>()).prop_map(|(view, received, next, is_beating)| {
-                Frame::Progress(Progress { view, received, next, is_beating })
+                Frame::Progress(Progress { view, received, next, is_beating, heartbeats: view })
             }),
             Just(Frame::Item(Item::Probe)),
             payload().prop_map(|payload| Frame::Item(Item::Message { channel: Channel(9), payload })),

@@ -19,6 +19,7 @@ use super::frame::Item;
 use super::outlet::Outlet;
 use super::sequence::Sequence;
 use crate::Gone;
+use crate::silence::Heard;
 
 /// Two connections that are made within this time count as made at once. A connection that goes this long
 /// without an answer is taken to be broken.
@@ -71,12 +72,14 @@ pub(super) struct Link {
     pub is_closed: bool,
     /// How many connections there have been.
     pub serial: u64,
-    /// Since when an acknowledgement has been awaited. This time and the next three are on the watch clock.
+    /// Since when an acknowledgement has been awaited. This time, like the other durations here, is on the watch clock.
     pub waiting_since: Duration,
     /// When anything last came from the peer.
     pub last_heard: Option<Duration>,
     /// When the peer last said that it is beating.
     pub last_beat: Duration,
+    /// The newest heartbeat that it has spoken of.
+    pub heartbeat: Option<Heard>,
     /// When the first item was pushed that is not known to have reached the peer's machine.
     undelivered_since: Option<Duration>,
     /// The connection that each end made, indexed by [`Caller`].

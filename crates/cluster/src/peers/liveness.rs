@@ -15,7 +15,7 @@ use super::frame::Item;
 use super::link::{Link, STALL};
 use crate::registrant::Pace;
 use crate::ring::Ring;
-use crate::silence::Port;
+use crate::silence::{Heard, Port};
 
 impl Peers {
     pub(super) async fn tick(self: Rc<Self>) {
@@ -99,6 +99,10 @@ impl Peers {
     /// When `peer` last said that it is beating.
     pub fn last_beat(&self, peer: NodeId) -> Duration {
         self.ask(peer, |link| link.last_beat).unwrap_or_default()
+    }
+
+    pub fn heartbeat_heard(&self, peer: NodeId) -> Option<Heard> {
+        self.ask(peer, |link| link.heartbeat).flatten()
     }
 
     pub fn port(&self, peer: NodeId) -> Port {

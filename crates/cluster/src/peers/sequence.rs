@@ -73,8 +73,8 @@ impl Sequence {
     }
 
     /// Appends to `out` the next write.
-    pub fn write(&mut self, view: u64, is_beating: bool, out: &mut Vec<u8>) {
-        Progress { view, received: self.received, next: self.written, is_beating }.encode(out);
+    pub fn write(&mut self, view: u64, is_beating: bool, heartbeats: u64, out: &mut Vec<u8>) {
+        Progress { view, received: self.received, next: self.written, is_beating, heartbeats }.encode(out);
         (self.is_asked, self.unreported_bytes) = (false, 0);
         for item in self.unacknowledged.range((self.written - self.acknowledged) as usize..) {
             item.encode(out);

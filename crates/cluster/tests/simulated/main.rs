@@ -14,3 +14,4 @@ mod outages;
 mod partitions;
 mod recovery;
 mod tenant;
+mod void_leases;

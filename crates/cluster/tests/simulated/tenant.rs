@@ -93,6 +93,11 @@ pub fn start(farm: &Rc<Farm>, host: Host, name: &str, listen: Option<SocketAddr>
         let Ok(cluster) = outcome else { return };
         let earlier = farm.joined.borrow_mut().insert(cluster.me(), mount.clone());
         assert!(earlier.is_none(), "node {} has joined twice", cluster.me());
+        let (told, me) = (Rc::downgrade(mount), cluster.me());
+        cluster.on_void(move || {
+            let its = told.upgrade().and_then(|mount| mount.cluster());
+            assert!(its.is_none_or(|its| its.lease_end() <= now()), "node {me} has a lease while it is void");
+        });
         tokio::select! {
             biased;
             _ = cluster.stopped() => {}
@@ -174,6 +179,17 @@ async fn check_views(farm: &Farm, cluster: &Cluster) {
                     "node {node} on {host} expired within its lease"
                 );
             }
+        }
+        let is_newest =
+            farm.views.borrow().last_key_value().is_some_and(|(number, _)| *number == view.number);
+        for member in view.members.iter().filter(|member| is_newest && member.standing == Standing::Void) {
+            let Some(mount) = farm.joined.borrow().get(&member.node).cloned() else { continue };
+            let is_back = mount.cluster().is_some_and(|its| its.view().number > view.number);
+            assert!(
+                is_back || mount.caches_until.get() <= sim::elapsed(),
+                "node {} has a lease while it is void",
+                member.node
+            );
         }
         last = view;
         views.changed().await.unwrap();

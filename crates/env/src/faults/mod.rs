@@ -40,17 +40,20 @@ pub enum Bug {
     ReplayOverReleased,
     /// Give a lock up without telling the kernel.
     NoInvalidation,
+    /// Renew a lease that was declared void, without looking at the view.
+    RenewUnawares,
 }
 
 impl Bug {
     /// Every bug that can be planted.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::NoFencing,
         Self::NoLease,
         Self::CloseWithoutCommit,
         Self::SizeBeforeData,
         Self::ReplayOverReleased,
         Self::NoInvalidation,
+        Self::RenewUnawares,
     ];
 
     /// Its name in `$ALLMEND_PLANT`.
@@ -62,6 +65,7 @@ impl Bug {
             Self::SizeBeforeData => "size-before-data",
             Self::ReplayOverReleased => "replay-over-released",
             Self::NoInvalidation => "no-invalidation",
+            Self::RenewUnawares => "renew-unawares",
         }
     }
 }

@@ -12,6 +12,7 @@ use allmend_locks::Pin;
 
 use crate::advisory::Locking;
 use crate::inode::Shared;
+use crate::silent::restart_if_void;
 use crate::{Attr, Caller, Error, Fs, Result};
 
 /// What all handles on one file share.
@@ -67,9 +68,12 @@ impl Fs {
 
     /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
-        let locked = self.shared(file).await?;
-        locked.permissions(self).await?.check(caller, rights)?;
-        Ok((self.handle(&locked), self.attr(&locked)))
+        restart_if_void(async || {
+            let locked = self.shared(file).await?;
+            locked.permissions(self).await?.check(caller, rights)?;
+            Ok((self.handle(&locked), self.attr(&locked)))
+        })
+        .await
     }
 
     /// What `close` does: returns once all that this node has written to the file or seen of it, and

@@ -10,18 +10,20 @@ use futures::future::try_join_all;
 
 use super::{BLOCK, blocks_of, overlay};
 use crate::inode::Shared;
+use crate::silent::restart_if_void;
 use crate::tree::Tree;
 use crate::{Error, Fs, Handle, Result, Seek};
 
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        self.read_locked(&self.shared(handle.file()).await?, offset, length).await
+        restart_if_void(async || self.read_locked(&self.shared(handle.file()).await?, offset, length).await)
+            .await
     }
 
     /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively.
     pub async fn read_to_modify(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        let locked = self.exclusive(handle.file()).await?;
+        let locked = self.exclusive_contents(handle.file()).await?;
         self.read_locked(&locked, offset, length).await
     }
 
@@ -50,15 +52,22 @@ impl Fs {
 
     /// Where the symbolic link `file` points.
     pub async fn readlink(&self, file: FileId) -> Result<Bytes> {
-        let locked = self.shared(file).await?;
-        if locked.kind() != FileKind::Symlink || !locked.fields().has(Flag::Inline) {
-            return Err(Error::Invalid);
-        }
-        Ok(Tree::of(self, &locked).inline_bytes().await?.into())
+        restart_if_void(async || {
+            let locked = self.shared(file).await?;
+            if locked.kind() != FileKind::Symlink || !locked.fields().has(Flag::Inline) {
+                return Err(Error::Invalid);
+            }
+            Ok(Tree::of(self, &locked).inline_bytes().await?.into())
+        })
+        .await
     }
 
     /// The first offset from `offset` on that is data, or that is in a hole.
     pub async fn seek(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
+        restart_if_void(async || self.seek_once(handle, seek, offset).await).await
+    }
+
+    async fn seek_once(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
         let mut locked = self.shared(handle.file()).await?;
         if locked.buffer.borrow().is_some() {
             drop(locked);
@@ -107,7 +116,9 @@ impl Fs {
             let read = async |mapping: Mapping| {
                 self.read_extent(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
             };
-            try_join_all(written.map(read)).await?
+            let pieces = try_join_all(written.map(read)).await?;
+            self.expect_not_void(locked.id)?;
+            pieces
         };
         // If a single read covers the whole range, it is returned without a copy.
         if let [(offset, data)] = &pieces[..]

@@ -94,7 +94,7 @@ impl Fs {
     /// Locks a regular file, and sees to it that no old contents lie past its size.
     pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
         loop {
-            let locked = self.exclusive(file).await?;
+            let locked = self.exclusive_contents(file).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;

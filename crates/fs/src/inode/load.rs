@@ -20,8 +20,11 @@ impl Fs {
     /// Locks `file` for reading. A prepared link is resolved first.
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
         loop {
-            let locked =
-                self.load_shared(file, self.locks.lock(Lock::File(file).key(), Mode::Shared).await?).await?;
+            let guard = self.locks.lock(Lock::File(file).key(), Mode::Shared).await?;
+            let locked = match self.load_shared(file, guard).await {
+                Err(Error::LeaseVoid) => continue,
+                locked => locked?,
+            };
             if !locked.is_prepared() {
                 return Ok(locked);
             }

@@ -230,7 +230,9 @@ impl Fs {
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
         let is_provisional = !self.journal.is_durable(inode.rests_on.get());
-        if inode.is_recalled.get() || inode.evicted.get() || is_provisional || inode.tenure.is_serving() {
+        let is_gone =
+            inode.is_recalled.get() || inode.evicted.get() || self.expect_not_void(inode.id).is_err();
+        if is_gone || is_provisional || inode.tenure.is_serving() {
             return Instant::ZERO;
         }
         inode.is_cached_above.set(true);

@@ -8,6 +8,7 @@ use allmend_format::inode::FileKind;
 use allmend_format::item::{CONTENT, DirEntry};
 
 use crate::inode::Shared;
+use crate::silent::restart_if_void;
 use crate::tree::Tree;
 use crate::{Fs, Listed, Result};
 
@@ -15,6 +16,26 @@ impl Fs {
     /// Shows `take` the names in `dir` from position `from` on, until it returns false, and says how
     /// long the listing may be repeated. A name that is there throughout a listing shows exactly once.
     pub async fn list(
+        &self,
+        dir: FileId,
+        from: u64,
+        mut take: impl FnMut(Listed<'_>) -> bool,
+    ) -> Result<Instant> {
+        let mut next = from;
+        restart_if_void(async || {
+            let start = next;
+            let take = |listed: Listed<'_>| {
+                next = listed.next;
+                take(listed)
+            };
+            self.list_once(dir, start, take)
+                .await
+                .map(|valid_until| if start == from { valid_until } else { Instant::ZERO })
+        })
+        .await
+    }
+
+    async fn list_once(
         &self,
         dir: FileId,
         from: u64,

@@ -155,7 +155,15 @@ impl Fs {
         {
             return Ok(true);
         }
-        match Box::pin(self.climb(scope, dirs)).await? {
+        let lineage = Box::pin(self.climb(scope, dirs)).await;
+        // The locks above must all have stood at one moment. They may become void after it: nothing can be
+        // moved to below a directory without reading that directory, which this call has to itself.
+        self.cluster.lease().await?;
+        if matches!(lineage, Err(Error::LeaseVoid)) || scope.ancestors.iter().any(|dir| dir.guard().is_void())
+        {
+            return Ok(false);
+        }
+        match lineage? {
             Lineage::Whole(passed) => {
                 scope.encloses = targets.map(|target| target.is_some_and(|it| passed.contains(&it.file)));
                 Ok(true)

@@ -17,6 +17,7 @@ mod prefetching;
 mod rig;
 mod runaways;
 mod seams;
+mod silent_nodes;
 mod space;
 mod thin;
 mod upgrades;

@@ -26,6 +26,13 @@ pub(super) struct Entry {
     pub epoch: Epoch,
     /// False for a key that was created here, until a keeper asks about it.
     pub known_to_keepers: bool,
+    /// Set while the node holds it exclusively as its creator, under no grant.
+    pub is_held_by_birth: bool,
+    /// Set from when it is lost with the lease until it has been surrendered.
+    pub is_void: bool,
+    /// The round in which it last had an exclusive guard, and that in which it may be found idle.
+    pub written_in: u32,
+    pub due_in: u32,
     /// Whether the grant said that another node may have the key pinned.
     pub pinned_elsewhere: bool,
     /// What came with the grant, until a guard takes it.
@@ -174,7 +181,7 @@ impl Entry {
             Step::Lending(_) => self.level,
             Step::Draining(keep) | Step::Surrendering(keep) | Step::Reclaiming(keep) => keep,
         });
-        limit.covers(mode)
+        !self.is_void && limit.covers(mode)
     }
 
     /// Whether the guards that are out allow one more in `mode`.

@@ -53,7 +53,18 @@ impl Lock<'_> {
             (Some(_), None) => self.books.line.cached -= 1,
             _ => {}
         }
-        self.entry.level = level;
+        let before = std::mem::replace(&mut self.entry.level, level);
+        if std::mem::take(&mut self.entry.is_held_by_birth) {
+            self.books.births.settle(self.key);
+            self.books.has_settled = true;
+        }
+        self.books.voids.count -= usize::from(std::mem::take(&mut self.entry.is_void));
+        self.books.voids.readers.remove(&self.key);
+        if level == Level::Exclusive && before < level {
+            self.watch_for_idleness();
+        } else if self.post.placement.is_void(self.post.me) {
+            self.void_if_shared();
+        }
         if level == Level::Nothing {
             self.entry.ticket = Ticket::BIRTH;
         }
@@ -135,8 +146,8 @@ impl Lock<'_> {
     }
 
     /// Gives up on the open request. If its grant still comes, it is handed straight back.
-    fn close_ticket(&mut self) {
-        if self.traffic().asking.take().is_some_and(|asking| asking.listed) {
+    pub(super) fn close_ticket(&mut self) {
+        if self.traffic().asking.take().is_some_and(|asking| asking.listed || asking.grant.is_some()) {
             self.release(Pace::Urgent, None);
         }
     }
@@ -180,7 +191,7 @@ impl Lock<'_> {
         if giving.recall.keep < keep {
             self.traffic().giving = Some(Giving { step: Step::Deciding, ..giving });
         } else if giving.evicted {
-            self.post.stats.evictions += 1;
+            self.post.stats.evictions += u64::from(keep < Level::Shared);
             self.books.line.evicting -= 1;
         }
     }
@@ -189,6 +200,9 @@ impl Lock<'_> {
     pub(super) fn advance(&mut self) {
         if self.entry.traffic.is_none() {
             return;
+        }
+        if self.entry.is_void && self.entry.giving().is_none() {
+            self.give(Recall { keep: Level::Pinned, urge: Urge::Always }, None);
         }
         self.accept_grant();
         self.entry.admit_waiters();
@@ -216,6 +230,9 @@ impl Lock<'_> {
         self.set_level(grant.mode.into());
         (self.entry.ticket, self.entry.epoch) = (request.ticket, epoch);
         self.entry.pinned_elsewhere = grant.pinned_elsewhere;
+        if !grant.void_readers.is_empty() {
+            self.books.voids.readers.insert(self.key, grant.void_readers);
+        }
         // A value that nobody is waiting for would only take up room.
         self.entry.value = grant.value.filter(|_| self.entry.waiters().next().is_some());
         self.entry.favour_waiters();
@@ -277,7 +294,22 @@ impl Lock<'_> {
                 self.first_needy(|want| want.mode < asked)
             }
         };
-        let Some(Want { mode, urge, .. }) = want else { return };
+        want.into_iter().for_each(|want| self.request(want.mode, want.urge));
+    }
+
+    /// Asks for a lock that is held by birth, so that the keepers list it and the watermark can pass it.
+    pub(super) fn register_birth(&mut self) {
+        if self.entry.is_held_by_birth && self.entry.asking().is_none() && self.entry.giving().is_none() {
+            reached("a new key that stayed in use was registered");
+            self.request(Mode::Exclusive, Urge::Always);
+        }
+    }
+
+    /// Opens a new request, unless its grant could revive a void lock or be void itself.
+    fn request(&mut self, mode: Mode, urge: Urge) {
+        if self.entry.is_void || self.post.placement.is_void(self.post.me) {
+            return;
+        }
         self.close_ticket();
         self.books.last_ticket.0 += 1;
         let request = Request { ticket: self.books.last_ticket, mode, urge };
@@ -306,7 +338,7 @@ impl Lock<'_> {
     pub(super) fn drop_guard(&mut self, mode: Mode) {
         match mode {
             Mode::Shared => self.entry.readers -= 1,
-            Mode::Exclusive => self.entry.writer = false,
+            Mode::Exclusive => (self.entry.writer, self.entry.written_in) = (false, self.books.idling.round),
         }
         // The value is only for the first guards. A writer among them may have made it stale.
         if !self.entry.has_guards() {

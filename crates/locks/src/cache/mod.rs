@@ -7,7 +7,9 @@
 mod entry;
 mod eviction;
 mod heat;
+mod idle;
 mod lock;
+mod void;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -21,7 +23,11 @@ use self::entry::{Entry, Waiter};
 pub(crate) use self::entry::{Outcome, Promise, Want};
 use self::eviction::Line;
 use self::heat::Heat;
+use self::idle::Idling;
+pub(crate) use self::idle::ROUND as IDLE_ROUND;
 use self::lock::Lock;
+use self::void::Voids;
+use crate::births::{Births, Watermarks};
 use crate::keeper::{Row, Table};
 use crate::key::{Key, Level, Mode};
 use crate::message::{Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper, Urge};
@@ -76,6 +82,11 @@ struct Books {
     has_reclaimed: bool,
     line: Line,
     heat: Heat,
+    idling: Idling,
+    births: Births,
+    /// Whether the watermarks may have risen since they were last taken.
+    has_settled: bool,
+    voids: Voids,
 }
 
 impl Cache {
@@ -122,9 +133,25 @@ impl Cache {
         assert!(key.born == Some(post.me) && self.entry(key).is_none(), "{key} is not ours to create");
         self.update(post, key, |lock| {
             lock.set_level(Level::Exclusive);
+            lock.entry.is_held_by_birth = true;
+            lock.books.births.hold(key);
             lock.entry.count_guard(Mode::Exclusive);
         });
         self.make_room(post);
+    }
+
+    pub(crate) fn births(&mut self) -> &mut Births {
+        &mut self.books.births
+    }
+
+    pub(crate) fn has_settled_births(&self) -> bool {
+        self.books.has_settled
+    }
+
+    /// This node's watermarks, if they have changed.
+    pub(crate) fn take_watermarks(&mut self, post: &Post) -> Option<&Watermarks> {
+        self.books.has_settled = false;
+        self.books.births.take_news(post.me)
     }
 
     /// Queues a caller, and returns where its outcome will be left.
@@ -155,7 +182,7 @@ impl Cache {
     }
 
     pub(crate) fn holds(&mut self, key: Key) -> Option<Mode> {
-        self.entry(key)?.level.mode()
+        self.entry(key).filter(|entry| !entry.is_void)?.level.mode()
     }
 
     pub(crate) fn take_value(&mut self, key: Key) -> Option<Bytes> {
@@ -163,7 +190,7 @@ impl Cache {
     }
 
     pub(crate) fn is_wanted(&mut self, key: Key) -> bool {
-        self.guarded(key).giving().is_some_and(|giving| giving.asked_by.is_some())
+        self.entry(key).and_then(|entry| entry.giving()).is_some_and(|giving| giving.asked_by.is_some())
     }
 
     pub(crate) fn set_sticky(&mut self, post: &mut Post, key: Key, sticky: bool) {
@@ -260,6 +287,8 @@ impl Cache {
     pub(crate) fn report(&mut self, post: &Post, partition: Partition, epoch: Epoch) -> Option<Bytes> {
         let shard = self.shards.get_mut(partition.index())?;
         shard.floor = shard.floor.max(epoch);
+        // A watermark may have let others share these, though no keeper has spoken of them.
+        shard.entries.values_mut().for_each(|entry| entry.known_to_keepers |= !entry.is_held_by_birth);
         let row = |(key, entry): (&Key, &Entry)| -> Row {
             match entry.asking().filter(|asking| asking.grant.is_some()) {
                 Some(asking) => (*key, post.me, asking.request.ticket, asking.request.mode.into()),
@@ -271,6 +300,9 @@ impl Cache {
 
     /// Repeats the open requests, and has new first keepers check for releases that went to the old ones.
     pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
+        if post.placement.is_void(post.me) && !before.is_void(post.me) {
+            self.become_void(post);
+        }
         for key in self.busy_keys() {
             self.update(post, key, |lock| lock.ask_again());
         }

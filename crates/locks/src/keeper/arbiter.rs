@@ -68,14 +68,14 @@ struct Waiter {
 }
 
 impl Waiter {
-    /// Whether `holding` is in its way. A dead node's shared locks end with its lease, but its exclusive
+    /// Whether `holding` is in its way. A silent node's shared locks end with its lease, but its exclusive
     /// ones only with its replay.
     fn is_blocked_by(&self, holding: &Holding, placement: &Placement) -> bool {
         holding.node != self.node
             && holding.level > self.request.mode.tolerates()
             && match placement.standing(holding.node) {
                 None => false,
-                Some(Standing::Expired) => holding.level == Level::Exclusive,
+                Some(Standing::Void | Standing::Expired) => holding.level == Level::Exclusive,
                 Some(_) => true,
             }
     }
@@ -240,6 +240,7 @@ impl Lock<'_> {
     /// Does all that the queue and the table now call for. It grants at most once, since a grant always
     /// blocks the waiters that are left.
     fn settle(&mut self) {
+        self.apply_watermark();
         self.mark_stalled();
         if let Some((mode, grantees)) = self.take_grantees() {
             let value = match mode {
@@ -251,6 +252,22 @@ impl Lock<'_> {
         }
         self.turn_away();
         self.recall();
+    }
+
+    /// Lowers what a silent creator holds by birth, if its watermark has passed the key.
+    fn apply_watermark(&mut self) {
+        let is_silent = |creator: &NodeId| !self.post.placement.is_responsive(*creator);
+        let Some(creator) = self.key.born.filter(|_| !self.queue.waiters.is_empty()).filter(is_silent) else {
+            return;
+        };
+        let by_birth =
+            |holding: Holding| (holding.ticket, holding.level) == (Ticket::BIRTH, Level::Exclusive);
+        if self.replica.table.holding(self.key, creator).is_some_and(by_birth)
+            && self.post.watermarks_of(creator).is_some_and(|watermarks| watermarks.cover(self.key))
+        {
+            reached("a watermark freed a silent creator's key");
+            self.release(creator, Ticket::BIRTH, Level::Shared, None);
+        }
     }
 
     /// Works out which waiters have a silent node in their way, and tells those for whom that has changed.
@@ -311,10 +328,16 @@ impl Lock<'_> {
             grantees.iter().filter(|_| recall.is_some()).map(|grantee| grantee.node).collect();
         let pinned_elsewhere = mode == Mode::Shared
             || pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some();
+        let is_passed = |holding: &&Holding| {
+            holding.node != grantees[0].node
+                && holding.level > mode.tolerates()
+                && self.post.placement.may_be_alive(holding.node)
+        };
+        let void_readers = self.holdings().iter().filter(is_passed).map(|holding| holding.node).collect();
         self.replica.apply(
             self.post,
             self.key,
-            Change::Grant(Grant { mode, pinned_elsewhere, value }, grantees),
+            Change::Grant(Grant { mode, pinned_elsewhere, void_readers, value }, grantees),
         );
         let holdings = self.replica.table.holdings_mut(self.key);
         holdings
@@ -373,7 +396,7 @@ impl Lock<'_> {
             let blocked = |waiter: &&Waiter| waiter.is_blocked_by(holding, &placement);
             let recall = match placement.standing(holding.node) {
                 None | Some(Standing::Expired) => None,
-                Some(Standing::Suspect) => (self.queue.waiters.iter().find(blocked))
+                Some(Standing::Suspect | Standing::Void) => (self.queue.waiters.iter().find(blocked))
                     .map(|waiter| Recall { keep: waiter.request.mode.tolerates(), urge: Urge::Always }),
                 Some(_) => next.filter(|(waiter, _)| blocked(waiter)).map(|(_, recall)| recall),
             };

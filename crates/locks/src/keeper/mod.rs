@@ -137,6 +137,13 @@ impl Keeper {
         }
     }
 
+    /// Looks at every queue again, since more is known about a silent node.
+    pub(crate) fn reconsider(&mut self, post: &mut Post) {
+        for (arbiter, replica) in self.shares.iter_mut().filter_map(Share::deciding) {
+            arbiter.view_changed(replica, post);
+        }
+    }
+
     /// Brings the copies and the role into line with the view. Every change of role is made here, except
     /// the end of a takeover in [`Self::recorded`].
     fn review(&mut self, post: &mut Post, partition: Partition) {

@@ -23,7 +23,11 @@ use crate::farm::{Farm, Node, Use, key, messages, ms, until};
 const DIRECTORY: Key = Key { space: 0, id: 0, serial: 0, born: None };
 
 /// A campaign of the usual size takes each of these paths.
-const PATHS: [&str; 12] = [
+const PATHS: [&str; 16] = [
+    "a lock became void before its caller had it",
+    "a new key that stayed in use was registered",
+    "a void node came back",
+    "a watermark freed a silent creator's key",
     "a caller dropped its locks rather than wait on a silent node",
     "a first keeper had missed a view that replaced it",
     "a grant was repeated",
@@ -273,6 +277,10 @@ impl Worker {
                     farm.truth.borrow().assert_unpinned(*id, key);
                 }
             }
+            5 if held.guard.has_void_readers() => {
+                drop(held);
+                locks.outlast_void_readers(key).await?;
+            }
             _ => sleep(Duration::from_micros(below(1000))).await,
         }
         Ok(())
@@ -289,6 +297,7 @@ impl Worker {
 async fn simulate() -> (u64, u64) {
     let size = pick(&[1, 2, 3, 3, 4, 4, 5, 5, 6, 8, 12]);
     let farm = Farm::new(size as u16 + below(2) as u16).await;
+    farm.downgrades.set(true);
     farm.cached_max.set(pick(&[1, 4, 1000]));
     farm.work_max.set(pick(&[Duration::from_micros(10), ms(1), ms(30)]));
     if one_in(2) {

@@ -10,7 +10,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{Task, random, sleep};
 use allmend_format::{NodeId, Plan, Superblock};
 use allmend_iscsi::Options;
-use allmend_locks::{Config, Guard, Holder, Key, Locks, Mode};
+use allmend_locks::{Config, Guard, Holder, Key, Locks, Mode, WhenIdle};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
@@ -54,6 +54,8 @@ pub struct Farm {
     pub truth: RefCell<Truth>,
     pub cached_max: Cell<usize>,
     pub replays_held: Cell<bool>,
+    /// Whether nodes downgrade the locks that lie idle.
+    pub downgrades: Cell<bool>,
     /// The longest that a surrender or a replay takes.
     pub work_max: Cell<Duration>,
 }
@@ -72,6 +74,7 @@ impl Farm {
             truth: RefCell::default(),
             cached_max: Config::default().cached_max.into(),
             replays_held: false.into(),
+            downgrades: false.into(),
             work_max: Duration::from_micros(300).into(),
         })
     }
@@ -90,16 +93,17 @@ impl Farm {
             let disk = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await.ok()?;
             let config = allmend_cluster::Config { name: host.name(), ..Default::default() };
             let cluster = Cluster::join(disk, farm.superblock.clone(), config, farm.replay()).await.ok()?;
-            farm.truth.borrow_mut().joined(host, &cluster);
             let config = Config { cached_max: farm.cached_max.get() };
-            Some(Rc::new_cyclic(|node: &Weak<Node>| Node {
+            let node = Rc::new_cyclic(|node: &Weak<Node>| Node {
                 id: cluster.me(),
                 locks: Locks::start(cluster.clone(), config, node.clone()),
                 calls: RefCell::default(),
                 cluster,
                 host,
                 farm,
-            }))
+            });
+            node.farm.truth.borrow_mut().joined(&node);
+            Some(node)
         })
     }
 
@@ -203,13 +207,18 @@ pub fn messages(nodes: &[Rc<Node>]) -> u64 {
 }
 
 impl Holder for Node {
+    fn when_idle(&self, _: Key) -> WhenIdle {
+        if self.farm.downgrades.get() { WhenIdle::Downgrade } else { WhenIdle::Keep }
+    }
+
     fn surrender(
         self: Rc<Self>,
         key: Key,
         held: Mode,
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>> {
-        assert!(self.locks.holds(key) == Some(held) && keep < Some(held));
+        let counts_as = if self.locks.is_void(key) { None } else { Some(held) };
+        assert!(self.locks.holds(key) == counts_as && keep < Some(held));
         self.calls.borrow_mut().push((key, keep));
         async move {
             self.farm.work().await;

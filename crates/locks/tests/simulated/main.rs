@@ -4,4 +4,5 @@ mod campaign;
 mod failures;
 mod farm;
 mod sharing;
+mod silent_holders;
 mod truth;

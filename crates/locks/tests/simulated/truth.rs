@@ -5,16 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use allmend_cluster::Cluster;
+use allmend_cluster::{Cluster, Standing};
 use allmend_env::sim::Host;
 use allmend_format::NodeId;
-use allmend_locks::{Guard, Key, Mode};
+use allmend_locks::{Guard, Key, Locks, Mode};
 use bytes::Bytes;
+
+use crate::farm::Node;
 
 #[derive(Default)]
 pub struct Truth {
     things: BTreeMap<Key, Thing>,
-    members: BTreeMap<NodeId, (Host, Cluster)>,
+    members: BTreeMap<NodeId, (Host, Cluster, Locks)>,
     fenced: BTreeSet<NodeId>,
     replayed: BTreeSet<NodeId>,
     pub uses: u64,
@@ -35,8 +37,8 @@ struct Copy {
 }
 
 impl Truth {
-    pub fn joined(&mut self, host: Host, cluster: &Cluster) {
-        self.members.insert(cluster.me(), (host, cluster.clone()));
+    pub fn joined(&mut self, node: &Node) {
+        self.members.insert(node.id, (node.host, node.cluster.clone(), node.locks.clone()));
     }
 
     pub fn keys(&self) -> Vec<Key> {
@@ -45,8 +47,18 @@ impl Truth {
 
     /// Whether the node could still answer from its cache. A dead one's kernel does, too.
     fn has_lease(&self, node: NodeId) -> bool {
-        let (host, cluster) = &self.members[&node];
+        let (host, cluster, _) = &self.members[&node];
         host.now() < cluster.lease_end()
+    }
+
+    /// Whether the node could still answer from what it has of `key`.
+    fn may_answer(&self, node: NodeId, key: Key) -> bool {
+        let (host, _, locks) = &self.members[&node];
+        self.has_lease(node) && !host.enter(|| locks.is_void(key))
+    }
+
+    fn is_over(&self, observer: NodeId, node: NodeId) -> bool {
+        self.members[&observer].1.view().standing(node).is_none_or(|standing| standing == Standing::Expired)
     }
 
     /// Checks a guard that has just been handed out, reads under it and, if it is exclusive, writes.
@@ -57,12 +69,17 @@ impl Truth {
         for (&other, copy) in thing.copies.iter().filter(|(other, _)| **other != node) {
             assert!(!copy.dirty, "{node} has {key} while {other} has changes that are not home");
             assert!(
-                mode == Mode::Shared || !self.has_lease(other),
+                mode == Mode::Shared || !self.may_answer(other, key),
                 "{node} writes {key} while {other} reads it"
+            );
+            assert!(
+                mode == Mode::Shared || guard.has_void_readers() || self.is_over(node, other),
+                "{node} does not know that {other} has pages of {key}"
             );
         }
         for &(other, held) in thing.guards.iter().filter(|(_, held)| mode.max(*held) == Mode::Exclusive) {
-            let is_void = !self.has_lease(other) && (held == Mode::Shared || self.replayed.contains(&other));
+            let is_void =
+                !self.may_answer(other, key) && (held == Mode::Shared || self.replayed.contains(&other));
             assert!(other != node && is_void, "{node} has {key} {mode:?} while {other} has it {held:?}");
         }
         thing.guards.push((node, mode));
@@ -129,7 +146,8 @@ impl Truth {
 
     /// Checks a "no" from `pinned_elsewhere`.
     pub fn assert_unpinned(&self, node: NodeId, key: Key) {
-        let pinner = self.things[&key].pins.iter().find(|other| **other != node && self.has_lease(**other));
+        let pinner =
+            self.things[&key].pins.iter().find(|other| **other != node && !self.is_over(node, **other));
         assert!(pinner.is_none() || !self.has_lease(node), "{node} missed that {pinner:?} has {key} pinned");
     }
 }

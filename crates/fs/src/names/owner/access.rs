@@ -19,7 +19,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Consulted, KnownNames, Question};
-use crate::inode::{Exclusive, Inode, Shared};
+use crate::inode::{Exclusive, Inode, Provisional, Shared};
+use crate::silent::restart_if_void;
 use crate::tree::Tree;
 use crate::{Fs, Lock, Permissions, Result, acl, peers};
 
@@ -79,7 +80,9 @@ impl Fs {
         let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
         match at_once.or_else(|| self.remembered_permissions(file)) {
             Some(permissions) => Ok(permissions),
-            None if !file.is_directory() => self.shared(file).await?.permissions(self).await,
+            None if !file.is_directory() => {
+                Box::pin(restart_if_void(async || self.shared(file).await?.permissions(self).await)).await
+            }
             None => Ok(Box::pin(self.describe_directory(file)).await?.description.permissions.clone()),
         }
     }
@@ -104,12 +107,13 @@ impl Fs {
             true => Some(self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
             false => None,
         };
-        let (description, is_an_owners) = self
-            .provisionally(async |provisional| match self.consult(provisional, dir, &Describe).await? {
+        let describe =
+            async |provisional: &Provisional<'_>| match self.consult(provisional, dir, &Describe).await? {
                 Consulted::Here(locked) => Ok((Description::of(self, &locked).await?, false)),
                 Consulted::There(description) => Ok((description, true)),
-            })
-            .await?;
+            };
+        let (description, is_an_owners) =
+            restart_if_void(async || self.provisionally(&describe).await).await?;
         let access = Rc::new(Access { description, names: KnownNames::new(Vec::new()) });
         if guard.is_some() && is_an_owners {
             let mut accesses = self.directories.accesses.0.borrow_mut();

@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use super::access::Describe;
 use super::tenure::LULL;
 use crate::inode::{Inode, Provisional, Shared};
+use crate::silent::restart_if_void;
 use crate::{Fs, Lock, Result};
 
 /// After this many tries at owners, a call insists on the lock, under which it cannot lose a race.
@@ -246,8 +247,13 @@ impl Fs {
         for tries in 0.. {
             match self.reach(dir, Mode::Shared, tries).await? {
                 Reach::Here(guard) => {
-                    let mut locked =
-                        provisional.load_part(dir, guard, |dir| question.last_change(self, dir)).await?;
+                    let mut locked = match provisional
+                        .load_part(dir, guard, |dir| question.last_change(self, dir))
+                        .await
+                    {
+                        Err(crate::Error::LeaseVoid) => continue,
+                        locked => locked?,
+                    };
                     if Q::NEEDS_RESOLVED && locked.is_prepared() {
                         drop(locked);
                         locked = Box::pin(self.shared(dir)).await?;
@@ -286,14 +292,15 @@ impl Fs {
         file: FileId,
         question: &Q,
     ) -> Result<(Q::Answer, Option<Rc<Inode>>)> {
-        self.provisionally(async |provisional| match self.consult(provisional, file, question).await? {
-            Consulted::Here(locked) => {
-                let is_durable = self.journal.is_durable(locked.rests_on.get());
-                Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
-            }
-            Consulted::There(answer) => Ok((answer, None)),
-        })
-        .await
+        let answer =
+            async |provisional: &Provisional<'_>| match self.consult(provisional, file, question).await? {
+                Consulted::Here(locked) => {
+                    let is_durable = self.journal.is_durable(locked.rests_on.get());
+                    Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
+                }
+                Consulted::There(answer) => Ok((answer, None)),
+            };
+        restart_if_void(async || self.provisionally(&answer).await).await
     }
 
     /// The lock of `dir`, for another node's request, if this node is its owner.

@@ -1,0 +1,57 @@
+//! A silent node's lease is declared void, and the node finds that out before it can renew.
+
+use allmend_cluster::Standing::{Active, Void};
+use allmend_env::sim::{self, Fault, Sim};
+use allmend_env::{Bug, random, sleep};
+
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
+
+#[test]
+fn a_silent_node_is_void_once_its_lease_is_out_and_comes_back_by_itself() {
+    simulate(12, async || {
+        let farm = Farm::start(8, 6).await;
+        sleep(ms(300 + random() % 100)).await;
+        let sleeper = farm.node(2);
+        farm.host(2).pause();
+        let took = until("it is void", || farm.all_see(sleeper.me(), Some(Void))).await;
+        assert!(took < ms(850), "it was void only after {took:?}");
+        sleep(ms(2500) - took).await;
+        farm.host(2).resume();
+        assert!(farm.settle().await < ms(100));
+        assert_eq!((farm.members().len(), sleeper.stats().leases_voided), (6, 1));
+    });
+}
+
+/// Holds a guardian at `step` while its ward wakes, works and falls silent again.
+async fn wake_at(step: &'static str) {
+    let farm = Farm::start(8, 4).await;
+    let (sleeper, caught) = (farm.node(1).me(), trap(step, Fault::Delay(ms(400 + random() % 600))));
+    farm.host(1).pause();
+    until("its guardian is held", || caught.get().is_some()).await;
+    farm.host(1).resume();
+    until("it is back", || farm.all_see(sleeper, Some(Active))).await;
+    sleep(ms(random() % 400)).await;
+    farm.host(1).pause();
+    sleep(ms(1500)).await;
+    farm.host(1).resume();
+    farm.settle().await;
+    assert_eq!(farm.members().len(), 4);
+}
+
+#[test]
+fn a_guardian_that_is_late_voids_no_lease_that_was_renewed_meanwhile() {
+    simulate(24, async || wake_at(pick(&["cluster.void.before_mark", "cluster.void.before_view"])).await);
+}
+
+#[test]
+#[should_panic = "has a lease while it is void"]
+fn these_tests_notice_a_node_that_renews_unawares() {
+    Sim::new(1).block_on(async {
+        sim::plant(Bug::RenewUnawares);
+        let farm = Farm::start(4, 3).await;
+        farm.host(0).pause();
+        sleep(ms(1500)).await;
+        farm.host(0).resume();
+        farm.settle().await;
+    });
+}

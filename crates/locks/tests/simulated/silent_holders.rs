@@ -1,0 +1,102 @@
+//! Void locks, idle downgrades, and the watermark of new keys.
+
+use std::rc::Rc;
+
+use allmend_env::{sleep, timeout};
+use allmend_locks::Key;
+use allmend_locks::Mode::{Exclusive, Shared};
+
+use crate::farm::{Node, key, messages, ms, story, until};
+
+fn born(node: &Node, serial: u32) -> Key {
+    Key { space: 1, id: 0, serial, born: Some(node.id) }
+}
+
+async fn create(node: &Rc<Node>, key: Key) {
+    node.run(async move |node| drop(node.enter(node.locks.create(key)))).await;
+}
+
+#[test]
+fn a_void_lock_counts_as_a_pin_and_is_surrendered_before_it_is_used_again() {
+    story(4, async |_, nodes| {
+        nodes[0].touch(key(1), Shared).await;
+        nodes[0].host.pause();
+        let writer = timeout(ms(900), nodes[1].lock(key(1), Exclusive)).await.unwrap();
+        assert!(writer.guard.has_void_readers());
+        let is_pinned = nodes[1].run(async move |node| node.locks.pinned_elsewhere(&writer.guard).await);
+        assert!(is_pinned.await.unwrap());
+
+        let outlasted = nodes[1].run(async |node| node.locks.outlast_void_readers(key(1)).await.unwrap());
+        sleep(ms(1000)).await;
+        assert!(!outlasted.is_finished());
+        nodes[0].host.resume();
+        outlasted.await;
+        assert_eq!(*nodes[0].calls.borrow(), [(key(1), None)]);
+        assert!(!nodes[1].lock(key(1), Exclusive).await.guard.has_void_readers());
+        nodes[0].touch(key(1), Shared).await;
+    });
+}
+
+#[test]
+fn a_guard_that_is_out_becomes_void_but_an_exclusive_one_stands() {
+    story(4, async |_, nodes| {
+        let (reader, writer) = (nodes[0].lock(key(1), Shared).await, nodes[0].lock(key(2), Exclusive).await);
+        nodes[0].host.pause();
+        let withheld = nodes[1].lock(key(2), Shared);
+        nodes[1].touch(key(1), Exclusive).await;
+        nodes[0].host.resume();
+        nodes[0].run(async |node| node.cluster.lease().await.unwrap()).await;
+        assert!(reader.guard.is_void() && !writer.guard.is_void() && !withheld.is_finished());
+        nodes[0].host.enter(|| drop((reader, writer)));
+        withheld.await;
+    });
+}
+
+#[test]
+fn new_keys_that_lie_idle_are_downgraded_without_a_message_and_then_end_with_the_lease() {
+    story(4, async |farm, nodes| {
+        farm.downgrades.set(true);
+        sleep(ms(2000)).await;
+        let before = messages(nodes);
+        for serial in 0..300 {
+            create(&nodes[0], born(&nodes[0], serial)).await;
+        }
+        sleep(ms(3000)).await;
+        assert_eq!((messages(nodes), nodes[0].locks.holds(born(&nodes[0], 7))), (before, Some(Shared)));
+
+        create(&nodes[0], born(&nodes[0], 300)).await;
+        sleep(ms(200)).await;
+        nodes[0].host.pause();
+        let withheld = nodes[1].lock(born(&nodes[0], 300), Shared);
+        timeout(ms(500), nodes[1].touch(born(&nodes[0], 299), Shared)).await.unwrap();
+        timeout(ms(600), nodes[1].touch(born(&nodes[0], 7), Exclusive)).await.unwrap();
+        assert!(!withheld.is_finished());
+        nodes[0].host.resume();
+        withheld.await;
+    });
+}
+
+#[test]
+fn the_watermark_passes_a_key_that_stays_in_use_but_not_one_that_is_yet_to_be_created() {
+    story(4, async |farm, nodes| {
+        farm.downgrades.set(true);
+        let [busy, idle, late, later] = [0, 1, 2, 3].map(|serial| born(&nodes[0], serial));
+        let expected = nodes[0].host.enter(|| nodes[0].locks.expect_birth(late));
+        for key in [busy, idle, later] {
+            create(&nodes[0], key).await;
+        }
+        for _ in 0..30 {
+            nodes[0].touch(busy, Exclusive).await;
+            sleep(ms(100)).await;
+        }
+        create(&nodes[0], late).await;
+        nodes[0].host.enter(|| drop(expected));
+        nodes[0].host.pause();
+        let withheld = [busy, late].map(|key| nodes[1].lock(key, Shared));
+        timeout(ms(900), nodes[1].touch(idle, Exclusive)).await.unwrap();
+        sleep(ms(1000)).await;
+        assert!(withheld.iter().all(|wait| !wait.is_finished()));
+        nodes[0].host.resume();
+        until(|| withheld.iter().all(|wait| wait.is_finished())).await;
+    });
+}
