@@ -48,13 +48,10 @@ fn two_deaths_withhold_exactly_what_the_dead_held() {
         touch_many(&nodes[3], 1000, Shared).await;
         assert!(!nodes[4].can_try(key(0), Shared).await);
         touch_many(&nodes[4], 1000, Exclusive).await;
-        assert_eq!(
-            standing(&nodes[4], &nodes[1]),
-            Some(Standing::Expired),
-            "shared locks end with the lease"
-        );
+        assert_eq!(standing(&nodes[4], &nodes[1]), Some(Standing::Void), "shared locks end with the lease");
 
         sleep(ms(20_000)).await;
+        assert_eq!(standing(&nodes[4], &nodes[1]), Some(Standing::Expired));
         assert!(withheld.iter().all(|wait| !wait.is_finished()));
         farm.replays_held.set(false);
         join_all(withheld).await;
@@ -99,6 +96,8 @@ fn readers_pass_a_writer_that_waits_on_a_suspect() {
 fn a_refused_try_for_a_suspects_born_key_leaves_nothing_behind() {
     story(4, async |_, nodes| {
         let file = Key { space: 1, id: 0, serial: 0, born: Some(nodes[0].id) };
+        // This keeps the watermark from passing them, which would let the tries succeed.
+        let _unborn = nodes[0].host.enter(|| nodes[0].locks.expect_birth(Key { id: 99, ..file }));
         // Several keys, so that one lies in a partition which the suspect's return does not move.
         let files = Vec::from_iter((0..40).map(|id| Key { id, ..file }));
         for &file in &files {
