@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use allmend_device::Swap;
-use allmend_env::{Alarm, failpoint, now, random, reached};
+use allmend_env::{Alarm, Bug, failpoint, now, planted, random, reached};
 use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
@@ -69,6 +69,7 @@ impl Registrant {
         };
         let sector = heartbeat.encode(self.superblock.volume, index);
         let is_swapped = match last.as_ref().filter(|(place, _)| writer.node.is_some() && *place == offset) {
+            Some(_) if planted(Bug::RenewUnawares) => false,
             Some((_, expected)) => match self.swap_heartbeat(offset, *expected, &sector).await {
                 // A sector that can no longer be read may still be written.
                 Err(Error::Disk(allmend_device::Error::Medium(_))) => false,

@@ -101,6 +101,13 @@ impl Mount {
         if machine.is_none() {
             fs.set_kernel_cache(self.kernel.clone());
         }
+        let mount = Rc::downgrade(self);
+        fs.cluster().on_void(move || {
+            assert!(
+                !mount.upgrade().is_some_and(|mount| mount.has_lease()),
+                "a node has a lease while it is void"
+            );
+        });
         self.machine.replace(machine.clone());
         self.joined.set(Some((fs.cluster().me(), fs.cluster().view().number)));
         self.fs.replace(Some(fs.clone()));

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 
-use crate::common::{Mapping, Setup, contents, cores, in_parallel};
+use crate::common::{Mapping, Setup, contents, cores, in_parallel, wait_until};
 use crate::rig::{Life, Rig, setup};
 use crate::worker::{close, put};
 
@@ -201,7 +201,34 @@ fn a_node_that_pauses_again_and_again_keeps_its_mount_and_gives_no_old_answer() 
             scene.finish();
         }
     });
-    println!("{pauses} pauses; {unhindered:?} changes ended before their sleeper woke");
+    let voided: u64 = lives.iter().map(|life| life.counter("/cluster/leases_voided")).sum();
+    println!(
+        "{pauses} pauses; {voided} leases were void; {unhindered:?} changes ended before their sleeper woke"
+    );
     assert_eq!(rig.disk().report().unwrap().total.preempted, 0);
+    rig.finish();
+}
+
+#[test]
+fn only_a_change_of_contents_waits_for_a_stopped_node_that_had_merely_read() {
+    let rig = Rig::unshared(4, Setup { mount_options: vec!["--fence-after", "10m"], ..setup() });
+    let (sleeper, others) = rig.victim_and_survivors();
+    let scene = Scene::new("scene", &others[0], &sleeper, &others[1]);
+    scene.expect_all(false);
+    sleeper.pause();
+    OF_METADATA.iter().for_each(|change| (change.make)(&scene.elsewhere).unwrap());
+    thread::scope(|scope| {
+        let write = scope.spawn(|| (OF_CONTENTS.make)(&scene.elsewhere).unwrap());
+        let mode = || fs::metadata(others[2].path("scene/written")).unwrap().mode() & 0o777;
+        wait_until("the writer to have had the lock", || mode() == 0o640);
+        others
+            .iter()
+            .for_each(|life| assert!(whole(&File::open(life.path("scene/written")).unwrap()).is_ok()));
+        let has_waited = !write.is_finished();
+        sleeper.resume();
+        assert!(has_waited, "the contents changed under a mapping");
+    });
+    scene.finish();
+    assert_eq!(sleeper.counter("/cluster/leases_voided"), 1);
     rig.finish();
 }
