@@ -155,6 +155,33 @@ fn a_prepared_link_counts_whether_or_not_its_name_exists() {
 }
 
 #[test]
+fn a_fallback_stays_only_if_the_prepared_name_does_not_exist() {
+    let mark = |specimen: &Specimen, path, partner| {
+        specimen.edit_inode(path, |inode| {
+            inode.set(Flag::Moving, true);
+            inode.partner = specimen.file(partner);
+            inode.fallback_key.set(*DirEntry::keys(b"note", specimen.superblock()).start());
+        });
+    };
+    for (name, links, stays) in [("again", 2, false), ("never-made", 3, true)] {
+        let plant = |specimen: &Specimen, listed| {
+            prepare(specimen, name, links, listed);
+            mark(specimen, "/docs/note", "/docs");
+            mark(specimen, "/docs", "/docs/note");
+        };
+        let mounted = Specimen::with(Image::unmounted(), 0, async |specimen| {
+            plant(specimen, true);
+            contents(specimen).await
+        });
+        for tree in [mounted, mended(&[UnlistedOrphan], |s| plant(s, false))] {
+            assert_eq!((tree.contains_key("/docs/note"), tree.contains_key("/docs/again")), (stays, true));
+        }
+    }
+    assert_unchanged(&mended(&[BadItem], |s| mark(s, "/docs", "/docs/note")));
+    assert_unchanged(&mended(&[BadItem], |s| mark(s, "/docs/note", "/docs")));
+}
+
+#[test]
 fn a_directory_of_three_levels_is_rebuilt() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         let fs = specimen.mount().await.unwrap();

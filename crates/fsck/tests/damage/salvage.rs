@@ -121,6 +121,9 @@ fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'sta
         let mut expected = first.run(async |fs| read_tree(fs).await.unwrap()).await;
         // The second node takes `/docs` for itself, or its changes there would be among the commits that are lost.
         sleep(Duration::from_secs(1)).await;
+        while first.run(async move |fs| fs.locks().is_sticky(allmend_fs::Lock::File(docs).key())).await {
+            sleep(Duration::from_millis(10)).await;
+        }
         second.run(async move |fs| work(fs, &copy, old).await).await;
         let is_release =
             |record: Record<'_>| matches!(record, Record::Release { owner, .. } if owner == old.into());

@@ -188,3 +188,31 @@ fn writes_become_durable_in_a_second_while_a_change_waits_for_a_silent_owner() {
         assert_eq!(rig.mount().await.run(async move |fs| contents(fs, log).await).await, b"more");
     });
 }
+
+#[test]
+fn a_dead_owners_receipt_outlives_its_directory_until_the_asker_has_seen_it() {
+    on_volume(256 * MIB, async |rig| {
+        let remover = rig.mount().await;
+        let (owner, asker, dir) = owned_directory(rig).await;
+        sim::on_failpoint(|_, step| match step {
+            "fs.update.owner_before_answer" => Some(Fault::Kill),
+            "fs.update.after_answer" => Some(Fault::Delay(Duration::from_secs(20))),
+            _ => None,
+        });
+        let exchange = asker.run(async move |fs| fs.rename(dir, b"a", dir, b"b", Rename::Exchange).await);
+        sleep(Duration::from_secs(5)).await;
+        sim::on_failpoint(|_, _| None);
+        rig.kill(&owner);
+        assert_eq!(state(&remover, dir).await, "a=b b=a");
+        let remove = remover.run(async move |fs| {
+            fs.unlink(dir, b"a").await.unwrap();
+            fs.unlink(dir, b"b").await.unwrap();
+            fs.rmdir(fs.root(), b"hot").await.unwrap();
+        });
+        remove.await;
+        exchange.await.expect("it happened");
+        while !matches!(remover.run(async move |fs| fs.getattr(dir).await).await, Err(Error::Stale)) {
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}

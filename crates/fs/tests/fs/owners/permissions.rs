@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sleep;
-use allmend_fs::{Error, Rename, User};
+use allmend_fs::{Caller, Capability, Error, Rename, SetAttr, User};
 
 use super::{BEFORE, owned_directory, state};
 use crate::rig::*;
@@ -45,5 +45,42 @@ fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
         });
         remove.await;
         assert!(asker.run(async move |fs| fs.remembered_permissions(dir)).await.is_none());
+    });
+}
+
+#[test]
+fn a_forwarded_call_is_judged_by_its_own_callers_groups_and_capabilities() {
+    /// A member of group 20, which may or may not act as any file's owner.
+    struct Member(bool);
+
+    impl Caller for Member {
+        fn uid(&self) -> u32 {
+            7
+        }
+
+        fn is_in_group(&self, gid: u32) -> Option<bool> {
+            Some(gid == 20)
+        }
+
+        fn is_capable(&self, capability: Capability, _: u32, _: u32) -> bool {
+            self.0 && capability == Capability::Fowner
+        }
+    }
+
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let sticky = SetAttr { permissions: Some(0o1770), gid: Some(20), ..SetAttr::default() };
+        owner.run(async move |fs| fs.setattr(dir, sticky).await.unwrap()).await;
+        let attempts = asker.run(async move |fs| {
+            let exchange =
+                async |caller| fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Exchange, caller).await;
+            assert!(matches!(exchange(&User { uid: 7, gid: 7 }).await, Err(Error::Denied)));
+            assert!(matches!(exchange(&Member(false)).await, Err(Error::NotPermitted)));
+            exchange(&Member(true)).await.unwrap();
+        });
+        attempts.await;
+        let stats = owner.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
+        assert_eq!(stats["fs"]["changes_served"], 1);
+        assert_eq!(state(&owner, dir).await, "a=b b=a");
     });
 }

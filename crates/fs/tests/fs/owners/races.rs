@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_fs::{Allocate, Error, FileId, Fs, Rename, Result};
+use allmend_fs::{Allocate, Error, FileId, Fs, Lock, Rename, Result};
 use futures::future::join_all;
 
 use super::owned_directory;
@@ -61,5 +61,28 @@ fn the_space_of_a_file_is_to_be_had_once_its_name_has_gone_though_the_asker_has_
         trap.sprung().await;
         assert_eq!(owner.run(async move |fs| find(fs, dir, "large").await).await, None);
         owner.run(async move |fs| reserve(fs, dir, "next").await).await.expect("there is room");
+    });
+}
+
+#[test]
+fn the_name_of_an_owned_directory_in_an_owned_parent_is_known_until_it_changes() {
+    on_volume(256 * MIB, async |rig| {
+        let walker = rig.mount().await;
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let child = owner.run(async move |fs| mkdir(fs, dir, "child").await).await;
+        asker.run(async move |fs| mkdir(fs, child, "owned").await).await;
+        let walk = walker.run(async move |fs| {
+            while !sim::reached_counts().contains_key("a name was answered for by its file's lock") {
+                assert_eq!(find(fs, dir, "child").await, Some(child));
+                fs.permissions(child).await.unwrap();
+            }
+            assert_eq!(fs.locks().holds(Lock::File(child).key()), None);
+        });
+        walk.await;
+        owner
+            .run(async move |fs| fs.rename(dir, b"child", dir, b"moved", Rename::Replace).await)
+            .await
+            .unwrap();
+        assert_eq!(walker.run(async move |fs| find(fs, dir, "child").await).await, None);
     });
 }
