@@ -72,6 +72,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
 - [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
 - [bench-driver](bench-driver.md): a load that charges a stall fully, and does not spread it.
+- [bench-realism](bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
 - [scale](scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](idle-cost.md): what an idle node wakes for, and why its disk commands stay.
 - [baseline](baseline.md): the commit that gains are measured against, and why it is not untuned.
