@@ -13,6 +13,47 @@ that the kernel hands to a FUSE server without saying so (set-ID bits on `falloc
 
 One that looked like a flaky test was ours: `open::etxtbsy` failed in 3 runs of 150, and in none of 150 on tmpfs. After the fix, none of 300.
 
+## xfstests and `ping_pong`
+
+Both are run by hand, and nothing of them is in the tree. xfstests (`63a29724`) runs with `FSTYP=fuse` and `mount.allmend` as the helper, on two volumes of 6 GiB, with `fsck` after
+each test. The suite kills by name and changes the machine's settings, so each test has its own PID, mount and network namespaces, and generic/460, 597, 598, 622 and 650 are left
+out. In the second mode another node keeps listing both volumes and reading the first 16 MiB of every file, and any error of its own but a vanished name fails the test.
+
+| generic's `quick` group | Passed | Failed | Not applicable | `fsck` |
+|---|--:|--:|--:|---|
+| `ab92d23`, alone | 166 | 11 | 453 | clean |
+| `7f9d372`, alone | 168 | 9 | 451 | clean |
+@@ROWS
+
+Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
+
+| Failure | Reason |
+|---|---|
+| 426, 467, 477, 756, 777 | `open_by_handle_at` after the caches were dropped. The mount cannot be exported. |
+| 394, 564 | They raise `RLIMIT_FSIZE`, which the machine does not allow on any file system. |
+| 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. |
+| 478 | Closing a copy of a read-only descriptor left the process's `fcntl` lock. Mended in `3e866d7`. |
+| 683, 684 | On `ab92d23` only: set-group-ID survived a stranger's `fallocate`. |
+
+With the reader, 069 (three million tiny appends) and 346 (stores and writes to the same pages) take minutes, because every step takes the lock back. We first took 346 for a hang,
+with a limit of 120 s; it passes in 276 s. 069 overran that limit on `ab92d23` too.
+
+Samba's `ping_pong` on three nodes must see a data increment of 1, 2 and 3 as they join. With `-rw` it always did. With `-rwm`, which maps the file, it saw 0 or 1 on `ab92d23`, and
+sees 1, 2 and 3 since the kernel boundary was rebuilt.
+
+## A local file system as the judge
+
+`cli/tests/exactness` plays each scenario on ext4 as well, so a scenario cannot ask for the impossible. Its `access.rs` goes further, and compares the two call by call, with modes,
+owners, ACLs, groups and capabilities drawn at random. On `ab92d23`, 14 of 1,000 cases differed. When the node took over the checks from the kernel, the first 400 cases showed
+every call that the kernel then allows without asking: opening a FIFO, `inotify`, `dir/.`, and `access` with a capability.
+
+Two of our guesses about these tests were wrong.
+
+- The test of old times counted `stat`s, and changed the time as fast as it could. The new boundary caches only what has stood for 200 ms, so that test was slow and no longer met a cache
+  at all. It now rests after every fifty changes. On `ab92d23` its first form saw 1 old time in 147 million.
+- `torture --races` at first gave each reader 300 reads beside the saves. Cached reads were done before the first save had begun, and it found nothing on code that was known to be wrong.
+  Readers now go by time, and found zeros in 10 of 86 scripts there.
+
 ## The guest
 
 It shares the host's root by 9p, read-only, so the very same test programs run there with no image to build. KVM inside a virtual machine
