@@ -36,6 +36,8 @@ pub struct Report {
     pub(crate) undecided: Vec<String>,
     /// The histories that had no order until their overtaken `RENAME_NOREPLACE`s were taken as two lookups.
     pub(crate) split_histories: u64,
+    /// The scripts in which a cached read that overlapped a save ended in zeros.
+    pub(crate) excused_scripts: u64,
     pub(crate) longest_wait: Micros,
     pub(crate) longest_bystander_wait: Micros,
     pub(crate) longest_recovery: Micros,
@@ -81,6 +83,7 @@ impl Report {
     pub(crate) fn merge(&mut self, other: Report) {
         other.promises.into_iter().for_each(|(promise, tally)| self.add(promise, tally));
         self.calls += other.calls;
+        self.excused_scripts += other.excused_scripts;
         self.split_histories += other.split_histories;
         self.undecided.extend(other.undecided);
         self.oldest_loss = self.oldest_loss.max(other.oldest_loss);
@@ -174,6 +177,10 @@ impl fmt::Display for Report {
         if self.split_histories > 0 {
             let rule = "in which a RENAME_NOREPLACE that lost its source to another node could say EEXIST";
             writeln!(f, "counted apart: {} histories {rule}", self.split_histories)?;
+        }
+        if self.excused_scripts > 0 {
+            let rule = "in which a cached read that overlapped a save ended in zeros";
+            writeln!(f, "counted apart: {} scripts {rule}", self.excused_scripts)?;
         }
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;

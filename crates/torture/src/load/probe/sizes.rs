@@ -1,6 +1,5 @@
 //! A descriptor that is already open goes by the file's true size, however it is read.
 
-use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -9,7 +8,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::fs::OFlags;
 
-use super::{FILE, Played, Probe, TURNS};
+use super::race::Racer;
+use super::{FILE, Halt, Played, Probe, TURNS};
 use crate::calls::Way;
 use crate::history::Chore;
 use crate::load::posix::{open_at, read_once};
@@ -60,27 +60,40 @@ pub fn follow(probe: &mut Probe) -> Played {
     Ok(())
 }
 
-/// One side saves over the file again and again, as editors do, while two threads of the other read it.
+/// One side saves over the file again and again, as editors do, while the other reads it, through the page cache
+/// and past it. A cached read may end in zeros, because the kernel takes the pages and the size at different moments.
 pub fn save_over(probe: &mut Probe) -> Played {
     let (writer, reader) = probe.draw_sides();
-    let input = probe.call(reader, "open to read", |dir| open_at(dir, FILE, OFlags::RDONLY))?;
-    let is_over = AtomicBool::new(false);
-    probe.race("save with O_TRUNC, read, read", &[writer, reader, reader], |racer| {
-        if racer.index == 0 {
-            let saved = (1..=2 * TURNS as u8).try_for_each(|turn| {
-                let bytes = vec![turn; racer.client.rng.random_range(1..SAVE_BYTES_LIMIT)];
-                racer.call("save", |dir| {
-                    open_at(dir, FILE, OFlags::WRONLY | OFlags::TRUNC)?.write_all_at(&bytes, 0)
-                })
-            });
-            is_over.store(true, SeqCst);
-            return saved;
+    let mut open = |flags| probe.call(reader, &format!("open {flags:?}"), |dir| open_at(dir, FILE, flags));
+    let (cached, direct) = (open(OFlags::RDONLY)?, open(OFlags::DIRECT)?);
+    let [is_over, is_excused] = [false; 2].map(AtomicBool::new);
+    let save = |racer: &mut Racer, turn| {
+        let bytes = vec![turn; racer.client.rng.random_range(1..SAVE_BYTES_LIMIT)];
+        racer.call("save", |dir| open_at(dir, FILE, OFlags::WRONLY | OFlags::TRUNC)?.write_all_at(&bytes, 0))
+    };
+    let find_zeros = |is_cached: bool| {
+        let may_end_in_zeros = is_cached && !is_over.load(SeqCst);
+        let bytes = read_once(if is_cached { &cached } else { &direct }, SAVE_BYTES_LIMIT)?;
+        let Some(first) = bytes.iter().position(|byte| *byte == 0) else { return Ok(None) };
+        if may_end_in_zeros && bytes[first..].iter().all(|byte| *byte == 0) {
+            is_excused.store(true, SeqCst);
+            return Ok(None);
         }
-        let find_zero = |_: &File| {
-            let bytes = read_once(&input, SAVE_BYTES_LIMIT)?;
-            Ok(bytes.contains(&0).then(|| format!("a read of {} bytes has zeros", bytes.len())))
-        };
-        racer.watch(|| is_over.load(SeqCst), find_zero)
-    })?;
-    probe.expect(reader, "read", Ok(vec![2 * TURNS as u8]), |_| read_once(&input, 1))
+        Ok(Some(format!("a read of {} bytes has zeros from {first} (cached: {is_cached})", bytes.len())))
+    };
+    probe.race(
+        "save with O_TRUNC, and three readers",
+        &[writer, reader, reader, reader],
+        |racer| match racer.index {
+            0 => {
+                let saved = (1..=2 * TURNS as u8).try_for_each(|turn| save(racer, turn));
+                is_over.store(true, SeqCst);
+                saved
+            }
+            index => racer.watch(|| is_over.load(SeqCst), |_| find_zeros(index < 3)),
+        },
+    )?;
+    probe.expect(reader, "read", Ok(vec![2 * TURNS as u8]), |_| read_once(&cached, 1))?;
+    probe.expect(reader, "look for zeros", Ok(None), |_| find_zeros(true))?;
+    if is_excused.into_inner() { Err(Halt::Excused) } else { Ok(()) }
 }
