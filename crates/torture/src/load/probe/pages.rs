@@ -1,6 +1,7 @@
 //! A store to a shared mapping is a write like any other, through either of a file's two names.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 
 use rand::Rng;
@@ -36,10 +37,15 @@ impl Probe<'_> {
         Ok(self.sides[side].0.chore(Chore::Map, || mapper.map(file))?)
     }
 
+    /// A `SIGBUS` gives no bytes. That is a wrong answer, unless a crash has shortened the file or ended the mount.
     pub(super) fn load(&mut self, side: usize, mapping: &Mapping, len_bytes: usize) -> Played<Vec<u8>> {
         let client = &mut self.sides[side].0;
         self.story.push(format!("node{}: load {len_bytes} bytes", client.node));
-        Ok(client.chore(Chore::Map, || mapping.load(len_bytes))?)
+        let unless_bus_error = |error: io::Error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+            _ => Err(error),
+        };
+        Ok(client.chore(Chore::Map, || mapping.load(len_bytes).or_else(unless_bus_error))?)
     }
 
     fn hold(&mut self, side: usize) -> Played<Hold> {

@@ -47,7 +47,7 @@ pub fn follow(probe: &mut Probe) -> Played {
         }
         let got = if access == OFlags::RDWR && !due.is_empty() && probe.rng().random_ratio(1, 4) {
             let mapping = probe.map(reader, &input)?;
-            probe.load(reader, &mapping, pages * PAGE_BYTES)?.split_off(offset as usize)
+            probe.load(reader, &mapping, pages * PAGE_BYTES)?.into_iter().skip(offset as usize).collect()
         } else {
             // Only `pread` always asks. The other ways may go by what a dead node has left in its kernel.
             let (client, chore) =
