@@ -22,8 +22,8 @@ out. In the second mode another node keeps listing both volumes and reading the 
 | generic's `quick` group | Passed | Failed | Not applicable | `fsck` |
 |---|--:|--:|--:|---|
 | `ab92d23`, alone | 166 | 11 | 453 | clean |
-| `7f9d372`, alone | 168 | 9 | 451 | clean |
-@@ROWS
+| `7f9d372`, alone | 168 | 9 | 453 | clean |
+| `7f9d372`, with the reader: those 177, and 344 | 169 | 9 | | clean |
 
 Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
 
