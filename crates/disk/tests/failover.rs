@@ -161,6 +161,7 @@ fn a_fenced_node_writes_nothing_by_any_path_whenever_it_resumes() {
         let disk = victim.spawn(async move { registered(&array_of_victim, WRITER).await }).await;
         let load = Load::start(&array, &disk, victim);
         let step = pick(&[
+            "iscsi.admit.before_register",
             "iscsi.admit.after_register",
             "iscsi.admit.after_proof",
             "iscsi.drain.after_mark",

@@ -235,6 +235,10 @@ impl Registrar {
     async fn register(&self, path: &Path) -> Result<()> {
         let (key, candidate, login) = (self.key, keys::candidate(self.key), path.logins.get());
         let is_first = self.is(&Standing::Founding);
+        failpoint("iscsi.admit.before_register").await;
+        if !path.is_in_login(login) {
+            return Err(Error::Closed);
+        }
         if let Err(error) = self.send(path, keys::register(candidate)).await {
             return self.note_rejection(path, error);
         }
