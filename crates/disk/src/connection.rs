@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::answers::Answers;
-use crate::controller::{self, Controller};
+use crate::controller::{self, Controller, ControllerState};
 use crate::scsi::{Outcome, Session, Task};
 use crate::target::Target;
 use crate::{TARGET_NAME, login};
@@ -141,7 +141,7 @@ impl Connection {
         writer: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
         loop {
-            self.target.controllers[self.addresses.controller].runs().await?;
+            self.sit_out_hang().await?;
             // First do all that needs no waiting, so that the answers leave together.
             while self.has_room() && !self.logged_out {
                 if let Some(Some(finished)) = self.running.next().now_or_never() {
@@ -167,6 +167,21 @@ impl Connection {
                 }
                 Some(finished) = self.running.next(), if has_room && has_work => self.finish(finished)?,
                 filled = inbox.fill(reader), if has_room => filled?,
+            }
+        }
+    }
+
+    /// Waits while the controller is hung. Writes that are past recall are not the controller's any more, so
+    /// they go on; only their answers wait.
+    async fn sit_out_hang(&mut self) -> io::Result<()> {
+        loop {
+            let controller = &self.target.controllers[self.addresses.controller];
+            let goes_on = || self.target.faults().unabortable_writes;
+            if controller.state() != ControllerState::Hung || self.running.is_empty() || !goes_on() {
+                return controller.runs().await;
+            }
+            if let Ok(Some(finished)) = timeout(controller::HANG_POLL, self.running.next()).await {
+                self.finish(finished)?;
             }
         }
     }

@@ -9,7 +9,7 @@ use allmend_iscsi::wire::scsi::{Cdb, Sense, access_state, op};
 use serde::{Deserialize, Serialize};
 
 /// How often a hung controller's connections look whether it has come round.
-const HANG_POLL: Duration = Duration::from_millis(10);
+pub(crate) const HANG_POLL: Duration = Duration::from_millis(10);
 
 /// What a controller does with the commands that it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -364,3 +364,19 @@ fn a_farm_that_resets_all_at_once_settles() {
         assert!(array.counters().resets < 48, "there were {} resets", array.counters().resets);
     });
 }
+
+#[test]
+fn a_hung_controller_holds_up_no_write_for_longer_than_the_back_end_does() {
+    simulate(8, async || {
+        let array = new_array(2, Faults { jitter_us: 20_000, unabortable_writes: true, ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        sleep(ms(100)).await;
+        array.set_controller(0, Hung);
+        sleep(ms(10_000)).await;
+        array.set_controller(0, Optimized);
+        sleep(ms(2000)).await;
+        load.assert_running();
+        assert!(load.longest_wait.get() < ms(2000), "a write took {:?}", load.longest_wait.get());
+    });
+}

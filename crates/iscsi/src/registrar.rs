@@ -24,6 +24,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The pause before a path is tried again whose registration the disk has rejected, as when its table is full.
 const REJECTED_PAUSE: Duration = Duration::from_secs(2);
 
+/// A drain that takes longer is logged, since callers have waited for it.
+const SLOW_DRAIN: Duration = Duration::from_secs(1);
+
 /// How the session stands with the disk's reservation.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -305,6 +308,7 @@ impl Registrar {
             !doubts.registration && doubts.oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
         };
         let are_covered = others().all(is_covered);
+        let began = now();
         let evicted = keys::evict(async |request| session.ask(path, request).await, draining, key).await;
         let is_proved = evicted.inspect_err(|_| path.question_registration(false))?;
         failpoint("iscsi.drain.after_preempt").await;
@@ -317,6 +321,9 @@ impl Registrar {
             other.end_doubts(session);
         }
         reached("a lost path was drained");
+        if began.elapsed() > SLOW_DRAIN {
+            tracing::warn!("the disk took {:.1?} to end the writes of a lost path", began.elapsed());
+        }
         session.stats.borrow_mut().failovers += 1;
         let registration = match self.change_key(path, draining, key).await {
             Ok(true) => Registration::Admitted { since: now() },
