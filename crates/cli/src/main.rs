@@ -6,6 +6,7 @@ mod disk;
 mod fence;
 mod fsck;
 mod grow;
+mod help;
 mod inspect;
 mod leaving;
 mod manual;
@@ -24,7 +25,7 @@ mod up;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 const EXAMPLES: &str = "\
@@ -98,7 +99,9 @@ fn main() -> ExitCode {
     if mount_helper::is_called() {
         return mount_helper::main();
     }
-    Cli::try_parse().unwrap_or_else(|error| refuse(&error)).command.run().unwrap_or_else(|error| {
+    let cli =
+        help::grouped(Cli::command()).try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches));
+    cli.unwrap_or_else(|error| refuse(&error)).command.run().unwrap_or_else(|error| {
         eprintln!("allmend: {error:#}");
         ExitCode::FAILURE
     })

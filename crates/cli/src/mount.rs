@@ -2,13 +2,14 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use allmend_env::net::Listener;
 use allmend_format::Protocols;
-use allmend_fs::{Config, Fs};
+use allmend_fs::{Config, FileId, Fs};
 use allmend_fuse::{Ending, Session};
 use allmend_monitor::Reporter;
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -70,6 +71,15 @@ pub struct Args {
     /// How long a node that still answers may be without the disk, if that has several controllers. [default: 90s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     failover_time: Option<Duration>,
+    /// Keep this machine's programs from changing anything. The node itself still writes to the disk.
+    #[arg(long, alias = "ro")]
+    read_only: bool,
+    /// Show only this directory of the volume. The path starts at the volume's root, and may have no symbolic link.
+    #[arg(long, value_name = "PATH")]
+    subdir: Option<PathBuf>,
+    /// Give programs each file's time of birth, from Linux 6.6. A `stat` that asks for it takes longer.
+    #[arg(long)]
+    birth_times: bool,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     #[arg(long, alias = "allow-suid")]
     suid: bool,
@@ -138,6 +148,17 @@ fn check_vacant(dir: &Path) -> Result<()> {
     Ok(())
 }
 
+async fn find_directory(fs: &Fs, path: &Path) -> Result<FileId> {
+    let mut dir = fs.root();
+    for name in
+        path.as_os_str().as_bytes().split(|byte| *byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
+    {
+        let found = fs.resolve(dir, name).await?.0.filter(|file| file.is_directory());
+        dir = found.with_context(|| format!("there is no directory `{}` on the way", name.escape_ascii()))?;
+    }
+    Ok(dir)
+}
+
 impl Args {
     async fn serve(&self) -> Result<()> {
         let (url, dir) = (&self.disk.url, self.dir.display());
@@ -159,7 +180,17 @@ impl Args {
             // Stopping here is a crash like any other: the others recover whatever was claimed.
             () = &mut quit => bail!("interrupted before {url} was mounted"),
         };
+        let root = match find_directory(&fs, self.subdir.as_deref().unwrap_or("/".as_ref())).await {
+            Ok(root) => root,
+            Err(error) => {
+                fs.unmount().await?;
+                return Err(error.context("cannot mount the directory that --subdir names"));
+            }
+        };
         let options = allmend_fuse::Options {
+            read_only: self.read_only,
+            root: Some(root),
+            birth_times: self.birth_times,
             source: url.to_string(),
             suid: self.suid,
             devices: self.dev,

@@ -162,10 +162,6 @@ impl Args {
             (key, _) if known.get_arguments().any(|flag| is_named(flag, key)) => {
                 Some(Setting::Flag(format!("--{option}")))
             }
-            // Even a sloppy caller must not get a writable mount in its place.
-            ("ro", _) => bail!(
-                "`ro` is not supported, since every node writes to the disk; mount, and then use `-o remount,ro`"
-            ),
             (key, _) if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => None,
             _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
         })

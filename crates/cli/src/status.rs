@@ -12,7 +12,7 @@ use crate::process::print;
 
 const RECOVERIES_SHOWN: usize = 10;
 
-/// Show the free space, each slot's owner, state and generation, and the last recoveries
+/// Show the free space, who has each slot, and the last recoveries
 ///
 /// It only reads the disk, so it works from any machine, whether or not the volume is mounted.
 ///

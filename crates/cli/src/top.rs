@@ -15,7 +15,7 @@ use crate::process::{print, quit_signal, raise_file_limit};
 const INTERVAL_MIN: Duration = Duration::from_millis(500);
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Watch every node's rate and latency, the busiest users, the hottest locks, and who waits for whom
+/// Watch the nodes, the busiest users, the hottest locks and who waits
 ///
 /// It finds the nodes from the disk and asks each at its ordinary port, so it works from any machine that
 /// reaches both. It takes no slot and no lock. The arrow keys scroll, and q quits.

@@ -69,11 +69,40 @@ fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() 
     let (farm, _) = volume();
     let refusal = |url: &str, options| mount_from_fstab(&farm, url, options, "");
     refusal(&farm.url(), "colour=red").expect_refusal("`colour=red` is not an option");
-    refusal(&farm.url(), "ro").expect_refusal("`ro` is not supported");
+    refusal(&farm.url(), "subdir=/absent").expect_refusal("no directory `absent`");
     refusal(&farm.url(), "cache-size=lots").expect_refusal("such as 256M");
     refusal(&farm.url(), "heartbeat-interval=1s").expect_refusal("half the lease");
     refusal(&farm.url(), "suspect-after=5s").expect_refusal("at least as long as suspicion");
     refusal("iscsi://127.0.0.1:1", "defaults").expect_refusal("127.0.0.1:1");
+}
+
+#[test]
+fn a_line_in_fstab_can_mount_one_directory_read_only() {
+    let (farm, _) = volume();
+    let other = farm.mount(1);
+    farm.shell("mkdir -p 1/shows/harbour; echo old >1/shows/harbour/frame");
+    let script = r#"[ "$(ls mnt/0) $(cat mnt/0/frame)" = "frame old" ]
+        refused Read-only touch mnt/0/frame
+        echo new >mnt/1/shows/harbour/frame; mv mnt/1/shows/harbour mnt/1/moved; mkdir mnt/1/moved/plates
+        [ "$(ls mnt/0 | xargs) $(cat mnt/0/frame)" = "frame plates new" ]
+        umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done"#;
+    mount_from_fstab(&farm, &farm.url(), "ro,subdir=/shows/harbour", script).expect_success();
+    other.leave();
+    farm.finish();
+}
+
+#[test]
+fn a_mount_that_was_made_read_only_stays_so_after_a_crash() {
+    for option in ["--dev", "--oldest-kernel"] {
+        let farm = Farm::with(1, Setup { mount_options: vec![option], ..Setup::default() });
+        farm.shell("mount -i -o remount,ro 0");
+        farm.node(0).kill();
+        let refused = fs::write(farm.mount(0).path("frame"), "pixels").unwrap_err();
+        assert_eq!(refused.kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+        farm.shell("mount -i -o remount,rw 0; touch 0/frame");
+        farm.finish();
+    }
 }
 
 #[test]

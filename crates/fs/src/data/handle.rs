@@ -21,6 +21,8 @@ pub(crate) struct OpenFile {
     fs: Weak<Fs>,
     /// How many write-backs have failed, and the last one's reason.
     pub(super) failures: RefCell<(u32, Option<Error>)>,
+    /// Whether it was made without a name, and has never had one.
+    is_linkable: Cell<bool>,
     _pin: Pin,
 }
 
@@ -151,6 +153,7 @@ impl Fs {
                 file: locked.id,
                 fs: self.this.clone(),
                 failures: RefCell::default(),
+                is_linkable: Cell::new(false),
                 _pin: locked.guard().pin(),
             });
             self.open_files.borrow_mut().insert(locked.id, Rc::downgrade(&open));
@@ -159,6 +162,14 @@ impl Fs {
         let failures_seen = Cell::new(open.failures.borrow().0);
         let losses_seen = Cell::new(locked.fields().reported_losses.get());
         Handle { file: locked.id, open: Some(open), failures_seen, losses_seen, locking: OnceCell::new() }
+    }
+
+    pub(crate) fn is_linkable(&self, file: FileId) -> bool {
+        self.open_file(file).is_some_and(|open| open.is_linkable.get())
+    }
+
+    pub(crate) fn set_linkable(&self, file: FileId, is_linkable: bool) {
+        self.open_file(file).inspect(|open| open.is_linkable.set(is_linkable));
     }
 
     pub(crate) fn is_open(&self, file: FileId) -> bool {

@@ -102,6 +102,7 @@ impl Fs {
             Ok(self.entry(&parent, &child))
         })
         .await
+        .inspect(|_| self.set_linkable(file, false))
     }
 
     /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`.
@@ -115,7 +116,7 @@ impl Fs {
         permissions.check_change(caller)?;
         match file.kind() {
             FileKind::Directory => Err(Error::NotPermitted),
-            _ if file.fields().links == 0 => Err(Error::NotFound),
+            _ if file.fields().links == 0 && !self.is_linkable(file.id) => Err(Error::NotFound),
             _ => self.write_back(file).await,
         }
     }

@@ -16,6 +16,7 @@ mod prefetch;
 mod remove;
 mod rename;
 mod scope;
+mod unnamed;
 
 pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
 

@@ -70,11 +70,17 @@ impl Fs {
     /// Turns back a call that would take the last name of `file`, if that is open and there may be too many
     /// such orphans.
     pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive) -> Result<()> {
-        let is_full = |ledger: &Ledger| ledger.orphans() >= ledger.orphans_max(&self.orphans, true);
-        if is_full(&self.ledger.borrow()) && Box::pin(self.is_open_anywhere(file)).await? {
-            return Err(Error::Crowded(Lack::Orphan { is_open: true }));
+        let room = self.expect_room_for_open_orphan();
+        if room.is_err() && Box::pin(self.is_open_anywhere(file)).await? { room } else { Ok(()) }
+    }
+
+    /// The same for a call that would make a file that is open and has no name.
+    pub(crate) fn expect_room_for_open_orphan(&self) -> Result<()> {
+        let ledger = self.ledger.borrow();
+        match ledger.orphans() >= ledger.orphans_max(&self.orphans, true) {
+            true => Err(Error::Crowded(Lack::Orphan { is_open: true })),
+            false => Ok(()),
         }
-        Ok(())
     }
 
     /// Makes room for a call that was turned back. It holds no lock and no reservation.

@@ -138,26 +138,33 @@ impl Adapter {
     }
 
     pub(super) async fn allocate(&self, inode: &Inode, request: &mut Request) -> Answer {
-        const PUNCH: libc::c_int = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         let FallocateIn { handle, offset, length, mode, .. } = request.take()?;
-        let how = match mode {
-            0 | libc::FALLOC_FL_KEEP_SIZE => Allocate::Reserve { keep_size: mode != 0 },
-            PUNCH => Allocate::Punch,
+        let keep_size = mode & libc::FALLOC_FL_KEEP_SIZE != 0;
+        let steps: &[_] = match mode & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => &[Allocate::Reserve { keep_size }],
+            libc::FALLOC_FL_PUNCH_HOLE if keep_size => &[Allocate::Punch],
+            libc::FALLOC_FL_ZERO_RANGE => &[Allocate::Punch, Allocate::Reserve { keep_size }],
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
-        let _resizing = (mode == 0).then(|| inode.size.resizing());
+        let _resizing = (!keep_size).then(|| inode.size.resizing());
         failpoint("fuse.allocate.begin").await;
         let mut _turn = None;
-        if how == Allocate::Punch {
+        if steps.contains(&Allocate::Punch) {
             _turn = Some(self.cache.hold_off_fills(file).await);
             self.cache.drop_pages(file, offset..end, |_| true).await;
         }
-        let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
+        let allocate = async {
+            for how in steps {
+                self.fs.allocate_for(&open.handle, *how, offset, length, &self.sender(request)).await?;
+            }
+            Ok(())
+        };
+        let allocated = allocate.await;
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
-        if mode == 0 {
+        if !keep_size {
             self.cache.outlast_truncations(inode).await;
             inode.size.raised_to(end);
             self.cache.raise_sizes(file, end).await;

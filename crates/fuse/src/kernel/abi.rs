@@ -45,7 +45,7 @@ opcodes! {
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
     Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
     Access = 34, Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
-    Rename2 = 45, Lseek = 46, Syncfs = 50,
+    Rename2 = 45, Lseek = 46, Syncfs = 50, Tmpfile = 51, Statx = 52,
 }
 
 /// Features agreed at `INIT`.
@@ -126,6 +126,13 @@ layouts! {
         ino: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,
         ctime_ns: u32, mode: u32, nlink: u32, uid: u32, gid: u32, rdev: u32, blksize: u32, flags: u32,
     }
+    Timestamp { seconds: i64, nanos: u32, _reserved: u32 }
+    // All of `fuse_statx_out` that follows its timeout.
+    StatxOut {
+        _spare: [u64; 2], mask: u32, blksize: u32, _attributes: u64, nlink: u32, uid: u32, gid: u32, mode: u16,
+        _padding: u16, ino: u64, size: u64, blocks: u64, _attributes_mask: u64, atime: Timestamp, btime: Timestamp,
+        ctime: Timestamp, mtime: Timestamp, rdev_major: u32, rdev_minor: u32, _unused: [u64; 15],
+    }
     ForgetOne { node: u64, lookups: u64 }
     GetattrIn { flags: u32, _padding: u32, handle: u64 }
     SetattrIn {
@@ -159,6 +166,41 @@ layouts! {
     InvalidateEntryOut { directory: u64, name_len: u32, flags: u32 }
     PruneOut { count: u32, _padding: u32, _spare: u64 }
     StoreOut { node: u64, offset: u64, size: u32, _padding: u32 }
+}
+
+impl StatxOut {
+    pub fn new(attr: &Attr, born: Option<(i64, u32)>) -> Self {
+        let Attr { ino, size, blocks, nlink, uid, gid, blksize, .. } = *attr;
+        let [atime, ctime, mtime, btime] = [
+            (attr.atime, attr.atime_ns),
+            (attr.ctime, attr.ctime_ns),
+            (attr.mtime, attr.mtime_ns),
+            born.unwrap_or_default(),
+        ]
+        .map(|(seconds, nanos)| Timestamp { seconds, nanos, _reserved: 0 });
+        let mask = libc::STATX_BASIC_STATS | if born.is_some() { libc::STATX_BTIME } else { 0 };
+        let (mode, device) = (attr.mode as u16, attr.rdev.into());
+        let (rdev_major, rdev_minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let rest = Self::default();
+        Self {
+            mask,
+            blksize,
+            nlink,
+            uid,
+            gid,
+            mode,
+            ino,
+            size,
+            blocks,
+            atime,
+            btime,
+            ctime,
+            mtime,
+            rdev_major,
+            rdev_minor,
+            ..rest
+        }
+    }
 }
 
 impl OutHeader {

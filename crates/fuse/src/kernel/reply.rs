@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
-use super::abi::{Attr, NodeId, OpenOut, OutHeader};
+use super::abi::{Attr, NodeId, OpenOut, OutHeader, StatxOut};
 
 /// What a request is answered with, unless that is an error.
 pub enum Reply {
@@ -19,6 +19,8 @@ pub enum Reply {
     Data(Bytes),
     /// Attributes, and how long the kernel may cache them.
     Attributes(Attr, [Timeout; 1]),
+    /// The same, with the time of birth.
+    Statx(Box<StatxOut>, [Timeout; 1]),
     /// What a name stands for.
     Entry(Entry),
     /// The same, for a file that has been opened too.
@@ -82,6 +84,7 @@ impl Reply {
             Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),
             Self::Data(data) => (data, &[], [&[], &[]]),
             Self::Attributes(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
+            Self::Statx(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
             Self::Entry(it) => (it.identity.as_bytes(), &it.timeouts, [it.attributes.as_bytes(), &[]]),
             Self::Created(it, opened) => {
                 (it.identity.as_bytes(), &it.timeouts, [it.attributes.as_bytes(), opened.as_bytes()])

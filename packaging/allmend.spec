@@ -1,0 +1,49 @@
+# For Rocky Linux and RHEL. `scripts/package-rpm` builds the program first, and defines `built_version` and `staged`.
+Name:       allmend
+Version:    %{built_version}
+Release:    1
+Summary:    Cluster file system for peers that share one iSCSI disk
+# The program has the C library linked in.
+License:    Apache-2.0 AND LGPL-2.1-or-later
+Recommends: fuse3
+
+%global debug_package %{nil}
+%global _build_id_links none
+
+%description
+Every node mounts the same volume, and reads and writes the disk itself. A node
+that dies, hangs or is cut off is fenced by the others, which replay its journal
+and carry on.
+
+%install
+cd %{staged}
+install -Dm755 allmend %{buildroot}/usr/bin/allmend
+install -d %{buildroot}/usr/sbin %{buildroot}/etc/allmend
+ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
+ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
+install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
+install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
+install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
+install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
+install -Dm644 manual/allmend.bash %{buildroot}/usr/share/bash-completion/completions/allmend
+install -Dm644 -t %{buildroot}/usr/share/fish/vendor_completions.d manual/allmend.fish
+install -Dm644 -t %{buildroot}/usr/share/zsh/site-functions manual/_allmend
+
+# Mounts are not restarted: that would take the files from running jobs. See "Upgrades" in operations.md.
+%post
+if [ -d /run/systemd/system ]; then
+    systemctl daemon-reload || true
+fi
+
+%files
+%dir /etc/allmend
+/usr/bin/allmend
+/usr/sbin/mount.allmend
+/usr/sbin/mount.fuse.allmend
+/usr/lib/systemd/system/allmend@.service
+/usr/share/allmend
+%doc /usr/share/doc/allmend
+/usr/share/man/man8/*
+/usr/share/bash-completion/completions/allmend
+/usr/share/fish/vendor_completions.d/allmend.fish
+/usr/share/zsh/site-functions/_allmend
