@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use common::{Farm, Node, Setup, contents, wait_until};
 
-/// What a node's file system has asked of others. Heartbeats go on whatever is being done, and are left out.
+/// What a node's file system has asked of others. Heartbeats are compare-and-writes, which are left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Cost {
     lock_messages: u64,
@@ -23,7 +23,7 @@ impl Cost {
         Self {
             lock_messages: messages.values().map(|count| count.as_u64().unwrap()).sum(),
             disk_reads: counter("/disk/reads"),
-            disk_writes: counter("/disk/writes") + counter("/disk/flushes") - counter("/cluster/heartbeats"),
+            disk_writes: counter("/disk/writes") + counter("/disk/flushes"),
         }
     }
 
