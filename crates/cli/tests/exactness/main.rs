@@ -11,6 +11,7 @@ mod access;
 mod attributes;
 mod crashes;
 mod exceptions;
+mod fine_print;
 mod mappings;
 mod names;
 mod rig;
