@@ -17,8 +17,8 @@ use crate::inode::{Exclusive, Inode};
 use crate::names::Name;
 use crate::{Fs, KernelCache, Lock, Recall, peers};
 
-/// A directory's trail, and the names that a file is known to have.
-type Notes = (Vec<FileId>, Vec<Name>);
+/// A directory's trail, the names that a file is known to have, and whether its size has been announced.
+type Notes = (Vec<FileId>, Vec<Name>, bool);
 
 impl Holder for Fs {
     fn surrender(
@@ -43,13 +43,13 @@ impl Holder for Fs {
                 if let Some(kernel) = self.kernel_cache() {
                     kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep)).await;
                 }
-                inode.openers.take();
             }
             // The sweep may have deleted the file while its lock was lent.
             let inode = inode.filter(|inode| !inode.evicted.get());
             let mut value = None;
             if held == Mode::Exclusive {
                 self.release(lock, inode.as_ref()).await;
+                inode.iter().for_each(|inode| inode.forget_openers());
                 value = inode.as_deref().filter(|_| self.locks.is_wanted(key)).map(|inode| self.pack(inode));
             }
             if let (None, Some(inode)) = (keep, inode) {
@@ -109,7 +109,7 @@ impl Fs {
     /// The value that goes along with a file's lock, to spare the next holder its reads and questions: the
     /// [`Notes`], the inode, and the tree nodes that changed last.
     fn pack(&self, inode: &Inode) -> Bytes {
-        let notes: Notes = (self.trail(inode.block()), inode.names.all());
+        let notes: Notes = (self.trail(inode.block()), inode.names.all(), inode.was_announced.get());
         let mut value = peers::encode(&notes).to_vec();
         let key = self.superblock.seal_key;
         append_without_gap(&inode.block(), key, &mut value);

@@ -44,9 +44,10 @@ impl Process {
     pub async fn seek_end(&self, file: &File) -> Result<u64> {
         let _exclusive = file.0.inode.lock.write().await;
         let told = self.update_attributes(file, stale::SIZE).await?;
-        self.trail.borrow_mut().phantom_from =
-            told.map(|attr| attr.size).filter(|size| *size < file.0.inode.size());
-        Ok(file.0.inode.size())
+        let size = file.0.inode.size();
+        let end = if file.0.inode.size_is_a_bound.get() { Some(0) } else { told.map(|attr| attr.size) };
+        self.trail.borrow_mut().phantom_from = end.filter(|end| *end < size);
+        Ok(size)
     }
 
     /// `chmod`, `chown`, `truncate` or `utimensat`.

@@ -207,6 +207,7 @@ fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) 
     {
         inode.bump_version();
         inode.update(|cached| cached.attr.size = end);
+        inode.size_is_a_bound.set(count == 0);
     }
     (end < asked_for.end.min(inode.size())).then_some(end)
 }

@@ -3,6 +3,10 @@
 //! Their kernels compare with `i_size` and never ask, in `splice`, in asynchronous reads and at a page fault.
 //! So a call that extends a file returns only once each of them has raised that size. They are found by their
 //! pins, and need no lock for it.
+//!
+//! The lock may move on while an announcement is on its way. A write by the next holder can then lie past the size
+//! that some kernel has, though it extends nothing. So the lock says whether the size has been announced, and a
+//! holder that is not told so announces it with its first write.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -10,7 +14,7 @@ use std::rc::Rc;
 use allmend_format::{FileId, NodeId};
 use futures::future::join_all;
 
-use crate::inode::Exclusive;
+use crate::inode::{Exclusive, Inode};
 use crate::{Fs, Result, peers};
 
 const CATCH_UP_BATCH: usize = 64;
@@ -32,12 +36,13 @@ impl Growth {
     /// To be taken before `file` is extended to `size`, so that nothing has to wait after the change.
     pub(crate) async fn prepare(fs: &Fs, file: &Exclusive, size: u64) -> Result<Self> {
         let known = file.openers.borrow().clone();
+        let announced = if file.was_announced.get() { file.size() } else { 0 };
         let openers = match known {
             Some(openers) => openers,
-            None if size <= file.size() => return Ok(Self::default()),
+            None if size <= announced => return Ok(Self::default()),
             None => {
                 let nodes = Box::pin(fs.locks.pinners(file.guard())).await?.into();
-                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: file.size().into() })).clone()
+                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: announced.into() })).clone()
             }
         };
         openers.size.update(|reached| reached.min(file.size()));
@@ -67,6 +72,15 @@ impl Growth {
         }
         openers.size.update(|reached| reached.max(size));
         Ok(())
+    }
+}
+
+impl Inode {
+    /// The lock is ceasing to be exclusive, so other nodes can open the file.
+    pub(crate) fn forget_openers(&self) {
+        if let Some(openers) = self.openers.take() {
+            self.was_announced.set(openers.nodes.borrow().is_empty() || openers.size.get() >= self.size());
+        }
     }
 }
 

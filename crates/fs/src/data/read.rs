@@ -8,6 +8,7 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use super::growth::Growth;
 use super::{BLOCK, blocks_of, overlay};
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
@@ -21,10 +22,20 @@ impl Fs {
             .await
     }
 
-    /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively.
+    /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively. Such a change is a
+    /// write, so every node that has the file open first hears of its size.
     pub async fn read_to_modify(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        let locked = self.exclusive_contents(handle.file()).await?;
-        self.read_locked(&locked, offset, length).await
+        let mut announced = 0;
+        loop {
+            let locked = self.exclusive_contents(handle.file()).await?;
+            let growth = Growth::prepare(self, &locked, locked.size()).await?;
+            if growth.is_empty() || locked.size() <= announced {
+                return self.read_locked(&locked, offset, length).await;
+            }
+            announced = locked.size();
+            drop(locked);
+            Box::pin(growth.announce(self)).await?;
+        }
     }
 
     async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {

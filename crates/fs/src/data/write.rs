@@ -52,7 +52,9 @@ impl Fs {
                 return Ok((offset, Growth::default()));
             }
             self.drop_privileges(&locked, caller, space).await?;
-            let growth = Growth::prepare(self, &locked, offset.saturating_add(data.len() as u64)).await?;
+            let growth =
+                Growth::prepare(self, &locked, locked.size().max(offset.saturating_add(data.len() as u64)))
+                    .await?;
             if is_last {
                 return Box::pin(self.write_set_aside(&locked, offset, data))
                     .await

@@ -120,14 +120,14 @@ impl Fs {
         if let Some(inode) = self.inodes.borrow().get(&file) {
             return Ok(Shared::new(inode.clone(), guard));
         }
-        let (block, (trail, names)) = match value.and_then(|value| self.unpack(file, &value)) {
+        let (block, (trail, names, was_announced)) = match value.and_then(|value| self.unpack(file, &value)) {
             Some(unpacked) => unpacked,
             None => {
                 let block = Box::pin(self.read_inode(file)).await?;
-                (block.clone(), (self.trail(block), Vec::new()))
+                (block.clone(), (self.trail(block), Vec::new(), false))
             }
         };
-        let locked = self.enter(block, names, guard);
+        let locked = self.enter(block, names, was_announced, guard);
         // A directory that has just changed may be about to get more than the one entry.
         if locked.contended_until == Instant::ZERO && locked.guard().mode() == Mode::Shared {
             self.follow(trail);
@@ -136,14 +136,19 @@ impl Fs {
     }
 
     /// Enters the inode in `block` into the table, unless another call has been quicker.
-    fn enter(&self, block: Block, names: Vec<Name>, guard: Guard) -> Shared {
+    fn enter(&self, block: Block, names: Vec<Name>, was_announced: bool, guard: Guard) -> Shared {
         let contended_until = match CONTENDED.checked_sub(age(block.inode().changed)) {
             Some(left) => env::now() + left,
             None => Instant::ZERO,
         };
         let mut inodes = self.inodes.borrow_mut();
         let entry = inodes.entry(block.owner().as_file());
-        Shared::new(entry.or_insert_with(|| Inode::new(block, contended_until, names)).clone(), guard)
+        let new = || {
+            let inode = Inode::new(block, contended_until, names);
+            inode.was_announced.set(was_announced);
+            inode
+        };
+        Shared::new(entry.or_insert_with(new).clone(), guard)
     }
 
     /// Whether the table has `file`, so that this node has its lock.
@@ -157,7 +162,9 @@ impl Fs {
         let (mut loaded, mut unread) = (Vec::new(), Vec::new());
         for (file, guard) in granted.into_iter().filter(|(file, _)| !self.is_loaded(*file)) {
             match guard.take_value().and_then(|value| self.unpack(file, &value)) {
-                Some((block, (_trail, names))) => loaded.push(self.enter(block, names, guard)),
+                Some((block, (_trail, names, was_announced))) => {
+                    loaded.push(self.enter(block, names, was_announced, guard))
+                }
                 None if self.journal.dirty(file.block()).is_none() => unread.push((file, guard)),
                 None => {}
             }
@@ -165,7 +172,7 @@ impl Fs {
         let blocks = self.read_scattered(unread.iter().map(|(file, _)| file.block()).collect()).await;
         for (file, guard) in unread {
             let block = blocks.get(&file.block()).filter(|block| block.is(BlockKind::Inode, file));
-            loaded.extend(block.map(|block| self.enter(block.clone(), Vec::new(), guard)));
+            loaded.extend(block.map(|block| self.enter(block.clone(), Vec::new(), false, guard)));
         }
         loaded.retain(|locked| !locked.is_prepared() && !locked.is_half_deleted());
         loaded

@@ -63,6 +63,8 @@ pub(crate) struct Inode {
     pub acl: RefCell<Option<Option<Bytes>>>,
     /// The other nodes that have the file open, once that has been asked, and while the lock stays exclusive.
     pub openers: RefCell<Option<Rc<Openers>>>,
+    /// Whether, when the lock last moved, all of those had heard of the file's size. See `data/growth.rs`.
+    pub was_announced: Cell<bool>,
     /// Set once the lock is on its way out. No answer may be cached from then on.
     pub is_recalled: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
@@ -90,6 +92,7 @@ impl Inode {
             lacks_capabilities: Cell::new(false),
             acl: RefCell::default(),
             openers: RefCell::default(),
+            was_announced: Cell::new(true),
             is_recalled: Cell::new(false),
             evicted: Cell::new(false),
         })

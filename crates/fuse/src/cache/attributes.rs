@@ -121,6 +121,11 @@ impl Cache {
             if now() < state.timeout_end.get() {
                 Box::pin(sleep_until(state.timeout_end.get())).await;
             }
+            if attr.kind == FileKind::Regular && !inode.size.may_be_below(new.size + 1) {
+                // The file has grown during the wait.
+                self.try_expire(inode);
+                return (new, Timeout::NONE);
+            }
             // A notification would make the kernel discard this reply, or be undone by it.
             self.await_receipt(inode, thread);
         } else if state.timeout_may_be_running() {
@@ -137,11 +142,10 @@ impl Cache {
     /// could do harm: a size may have been raised since it was told.
     pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
         // If the kernel has just dropped the inode, it makes a new one from these.
-        inode.size.lowered_to(inode.attributes.told().size);
+        inode.size.tell(inode.attributes.told().size);
         if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
             self.try_expire(inode);
         }
-        inode.size.tell(inode.attributes.told().size);
         (inode.attributes.told(), Timeout::NONE)
     }
 

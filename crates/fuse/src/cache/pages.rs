@@ -16,12 +16,13 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, sleep_until, timeout};
+use allmend_env::{Instant, failpoint, now, sleep, sleep_until, timeout};
 use allmend_fs::{Mode, Recall};
 use futures::future::join_all;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use super::attributes::RETRY;
 use super::inodes::{File, Inode};
 use super::{Cache, count};
 use crate::kernel::abi::NodeId;
@@ -30,7 +31,7 @@ use crate::kernel::notification::Notification;
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// How long a drop may take before we suspect that it is waiting for an unanswered request.
-const PATIENCE: Duration = Duration::from_millis(50);
+pub const PATIENCE: Duration = Duration::from_millis(50);
 
 /// How often a recall lets the reads under way fill pages again, before it stops answering them.
 const PASSES_MAX: u32 = 4;
@@ -287,8 +288,11 @@ impl Cache {
     /// the whole file is dropped again. If a pass ends with nothing filled, every unanswered `READ` was made after
     /// it began, or the pass would have waited for that page. Only a mapping can keep that from happening.
     pub(super) async fn take_back_contents(&self, file: &File, recall: &Recall) {
+        // Pages that can be dirtied are filled only under the exclusive lock.
+        let can_fill = || recall.held == Mode::Exclusive || !file.is_mapped();
         let is_wanted = |inode: &Inode| {
             !inode.filled.is_empty()
+                || inode.size.has_truncators() && can_fill() && file.pages().phase.get() < Phase::Closed
                 || recall.keep.is_none() && inode.opens.get() > 0 && inode.attributes.needs_expiry()
         };
         if !file.any_inode(is_wanted) {
@@ -308,8 +312,7 @@ impl Cache {
                     inode.size.cross_reads();
                     self.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE))
                 };
-                // A write through the page cache has pages that could not be written back under a shared lock.
-                let may_try = passes <= PASSES_MAX && (recall.held == Mode::Exclusive || !file.is_mapped());
+                let may_try = passes <= PASSES_MAX && can_fill();
                 if !may_try || timeout(PATIENCE, join_all(inodes.iter().map(drop_whole))).await.is_err() {
                     passes = PASSES_MAX;
                     pages.enter(Phase::Closed);
@@ -317,9 +320,10 @@ impl Cache {
                 }
             };
             let work = async {
-                self.let_size_settle(file, &inodes).await;
+                self.let_size_settle(file, &inodes, can_fill() && pages.phase.get() < Phase::Closed).await;
                 self.dropping(&inodes, &WHOLE_FILE, pass).await;
                 if recall.held == Mode::Exclusive {
+                    self.finish_truncates(file).await;
                     self.finish_write_backs(file).await;
                 }
             };
@@ -331,9 +335,12 @@ impl Cache {
 
     /// Waits until the kernel has done with all that it has been told of the size, and the `read` calls under way
     /// have found the end of a file that has shrunk.
-    async fn let_size_settle(&self, file: &File, inodes: &[Rc<Inode>]) {
+    async fn let_size_settle(&self, file: &File, inodes: &[Rc<Inode>], serves_reads: bool) {
         for inode in inodes {
             inode.size.raised().await;
+            if serves_reads {
+                self.outlast_truncations(inode).await;
+            }
         }
         let reads_end = async {
             while !file.receipts.are_in() || !file.pages().locked.borrow().is_empty() {
@@ -341,7 +348,7 @@ impl Cache {
                 file.receipts.wait(&*self.kernel).await;
             }
         };
-        if file.pages().phase.get() < Phase::Closed && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
+        if serves_reads && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
             let _ = timeout(PATIENCE, reads_end).await;
         }
         file.receipts.wait(&*self.kernel).await;
@@ -396,12 +403,24 @@ impl Cache {
         }
     }
 
-    /// Before Linux 6.16 a drop does not wait for a write-back that the kernel had begun by itself.
+    /// Before Linux 6.16 a drop does not wait for a write-back that the kernel had begun by itself. That may still be
+    /// queued there, behind a truncate (`fuse_set_nowrite`).
     async fn finish_write_backs(&self, file: &File) {
         if file.is_mapped() {
             self.hear_backlog().await;
             file.pages().until(|| file.pages().write_backs.get() == 0).await;
         }
+    }
+
+    async fn finish_truncates(&self, file: &File) {
+        if !file.is_mapped() {
+            return;
+        }
+        self.hear_backlog().await;
+        while file.any_inode(|inode| inode.size.holds_up_write_backs()) {
+            sleep(RETRY).await;
+        }
+        file.receipts.wait(&*self.kernel).await;
     }
 
     /// `bytes`, widened to whole pages.

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use allmend_env::failpoint;
+use allmend_env::{failpoint, timeout};
 use allmend_fs::{Allocate, Seek, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
-use crate::cache::pages::WHOLE_FILE;
+use crate::cache::pages::PATIENCE;
 use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::kernel::notification::Notification;
 use crate::kernel::reply::Reply;
@@ -106,20 +106,21 @@ impl Adapter {
                 // opening. The last of those pages may be locked until we answer.
                 let last = (end - 1) / self.cache.kernel.page_bytes() * self.cache.kernel.page_bytes();
                 self.cache.drop_pages(file, offset.min(last)..last, |_| true).await;
-                drop(self.cache.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE)));
+                let drop_last = self.cache.kernel.notify(Notification::DropPages(inode.id, last..end));
+                let _ = timeout(PATIENCE, drop_last).await;
             }
             outcome
         };
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         let (start, growth) = outcome.map_err(errno)?;
-        self.cache.outlast_truncations(inode).await;
-        inode.size.raised_to(end);
-        self.cache.raise_sizes(file, start + u64::from(size)).await;
+        self.cache.raise_sizes_beside(inode, end, start + u64::from(size)).await;
         growth.announce(&self.fs).await.map_err(errno)?;
         if has(libc::O_DSYNC) {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
+        self.cache.outlast_truncations(inode).await;
+        self.cache.extended_by(inode, end, request.header.thread);
         written
     }
 
@@ -161,13 +162,15 @@ impl Adapter {
             Ok(())
         };
         let allocated = allocate.await;
+        if steps.contains(&Allocate::Punch) {
+            inode.size.truncated_by(request.header.thread, offset);
+        }
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
         if !keep_size {
-            self.cache.outlast_truncations(inode).await;
-            inode.size.raised_to(end);
-            self.cache.raise_sizes(file, end).await;
+            self.cache.raise_sizes_beside(inode, end, end).await;
+            self.cache.extended_by(inode, end, request.header.thread);
         }
         Ok(Reply::Empty)
     }

@@ -54,6 +54,8 @@ impl End {
 
 pub const PHANTOMS: &str = "excepted: the kernel kept too large a size for a shortened file";
 
+const OLD_PLACE: &str =
+    "not judged: the kernel took a path from an open directory to lead below the source of a rename";
 const BUSY: &str = "excepted: a directory that was to go had been moved, and the call said EBUSY";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
@@ -204,8 +206,16 @@ impl<'a> Meaning<'a> {
             libc::RENAME_EXCHANGE => Rename::Exchange,
             _ => Rename::Replace,
         };
-        if !self.record.sent_change && rule == Rename::Exchange && new.found.is_none() {
-            return Ok(());
+        match self.errno() {
+            _ if self.record.sent_change => {}
+            Some(Errno::NOENT) if rule == Rename::Exchange && new.found.is_none() => return Ok(()),
+            // `lock_rename` goes by the parents through which it has come to each directory.
+            Some(Errno::INVAL | Errno::NOTEMPTY) if self.record.is_relative => {
+                reached(OLD_PLACE);
+                return Ok(());
+            }
+            Some(Errno::INVAL | Errno::NOTEMPTY) => return Ok(()),
+            _ => {}
         }
         self.change_names(names::Op::Rename(old.name(), new.name(), rule), old)
     }
@@ -315,8 +325,8 @@ impl<'a> Meaning<'a> {
             }
             (Call::Stat, Ok(Answer::Attr(attr))) => self.sees_attr(file, attr)?,
             (Call::SeekEnd, Ok(Answer::Number(size))) => {
-                let size = record.phantom_from.inspect(|_| reached(PHANTOMS)).unwrap_or(*size);
-                self.sees_file(file, file::Op::SeesSize(size..=size));
+                let least = record.phantom_from.inspect(|_| reached(PHANTOMS)).unwrap_or(*size);
+                self.sees_file(file, file::Op::SeesSize(least..=*size));
             }
             (Call::List, Ok(Answer::Names(numbers))) => self.sees_listing(file, numbers)?,
             (Call::List, Err(Errno::NOENT)) => self.sees_names(names::Op::SeesLinks(file, 0)),

@@ -106,12 +106,18 @@ impl Syscalls {
         let (mut events, mut unjudged, mut spoiled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for record in self.records.take() {
             let Record { mount, plot, began, ended, .. } = record;
-            let burial = farm.mounts.borrow()[mount].buried.get();
+            // Nothing can keep a program from storing to its page, or a kernel from knowing that it has removed a directory.
+            let needs_no_node = match record.call {
+                Call::Store(..) => true,
+                Call::List => record.result.is_err(),
+                _ => record.is_relative && record.result.is_err(),
+            };
+            if needs_no_node
+                && farm.mounts.borrow()[mount].buried.get().is_some_and(|it| it.tick < began.tick)
+            {
+                continue;
+            }
             match Meaning::of(&record, &census, !workload.has_stores) {
-                // Nothing can keep a program from storing to its page, and nothing will ever read that.
-                Ok(_)
-                    if matches!(record.call, Call::Store(..))
-                        && burial.is_some_and(|it| it.tick < began.tick) => {}
                 Ok(ops) => events.extend(ops.into_iter().map(|(op, outcome)| {
                     let ended = Some(ended).filter(|_| !matches!(outcome, Outcome::Unanswered));
                     (plot, Event { mount, op, began, ended, outcome })

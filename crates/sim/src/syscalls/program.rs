@@ -491,6 +491,7 @@ impl Program {
             ended: farm.history.now(),
             walks: [walk(0), walk(1)],
             file: node.map(|nodeid| machine.file_of(nodeid)),
+            is_relative: places.iter().any(|place| place.from.is_some()),
             is_cached: file.is_some_and(|file| !file.is_direct()),
             sent_change: !was_dead && (trail.sent_change || places.is_empty()),
             phantom_from: trail.phantom_from,

@@ -18,6 +18,8 @@ pub struct Record {
     pub ended: Moment,
     /// The steps of each of its paths, as far as it got.
     pub walks: [Vec<Step>; 2],
+    /// Whether one of those starts from an open directory.
+    pub is_relative: bool,
     /// The open file that it was made on.
     pub file: Option<FileId>,
     /// Whether that file's reads and writes go through the page cache.
