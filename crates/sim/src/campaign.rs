@@ -61,6 +61,16 @@ const REQUIRED: &[(u64, &str)] = &[
     (5000, "a write-back took several transactions"),
 ];
 
+/// The same for a campaign of system calls.
+const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
+    (200, "a recoverer was replaced"),
+    (200, "a dirty page was written so that it could be dropped"),
+    (200, "a notification waited for a directory's lock"),
+    (200, "a page was locked when it was to be dropped"),
+    (200, "the kernel discarded the attributes in a reply"),
+    (5000, "the kernel settled a rename by itself"),
+];
+
 /// The sum of many runs.
 #[derive(Debug, Default)]
 pub struct Campaign {
@@ -68,7 +78,8 @@ pub struct Campaign {
     pub seeds: u64,
     /// The seeds that failed, and how.
     pub failures: BTreeMap<u64, String>,
-    calls: u64,
+    required: &'static [(u64, &'static str)],
+ calls: u64,
     elapsed: Duration,
     /// How many seeds had up to so many nodes.
     sizes: BTreeMap<usize, u64>,
@@ -85,7 +96,8 @@ impl Campaign {
         options: &Options,
         goes_on: impl Fn(u64, &Run, &Campaign) -> bool + Sync,
     ) -> Self {
-        let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Self::default()));
+        let required = if options.syscalls { REQUIRED_OF_SYSCALLS } else { REQUIRED };
+let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Self { required, ..Self::default() }));
         let work = || {
             while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
                 let run = run(seed, options);
@@ -107,7 +119,7 @@ impl Campaign {
 
     /// The required rare paths that no seed reached.
     pub fn missed(&self) -> Vec<&'static str> {
-        let required = REQUIRED.iter().filter(|(seeds, _)| self.seeds >= *seeds);
+        let required = self.required.iter().filter(|(seeds, _)| self.seeds >= *seeds);
         required.map(|(_, path)| *path).filter(|path| !self.reached.contains_key(path)).collect()
     }
 

@@ -25,48 +25,77 @@ pub fn reached(path: &'static str) {
     let _ = path;
 }
 
-/// A deliberate mistake, planted to prove that the checkers would catch it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Bug {
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $bug:ident = $name:literal,)*) => {
+        /// A deliberate mistake, planted to prove that the checkers would catch it.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Bug {
+            $($(#[$doc])* $bug,)*
+        }
+
+        impl Bug {
+            /// Every bug that can be planted.
+            pub const ALL: &[Self] = &[$(Self::$bug,)*];
+
+            /// Its name in `$ALLMEND_PLANT`.
+            pub const fn name(self) -> &'static str {
+                match self {
+                    $(Self::$bug => $name,)*
+                }
+            }
+        }
+    };
+}
+
+bugs! {
     /// Recover a node without fencing it.
-    NoFencing,
+    NoFencing = "no-fencing",
     /// Answer from caches without a lease.
-    NoLease,
+    NoLease = "no-lease",
     /// Return from `close` before the commit.
-    CloseWithoutCommit,
+    CloseWithoutCommit = "close-without-commit",
     /// Commit a file's size before its data.
-    SizeBeforeData,
+    SizeBeforeData = "size-before-data",
     /// Replay blocks that the dead node had given away.
-    ReplayOverReleased,
+    ReplayOverReleased = "replay-over-released",
     /// Give a lock up without telling the kernel.
-    NoInvalidation,
+    NoInvalidation = "no-invalidation",
     /// Renew a lease that was declared void, without looking at the view.
-    RenewUnawares,
+    RenewUnawares = "renew-unawares",
+    /// Give the kernel one inode for all the names of a file.
+    OneInodeForTwoNames = "one-inode-for-two-names",
+    /// Leave the kernel a name that another node is changing.
+    NameOutlivesChange = "name-outlives-change",
+    /// Leave the kernel's size short when another node extends an open file.
+    SizeNotRaised = "size-not-raised",
+    /// Leave a mapped page in place under a write that bypasses it.
+    PageUndoesWrite = "page-undoes-write",
+    /// Fill a page that can be dirtied under the shared lock.
+    PageUnderSharedLock = "page-under-shared-lock",
+    /// Let the write-back of a mapped page extend the file.
+    PageUndoesTruncate = "page-undoes-truncate",
+    /// Leave the kernel its attributes when this node changes a file's names.
+    OldLinkCount = "old-link-count",
+    /// Hold nothing for a call that is on its second try.
+    SecondEstale = "second-estale",
+    /// Append where the kernel takes the end to be.
+    AppendAtOldEnd = "append-at-old-end",
+    /// Let the kernel keep an answer past the end of the lease.
+    TimeoutOutlastsLease = "timeout-outlasts-lease",
+    /// Let the kernel keep the attributes that a lookup has made up.
+    TrustedGuess = "trusted-guess",
+    /// Take a reply to have had its effect as soon as it is sent.
+    OvertakenReply = "overtaken-reply",
+    /// Give a timeout to attributes in the reply that changes them.
+    TornAttributes = "torn-attributes",
+    /// Leave it to the kernel whether a caller may change a file's attributes.
+    FormerOwner = "former-owner",
 }
 
 impl Bug {
-    /// Every bug that can be planted.
-    pub const ALL: [Self; 7] = [
-        Self::NoFencing,
-        Self::NoLease,
-        Self::CloseWithoutCommit,
-        Self::SizeBeforeData,
-        Self::ReplayOverReleased,
-        Self::NoInvalidation,
-        Self::RenewUnawares,
-    ];
-
-    /// Its name in `$ALLMEND_PLANT`.
-    pub const fn name(self) -> &'static str {
-        match self {
-            Self::NoFencing => "no-fencing",
-            Self::NoLease => "no-lease",
-            Self::CloseWithoutCommit => "close-without-commit",
-            Self::SizeBeforeData => "size-before-data",
-            Self::ReplayOverReleased => "replay-over-released",
-            Self::NoInvalidation => "no-invalidation",
-            Self::RenewUnawares => "renew-unawares",
-        }
+    /// Whether it is planted in the FUSE adapter, where only a system call can meet it.
+    pub fn is_in_adapter(self) -> bool {
+        self >= Self::OneInodeForTwoNames
     }
 }
 
@@ -80,8 +109,8 @@ impl std::str::FromStr for Bug {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let known = || Self::ALL.map(Self::name).join(", ");
-        let found = Self::ALL.into_iter().find(|bug| bug.name() == name);
+        let known = || Vec::from_iter(Self::ALL.iter().map(|bug| bug.name())).join(", ");
+        let found = Self::ALL.iter().copied().find(|bug| bug.name() == name);
         found.ok_or_else(|| format!("no bug is called `{name}`; choose from {}", known()))
     }
 }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep_until, timeout};
+use allmend_env::{Bug, planted, Instant, now, sleep_until, timeout};
 use bytes::Bytes;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
@@ -125,7 +125,7 @@ impl Cache {
 
     /// Returns once the kernel trusts none of the `wanted` names in `dir`. It must be given no new timeouts meanwhile.
     pub(super) async fn expire_dentries(&self, dir: &File, wanted: impl Fn(&Bytes) -> bool) {
-        let grants = dir.running(wanted);
+        let grants = dir.running(|name| wanted(name) && !planted(Bug::NameOutlivesChange));
         let Some(end) = self.end_of(&grants).await else { return };
         let names: FxHashSet<_> = grants.iter().map(|grant| (grant.parent, grant.name.clone())).collect();
         let expire = async {

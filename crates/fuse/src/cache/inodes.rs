@@ -10,6 +10,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
+use allmend_env::{Bug, planted};
 use allmend_format::FileId;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -113,7 +114,8 @@ impl Inodes {
 
     /// The inode that the kernel knows as `name`, if that is of `file`.
     pub fn find(&self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
-        self.by_name.get(name).filter(|inode| inode.file.id == file).cloned()
+        let named = self.by_name.get(name).filter(|inode| inode.file.id == file).cloned();
+named.or_else(|| planted(Bug::OneInodeForTwoNames).then(|| self.file(file)?.inodes().pop())?)
     }
 
     /// Makes an inode for a reply, which is counted. It has no name yet.

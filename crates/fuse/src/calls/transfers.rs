@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use allmend_env::{failpoint, timeout};
+use allmend_env::{Bug, planted, failpoint, timeout};
 use allmend_fs::{Allocate, Seek, WriteAt};
 use rustix::io::Errno;
 
@@ -36,7 +36,7 @@ impl Adapter {
         let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
         inode.reads_pages.set(true);
         let fill = self.cache.begin_read(inode, bytes.clone()).await;
-        let read = async || match inode.file.is_mapped() {
+        let read = async || match inode.file.is_mapped() && !planted(Bug::PageUnderSharedLock) {
             true => self.fs.read_to_modify(&open.handle, bytes.start, length).await.map_err(errno),
             false => self.fs.read(&open.handle, bytes.start, length).await.map_err(errno),
         };
@@ -81,7 +81,8 @@ impl Adapter {
         }
 
         let has = |flag| file_flags as libc::c_int & flag != 0;
-        let at = if has(libc::O_APPEND) { WriteAt::End } else { WriteAt::Offset(offset) };
+        let is_append = has(libc::O_APPEND) && !planted(Bug::AppendAtOldEnd);
+let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut sender = self.sender(request);
         sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
         let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
@@ -95,8 +96,7 @@ impl Adapter {
                 }
                 _ => offset..end,
             };
-            self.cache.drop_pages(file, bytes, |_| true).await;
-            write.await
+            self.cache.drop_pages(file, bytes, |_| !(planted(Bug::PageUndoesWrite) && file.is_mapped())).await; write.await
         } else {
             let fill = self.cache.begin_write(inode, offset..end).await;
             let outcome = write.await;
@@ -133,7 +133,8 @@ impl Adapter {
         data: &[u8],
     ) -> Result<(), Errno> {
         failpoint("fuse.write_mapped.before_write").await;
-        self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
+        let at = if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
+self.fs.write(&open.handle, at, data).await.map_err(errno)?;
         self.cache.expire_attributes(&inode.file).await;
         Ok(())
     }
