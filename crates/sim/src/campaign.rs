@@ -79,7 +79,7 @@ pub struct Campaign {
     /// The seeds that failed, and how.
     pub failures: BTreeMap<u64, String>,
     required: &'static [(u64, &'static str)],
- calls: u64,
+    calls: u64,
     elapsed: Duration,
     /// How many seeds had up to so many nodes.
     sizes: BTreeMap<usize, u64>,
@@ -97,7 +97,8 @@ impl Campaign {
         goes_on: impl Fn(u64, &Run, &Campaign) -> bool + Sync,
     ) -> Self {
         let required = if options.syscalls { REQUIRED_OF_SYSCALLS } else { REQUIRED };
-let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Self { required, ..Self::default() }));
+        let (next, campaign) =
+            (AtomicU64::new(seeds.start), Mutex::new(Self { required, ..Self::default() }));
         let work = || {
             while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
                 let run = run(seed, options);

@@ -41,7 +41,7 @@ struct Args {
 
 fn main() -> ExitCode {
     let mut args = Args::parse();
-args.syscalls |= args.plant.is_some_and(Bug::is_in_adapter);
+    args.syscalls |= args.plant.is_some_and(Bug::is_in_adapter);
     if let Some(seed) = args.replay {
         let run = allmend_sim::run(
             seed,

@@ -16,7 +16,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_env::{Bug, planted, Instant, now, sleep, sleep_until};
+use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry};
@@ -143,7 +143,9 @@ impl Cache {
     pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
         // If the kernel has just dropped the inode, it makes a new one from these.
         inode.size.tell(inode.attributes.told().size);
-if planted(Bug::TrustedGuess) { return (inode.attributes.told(), Timeout { length: TIMEOUT, deadline: now() + TIMEOUT }); }
+        if planted(Bug::TrustedGuess) {
+            return (inode.attributes.told(), Timeout { length: TIMEOUT, deadline: now() + TIMEOUT });
+        }
         if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
             self.try_expire(inode);
         }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, planted, Instant, now, sleep_until, timeout};
+use allmend_env::{Bug, Instant, now, planted, sleep_until, timeout};
 use bytes::Bytes;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;

@@ -115,7 +115,7 @@ impl Inodes {
     /// The inode that the kernel knows as `name`, if that is of `file`.
     pub fn find(&self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
         let named = self.by_name.get(name).filter(|inode| inode.file.id == file).cloned();
-named.or_else(|| planted(Bug::OneInodeForTwoNames).then(|| self.file(file)?.inodes().pop())?)
+        named.or_else(|| planted(Bug::OneInodeForTwoNames).then(|| self.file(file)?.inodes().pop())?)
     }
 
     /// Makes an inode for a reply, which is counted. It has no name yet.

@@ -12,13 +12,14 @@
 //! us. But a page that is locked for a `READ` holds nothing yet. So pages can be dropped *around* those requests.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, now, sleep, sleep_until, timeout};
 use allmend_fs::{Mode, Recall};
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -39,6 +40,9 @@ const PASSES_MAX: u32 = 4;
 /// How long a page that may be mapped is left in place, so that the thread which faulted can get to it.
 const HOLD_MIN: Duration = Duration::from_millis(1);
 
+/// How many reads can come between a writer's copy and its `WRITE`, and be noticed.
+const READS_REMEMBERED: usize = 256;
+
 /// The state of one file's pages.
 #[derive(Default)]
 pub struct Pages {
@@ -51,6 +55,10 @@ pub struct Pages {
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
     write_backs: Cell<u32>,
+    /// When the last one ended that the kernel had begun by itself.
+    last_unasked: Cell<Option<Instant>>,
+    /// The drops under way, each of which asks for write-backs and waits for them.
+    drops: Cell<u32>,
     /// How many write-backs have failed, and the last one's reason.
     failures: Cell<(u64, Option<Errno>)>,
     /// How many of those some descriptor has heard of.
@@ -70,7 +78,7 @@ enum Phase {
     Closed,
 }
 
-/// Pages that an unanswered request has locked, or has overwritten whole. Neither kind needs dropping.
+/// Pages that an unanswered request has locked. They hold nothing yet, so they need no dropping.
 #[derive(Clone, PartialEq, Eq)]
 struct Locked {
     inode: NodeId,
@@ -84,6 +92,8 @@ struct Locked {
 pub struct Filled {
     bytes: Cell<(u64, u64)>,
     fills: Cell<u32>,
+    /// The last reads of a mapped file that no `WRITE` through the page cache has followed.
+    read_since_write: RefCell<VecDeque<Range<u64>>>,
 }
 
 impl Filled {
@@ -107,14 +117,24 @@ impl Filled {
 pub struct Fill<'a> {
     inode: &'a Inode,
     bytes: Range<u64>,
-    locked: Vec<Locked>,
-    _turn: Option<RwLockReadGuard<'a, ()>>,
+    locked: Locked,
+    turn: Option<Either<RwLockReadGuard<'a, ()>, RwLockWriteGuard<'a, ()>>>,
 }
 
-impl Fill<'_> {
+impl<'a> Fill<'a> {
+    fn new(inode: &'a Inode, bytes: Range<u64>, locked: Locked) -> Self {
+        inode.file.pages().locked.borrow_mut().push(locked.clone());
+        inode.file.pages().arrival.notify_waiters();
+        Self { inode, bytes, locked, turn: None }
+    }
     /// Records the pages. This must be done in the turn in which the file system has let go of the lock.
     pub fn finish(self) {
         self.inode.filled.add(&self.bytes);
+        if self.locked.is_certain && self.inode.file.is_mapped() {
+            let mut reads = self.inode.filled.read_since_write.borrow_mut();
+            reads.truncate(READS_REMEMBERED - 1);
+            reads.push_front(self.bytes.clone());
+        }
         self.inode.file.pages().last_fill.set(Some(now()));
     }
 }
@@ -123,10 +143,8 @@ impl Drop for Fill<'_> {
     fn drop(&mut self) {
         let pages = self.inode.file.pages();
         let mut all = pages.locked.borrow_mut();
-        for locked in &self.locked {
-            let index = all.iter().position(|other| other == locked).expect("it is removed once");
-            all.swap_remove(index);
-        }
+        let index = all.iter().position(|other| *other == self.locked).expect("it is removed once");
+        all.swap_remove(index);
         pages.change.notify_waiters();
     }
 }
@@ -166,9 +184,13 @@ impl Pages {
     /// Carries out the write-back of a dirty page.
     pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
         self.write_backs.update(|count| count + 1);
+        let was_asked = self.drops.get() > 0;
         let outcome =
             write.await.inspect_err(|&errno| self.failures.update(|(count, _)| (count + 1, Some(errno))));
         self.write_backs.update(|count| count - 1);
+        if !was_asked || self.drops.get() == 0 {
+            self.last_unasked.set(Some(now()));
+        }
         self.change.notify_waiters();
         outcome
     }
@@ -229,41 +251,46 @@ impl Cache {
 
     /// Waits until a `READ` may fill `bytes`, all of whose pages it has locked.
     pub async fn begin_read<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
-        let bytes = self.pages_of(bytes);
-        self.begin_fill(inode, bytes.clone(), vec![Locked { inode: inode.id, bytes, is_certain: true }]).await
-    }
-
-    /// The same for a `WRITE` through the page cache. `fuse_fill_write_pages` has copied `bytes` there already, and
-    /// has kept the last page locked if it has filled only part of that, and the rest was not cached.
-    pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
-        let page = self.kernel.page_bytes();
-        let whole = bytes.start.next_multiple_of(page)..bytes.end / page * page;
-        let last = self.pages_of(bytes.end - 1..bytes.end);
-        let is_last_whole = whole.contains(&last.start);
-        let locked = [(whole, true), (if is_last_whole { 0..0 } else { last }, false)]
-            .map(|(bytes, is_certain)| Locked { inode: inode.id, bytes, is_certain });
-        let locked = locked.into_iter().filter(|locked| !locked.bytes.is_empty()).collect();
-        self.begin_fill(inode, self.pages_of(bytes), locked).await
-    }
-
-    async fn begin_fill<'a>(&self, inode: &'a Inode, bytes: Range<u64>, locked: Vec<Locked>) -> Fill<'a> {
-        let (file, pages) = (&inode.file, inode.file.pages());
-        pages.locked.borrow_mut().extend(locked.iter().cloned());
-        pages.arrival.notify_waiters();
-        let mut fill = Fill { inode, bytes, locked, _turn: None };
+        let (file, pages, bytes) = (&inode.file, inode.file.pages(), self.pages_of(bytes));
+        let mut fill = Fill::new(inode, bytes.clone(), Locked { inode: inode.id, bytes, is_certain: true });
         let mut turn = pages.turn.read().await;
         if file.is_mapped() && file.has_aliases() {
             drop(turn);
-            let alone = pages.turn.write().await;
-            if file.any_inode(|other| other.id != inode.id && !other.filled.is_empty()) {
-                pages.outlast_hold().await;
-                Box::pin(self.drop_pages(file, WHOLE_FILE, |other| other.id != inode.id)).await;
-            }
-            turn = alone.downgrade();
+            turn = self.take_pages_for(inode).await.downgrade();
         }
         pages.until(|| pages.phase.get() < Phase::Closed).await;
-        fill._turn = Some(turn);
+        fill.turn = Some(Either::Left(turn));
         fill
+    }
+
+    /// The same for a `WRITE` through the page cache. `fuse_fill_write_pages` has copied `bytes` there already, and
+    /// has kept the last page locked if it has filled only part of that, and the rest was not cached. The others may
+    /// have been dropped since, and filled again without those bytes.
+    pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
+        let (pages, last) = (inode.file.pages(), self.pages_of(bytes.end - 1..bytes.end));
+        let is_last_whole = bytes.start <= last.start && bytes.end == last.end;
+        let locked =
+            Locked { inode: inode.id, bytes: if is_last_whole { 0..0 } else { last }, is_certain: false };
+        let mut fill = Fill::new(inode, self.pages_of(bytes.clone()), locked);
+        fill.turn = Some(Either::Right(self.take_pages_for(inode).await));
+        for read in inode.filled.read_since_write.take() {
+            let both = read.start.max(bytes.start)..read.end.min(bytes.end);
+            if !both.is_empty() {
+                self.drop_pages(&inode.file, both, |other| other.id == inode.id).await;
+            }
+        }
+        pages.until(|| pages.phase.get() < Phase::Closed).await;
+        fill
+    }
+
+    /// Holds off fills, and leaves no pages in the aliases of `inode`.
+    async fn take_pages_for<'a>(&self, inode: &'a Inode) -> RwLockWriteGuard<'a, ()> {
+        let (file, turn) = (&inode.file, self.hold_off_fills(&inode.file).await);
+        if file.any_inode(|other| other.id != inode.id && !other.filled.is_empty()) {
+            file.pages().outlast_hold().await;
+            Box::pin(self.drop_pages(file, WHOLE_FILE, |other| other.id != inode.id)).await;
+        }
+        turn
     }
 
     /// Keeps pages from being filled, for as long as the result lives.
@@ -364,7 +391,10 @@ impl Cache {
     async fn dropping(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>, drop: impl Future<Output = ()>) {
         count(&self.counters.pages_dropped);
         let fills: Vec<_> = inodes.iter().map(|inode| inode.filled.fills.get()).collect();
+        let drops = &inodes[0].file.pages().drops;
+        drops.update(|count| count + 1);
         drop.await;
+        drops.update(|count| count - 1);
         for (inode, fills) in inodes.iter().zip(fills) {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
@@ -387,9 +417,9 @@ impl Cache {
                     let own = || locked.iter().filter(|locked| locked.inode == inode.id);
                     let around = gaps(bytes, own().map(|locked| locked.bytes.clone()).collect());
                     join_all(around.into_iter().map(|gap| drop(inode, gap))).await;
-                    for doubted in
-                        own().filter(|locked| !locked.is_certain && bytes.contains(&locked.bytes.start))
-                    {
+                    for doubted in own().filter(|locked| {
+                        !locked.is_certain && !locked.bytes.is_empty() && bytes.contains(&locked.bytes.start)
+                    }) {
                         let _ = timeout(PATIENCE, drop(inode, doubted.bytes.clone())).await;
                     }
                 }
@@ -404,11 +434,15 @@ impl Cache {
     }
 
     /// Before Linux 6.16 a drop does not wait for a write-back that the kernel had begun by itself. That may still be
-    /// queued there, behind a truncate (`fuse_set_nowrite`).
+    /// queued there (`fuse_set_nowrite`): behind a truncate, or until a thread has run that waited for an earlier one.
     async fn finish_write_backs(&self, file: &File) {
-        if file.is_mapped() {
+        while file.is_mapped() {
             self.hear_backlog().await;
             file.pages().until(|| file.pages().write_backs.get() == 0).await;
+            match file.pages().last_unasked.take().filter(|_| !self.features.drops_after_write_back) {
+                Some(ended) => sleep_until(ended + PATIENCE).await,
+                None => return,
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Bug, planted, Instant, now, timeout};
+use allmend_env::{Bug, Instant, now, planted, timeout};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
@@ -41,7 +41,10 @@ impl Receipt {
     }
 
     pub async fn wait(&self, kernel: &dyn Kernel) {
-        if self.is_in() || planted(Bug::OvertakenReply) { return; } let sign = async {
+        if self.is_in() || planted(Bug::OvertakenReply) {
+            return;
+        }
+        let sign = async {
             tokio::select! {
                 biased;
                 () = self.arrival.notified() => {}

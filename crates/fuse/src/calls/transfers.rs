@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use allmend_env::{Bug, planted, failpoint, timeout};
+use allmend_env::{Bug, failpoint, planted, timeout};
 use allmend_fs::{Allocate, Seek, WriteAt};
 use rustix::io::Errno;
 
@@ -82,7 +82,7 @@ impl Adapter {
 
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let is_append = has(libc::O_APPEND) && !planted(Bug::AppendAtOldEnd);
-let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
+        let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut sender = self.sender(request);
         sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
         let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
@@ -96,7 +96,10 @@ let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
                 }
                 _ => offset..end,
             };
-            self.cache.drop_pages(file, bytes, |_| !(planted(Bug::PageUndoesWrite) && file.is_mapped())).await; write.await
+            self.cache
+                .drop_pages(file, bytes, |_| !(planted(Bug::PageUndoesWrite) && file.is_mapped()))
+                .await;
+            write.await
         } else {
             let fill = self.cache.begin_write(inode, offset..end).await;
             let outcome = write.await;
@@ -133,8 +136,9 @@ let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
         data: &[u8],
     ) -> Result<(), Errno> {
         failpoint("fuse.write_mapped.before_write").await;
-        let at = if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
-self.fs.write(&open.handle, at, data).await.map_err(errno)?;
+        let at =
+            if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
+        self.fs.write(&open.handle, at, data).await.map_err(errno)?;
         self.cache.expire_attributes(&inode.file).await;
         Ok(())
     }

@@ -29,24 +29,27 @@ const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::DIRECT_IO_ALLOW_MMAP
     | feature::HAS_SYNCFS;
 
-/// What the kernel can do beyond Linux 5.14.
+/// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
     /// Whether a dentry can be expired without detaching what is mounted on it, or unhashing it.
     pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared.
     pub maps_direct_files: bool,
+    /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
+    pub drops_after_write_back: bool,
 }
 
 /// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
 pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
     let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
     let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
-    let (answer, features) = agree(&mut request, oldest_kernel, kernel.page_bytes())?;
+    let (answer, features, minor) = agree(&mut request, oldest_kernel, kernel.page_bytes())?;
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
+        drops_after_write_back: minor >= 44,
     })
 }
 
@@ -54,7 +57,7 @@ pub(super) fn agree(
     request: &mut Request,
     oldest_kernel: bool,
     page_bytes: u64,
-) -> io::Result<(InitOut, u64)> {
+) -> io::Result<(InitOut, u64, u32)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {
@@ -81,5 +84,5 @@ pub(super) fn agree(
         time_granularity_ns: 1,
         ..Default::default()
     };
-    Ok((answer, features))
+    Ok((answer, features, offer.minor))
 }

@@ -100,7 +100,7 @@ fn serve(device: &OwnedFd) -> io::Result<()> {
         };
         let reply = match request.opcode() {
             Some(Opcode::Init) => {
-                let (answer, _) = agree(&mut request, false, rustix::param::page_size() as u64)?;
+                let (answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
             }
             Some(Opcode::Lookup) => {
