@@ -64,6 +64,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 - [simulator](simulator.md): an executor that jumps from event to event, and can pause a process.
 - [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
+- [kernel-model](kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
 - [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
 - [torture-checker](torture-checker.md): judging what clients saw while nodes died.
 - [tangled-histories](tangled-histories.md): deciding an order when a hundred calls failed at once.

@@ -144,3 +144,13 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: a `stat` showed a time of 0.** A lookup that cannot get a file's attributes soon leaves a guess in the kernel, with no validity, and the guess had no times. We believe that the `stat` read it while another thread was storing the truth, whose validity the kernel stores first; that race has not been reproduced. A guess now repeats the last times told, and what replaces it has no validity for 0.2 s. Found by the hour of faults, once in 154 million calls, during a partition. Test, of the times only: `a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel`.
 - **fsck: a repair threw away a journal for one bad bit, and a salvage could write over a reused block** ([salvage](salvage.md)). Known from a review. Tests: `fsck/tests/damage/salvage.rs`.
 - **A sector that could not be written failed files and stopped nodes again and again** ([bad-sectors](bad-sectors.md)). Known from a review; the campaigns' disk errors all pass. Tests: `fs/tests/fs/bad_sectors.rs`.
+
+These were found by [the model of the kernel](kernel-model.md), and their test is its campaign. Real mounts had shown only the last but one.
+
+- **FUSE: a deadlock before Linux 6.6.** A write that began inside a page and ended at its end kept that page locked, and a recall waited for it.
+- **FUSE: a live directory said `ENOENT` for good.** After `rmdir` the kernel marks dead the directory that it looked up, and another node had swapped a different one in.
+- **FUSE: `i_size` stayed too small** when a late reply to `CREATE`, or an inode that the kernel had evicted and made again, undid a growth; and when the lock moved between a growth and its announcement.
+- **FUSE: a store to a mapping was lost** to a thread that had been told of a smaller size or a hole, and cleared the pages only when it next ran.
+- **FUSE: a subdirectory's name was trusted for a tick too long.** The kernel rounds a timeout up, and honours it through its last tick.
+- **FUSE: before Linux 6.6, a write through the page cache was undone.** Its page was dropped and read again between the kernel's copy and its `WRITE`, and a mapping then dirtied it.
+- **FUSE: before Linux 6.16, a write-back overwrote another node's write.** It was queued in the kernel, behind a truncate or a sync, when its page was dropped.
