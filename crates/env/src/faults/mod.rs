@@ -80,8 +80,6 @@ bugs! {
     SecondEstale = "second-estale",
     /// Append where the kernel takes the end to be.
     AppendAtOldEnd = "append-at-old-end",
-    /// Let the kernel keep an answer past the end of the lease.
-    TimeoutOutlastsLease = "timeout-outlasts-lease",
     /// Let the kernel keep the attributes that a lookup has made up.
     TrustedGuess = "trusted-guess",
     /// Take a reply to have had its effect as soon as it is sent.

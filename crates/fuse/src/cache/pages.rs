@@ -25,6 +25,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::attributes::RETRY;
 use super::inodes::{File, Inode};
+use super::receipts::WAIT_MAX;
 use super::{Cache, count};
 use crate::kernel::abi::NodeId;
 use crate::kernel::notification::Notification;
@@ -258,6 +259,10 @@ impl Cache {
             drop(turn);
             turn = self.take_pages_for(inode).await.downgrade();
         }
+        if inode.size.overshoots.get() {
+            file.receipts.wait(&*self.kernel).await;
+            inode.size.overshoots.set(false);
+        }
         pages.until(|| pages.phase.get() < Phase::Closed).await;
         fill.turn = Some(Either::Left(turn));
         fill
@@ -447,11 +452,12 @@ impl Cache {
     }
 
     async fn finish_truncates(&self, file: &File) {
-        if !file.is_mapped() {
+        if !file.is_mapped() || self.features.drops_after_write_back {
             return;
         }
         self.hear_backlog().await;
-        while file.any_inode(|inode| inode.size.holds_up_write_backs()) {
+        let give_up = now() + WAIT_MAX;
+        while file.any_inode(|inode| inode.size.holds_up_write_backs()) && now() < give_up {
             sleep(RETRY).await;
         }
         file.receipts.wait(&*self.kernel).await;

@@ -147,6 +147,11 @@ impl Adapter {
         let (handle, attr) =
             self.fs.open_for(inode.file.id, rights, &self.sender(request)).await.map_err(errno)?;
         let opened = self.opened(inode, handle, &attr, flags).await;
+        let attr = match inode.file.any_inode(|inode| inode.size.may_be_below(attr.size)) {
+            // The file may have shrunk while its pages were being dropped.
+            true => self.fs.getattr(inode.file.id).await.unwrap_or(attr),
+            false => attr,
+        };
         self.cache.raise_sizes(&inode.file, attr.size).await;
         Ok(Reply::small(opened))
     }
@@ -156,6 +161,8 @@ impl Adapter {
         let mut counted = Counted::new(inode, rights_for(flags));
         let is_writable = counted.rights & WRITE != 0;
         let is_direct = match self.cache.features.maps_direct_files {
+            // `generic_file_read_iter` would finish a short direct read from the page cache.
+            _ if flags as libc::c_int & libc::O_DIRECT != 0 => true,
             true => is_writable || attr.contended,
             // Older kernels refuse to share a mapping of a file that bypasses the page cache.
             false => counted.rights == WRITE || is_writable && flags as libc::c_int & libc::O_APPEND != 0,

@@ -88,8 +88,9 @@ impl Adapter {
         let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
         let _resizing = (!is_direct).then(|| inode.size.resizing());
         let write = self.fs.write_for(&open.handle, at, &data, &sender);
+        let mut turn = None;
         let outcome = if is_direct {
-            let _turn = self.cache.hold_off_fills(file).await;
+            turn = Some(self.cache.hold_off_fills(file).await);
             let bytes = match at {
                 WriteAt::End if file.has_pages() => {
                     self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX
@@ -114,6 +115,8 @@ impl Adapter {
             }
             outcome
         };
+        let overshoots = outcome.as_ref().is_ok_and(|(start, _)| *start < offset);
+        let _turn = turn.filter(|_| overshoots);
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         let (start, growth) = outcome.map_err(errno)?;
@@ -124,6 +127,9 @@ impl Adapter {
         }
         self.cache.outlast_truncations(inode).await;
         self.cache.extended_by(inode, end, request.header.thread);
+        if overshoots {
+            self.cache.overshot_by(inode, request.header.thread);
+        }
         written
     }
 
