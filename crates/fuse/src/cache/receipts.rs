@@ -41,7 +41,7 @@ impl Receipt {
     }
 
     pub async fn wait(&self, kernel: &dyn Kernel) {
-        if self.is_in() || planted(Bug::OvertakenReply) {
+        if self.is_in() {
             return;
         }
         let sign = async {
@@ -73,7 +73,8 @@ impl Awaited {
         {
             return receipt;
         }
-        let due = now() + if thread == 0 { WAIT_FOR_UNSEEN } else { WAIT_MAX };
+        let wait = if thread == 0 { WAIT_FOR_UNSEEN } else { WAIT_MAX };
+        let due = if planted(Bug::OvertakenReply) { now() } else { now() + wait };
         let receipt = Rc::new(Receipt { thread, due: due.into(), arrival: Notify::new() });
         if awaited.len() == awaited.capacity() {
             awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.is_in()));

@@ -88,9 +88,8 @@ impl Adapter {
         let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
         let _resizing = (!is_direct).then(|| inode.size.resizing());
         let write = self.fs.write_for(&open.handle, at, &data, &sender);
-        let mut turn = None;
         let outcome = if is_direct {
-            turn = Some(self.cache.hold_off_fills(file).await);
+            let _turn = self.cache.hold_off_fills(file).await;
             let bytes = match at {
                 WriteAt::End if file.has_pages() => {
                     self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX
@@ -115,8 +114,7 @@ impl Adapter {
             }
             outcome
         };
-        let overshoots = outcome.as_ref().is_ok_and(|(start, _)| *start < offset);
-        let _turn = turn.filter(|_| overshoots);
+        let ends_read = inode.size.ends_read();
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         let (start, growth) = outcome.map_err(errno)?;
@@ -126,10 +124,10 @@ impl Adapter {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         self.cache.outlast_truncations(inode).await;
-        self.cache.extended_by(inode, end, request.header.thread);
-        if overshoots {
-            self.cache.overshot_by(inode, request.header.thread);
+        if is_direct && (start < offset || inode.size.ends_read() != ends_read) {
+            Box::pin(self.cache.overshoot(inode, request.header.thread)).await;
         }
+        self.cache.extended_by(inode, end, request.header.thread);
         written
     }
 

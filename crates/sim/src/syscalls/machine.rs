@@ -135,6 +135,8 @@ async fn serve(device: Device, adapter: Rc<Adapter>) {
 
 impl allmend_fuse::Kernel for Machine {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        // The answer may show a dead node's loss, and this node may die before the call ends.
+        self.farm.upgrade().zip(self.mount.fs()).inspect(|(farm, fs)| farm.note_burials(fs));
         let message = Reply::to_bytes(unique, &reply);
         reply.iter().for_each(|reply| self.overhear(reply, &message[size_of::<OutHeader>()..]));
         let written = self.device.write(&message);
