@@ -171,7 +171,8 @@ impl Adapter {
             Ok(())
         };
         let allocated = allocate.await;
-        if steps.contains(&Allocate::Punch) {
+        let punches = steps.contains(&Allocate::Punch);
+        if punches && keep_size {
             inode.size.truncated_by(request.header.thread, offset);
         }
         // A full volume leaves a part done.
@@ -180,6 +181,9 @@ impl Adapter {
         if !keep_size {
             self.cache.raise_sizes_beside(inode, end, end).await;
             self.cache.extended_by(inode, end, request.header.thread);
+            if punches {
+                inode.size.truncated_by(request.header.thread, offset);
+            }
         }
         Ok(Reply::Empty)
     }
