@@ -15,7 +15,7 @@ A *path* is one I_T nexus: our name, an ISID of the path's own, and one target p
 - A login ends the commands of the same path's old session, and of no other path.
 - LOGICAL UNIT RESET ends every command that the unit has accepted, whoever sent it. It does not stop one that is still on the wire.
 
-We assume one thing more: an array that loses a path's registration has lost that path's commands with it.
+We assume two things more: an array that loses a path's registration has lost that path's commands with it, and the cache is the unit's, so a flush by any path covers it.
 
 ## The protocol
 
@@ -35,7 +35,7 @@ the family, no path of that mount writes again.** The proof needs no second live
 or change of reservations that was in flight on a lost connection is *in doubt*. It is sent again, and its caller answered, only after a new login
 on the same path, or after another path p has *drained* it:
 
-1. Change p's key from K to D(p). Hang up on all other paths.
+1. Change p's key from K to D(p). Hang up on all other paths. New commands go on by p meanwhile.
 2. PREEMPT AND ABORT every other key of the family, until a snapshot shows none.
 3. If that is no proof (see below), reset the logical unit. The old path has no registration now, so what is still on the wire will be refused.
 4. Change D(p) to K. The other paths are admitted again when they can be.
@@ -52,10 +52,49 @@ So a controller that served the read and then died unnoticed fails the check.
 1. Note in the victim's control sector, by compare-and-write, that a fence has begun. Whoever finds that note waits a second for the record before it goes on.
 2. PREEMPT AND ABORT K, then any other key of the family, until a snapshot shows none.
 3. The victim's writes have drained if every preemption was answered GOOD at its first attempt, no draining key was seen, and no other fencer has
-   left a note. In every other case, and for a key without a slot, reset the logical unit. No timeout is part of the proof. Only if the array refuses
+   left a note. In every other case, and for a key without a slot, reset the logical unit. No timeout is part of the proof. Only if the array keeps refusing
    the reset do we wait instead, for three minutes.
 4. Record the fence.
 
 **Who is fenced in a long failover.** A node that is silent on the network too is fenced after 3 s, as before. One that still answers is given 90 s
-instead of 6, if the disk has several paths or the watcher has itself just been through an outage. So a call waits for the array's own failover,
+instead of 6, if the disk has several paths. So a call waits for the array's own failover,
 plus at most 90 s for a node that never gets its disk back.
+
+## What else was considered
+
+None of these was built. Each fell to an interleaving on paper, and the first two are counterexamples in the model.
+
+- **Register a new path under K, then look.** After a fence whose preemption is still draining, K is back, and a second fencer gets GOOD for the new path alone.
+- **No note, since GOOD is GOOD.** The same, with a candidate that was vouched for just before the first preemption.
+- **A key for each path.** Draining needs no change of key then, but a fence is several commands, an administrator's single preemption is no fence,
+  and a fencer cannot tell that a key is missing because the victim was draining it.
+- **Preempt our own key from the other path.** SPC removes the sender's registration too.
+- **Reset at every fence.** It is the simplest proof, but every crash would abort the commands of the other 63 nodes.
+- **Reset in place of a drain.** It does not stop a write that is still in the dead path's socket.
+- **Keep a bound on the volume.** It must exceed any failover, so each unrecorded fence would cost minutes. It remains as the fallback, and is not on the volume.
+- **Grant the 90 s only on evidence of a failover,** as a reviewer urged: a node with both cables pulled now holds its locks for 90 s, where it was 6. But a watcher on the
+  controller that survives may see nothing of a hold on another node, and a wrong guess costs a mount. With one path the 6 s stand.
+
+## What went wrong on the way
+
+- **A reviewer found that a reset can swallow an idle node's heartbeat.** Most arrays do not answer a command that another initiator has aborted, and pings still work, so the
+  node would have sat for 30 s. Our stand-in always answered. A ping now brings a TEST UNIT READY with it, and the stand-in has `silent_aborts`.
+- **The first model said "holds" and checked nothing.** Its pruning rule was true halfway through an atomic step. Only the runs with a rule taken out showed it. With a writer that
+  never stops it did not finish at 16 million states; with one write at any moment it has 4.5 million. It has two paths, so the rule about p's age, which needs three, rests on argument.
+- **Eight rules were taken out of the code, and the tests missed one:** the look at the keys after registering. An earlier look hid it. The test now also holds the node between the two.
+- **`torture` saw a bystander wait 6.4 s, and once 11.6 s.** The stand-in had frozen a write that was past recall for as long as its controller hung, and the drain
+  rightly waited. Such a write now goes on. An array that does hold one still stalls its node, and nothing safe can be done about that.
+- **Lost registrations take the sentinel too,** after one restart of each controller, and no node could have mounted again. The next to leave now takes its place.
+
+## A reservation that is cleared or dropped
+
+A fenced node's writes could land if the reservation went while its connection stood. That cannot be closed from the node's side: nothing else stands between a write on the wire and the
+medium. The fencer could end the victim's sessions by logging in under its name and ISID, but an array with a secret for each initiator forbids that, and we did not build it. It was narrowed instead.
+TCP gives up a write after 5 s, even for a paused process or a closed socket, where it went on for a quarter of an hour; no test covers that. No fence is recorded unless the reservation stands.
+And every node looks for it every 2 s.
+
+## Several connections for one node
+
+A path has its own ISID, queue and registration, so a second one to the same portal group would come under the same fence with no new rule. But each costs a registration, and 64 nodes
+already need 130. A connection that only reads needs none. One mount's thread, profiled under eight streams, spends about a fifth of its time on copies of its own when writing,
+two fifths in the kernel's copy of replies when reading, and 5% on digests either way.
