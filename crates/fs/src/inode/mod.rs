@@ -130,6 +130,11 @@ impl Inode {
         self.buffer_gate.get_or_init(Arc::default).clone()
     }
 
+    /// Whether another node has changed it lately.
+    pub fn is_contended(&self) -> bool {
+        self.contended_until != Instant::ZERO && env::now() < self.contended_until
+    }
+
     /// How long ago the file last changed. This node's wall clock may differ from the one that stamped the
     /// change, so it is good only for guesses.
     pub fn unchanged_for(&self) -> Duration {
@@ -245,7 +250,7 @@ impl Fs {
     /// The attributes of `inode`, with buffered writes counted in.
     pub(crate) fn attr(&self, inode: &Inode) -> Attr {
         let mut attr = Attr {
-            contended: inode.contended_until != Instant::ZERO && env::now() < inode.contended_until,
+            contended: inode.is_contended(),
             valid_until: self.valid_until(inode),
             ..fleeting_attr(inode.id, &inode.fields())
         };

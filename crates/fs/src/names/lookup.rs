@@ -27,7 +27,7 @@ use crate::{Attr, Caller, EXECUTE, Entry, Error, Fs, Lock, Lookup, Result, peers
 /// node's, and the kernel keeps the whole directory locked until the lookup is answered.
 const PATIENCE: Duration = Duration::from_millis(30);
 
-/// A directory must have been left alone for this long before the kernel may keep any of its names.
+/// Other nodes must have left a directory alone for this long before the kernel may keep any of its names.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
 /// Asks a directory's owner what a name stands for.
@@ -84,8 +84,13 @@ impl Question for Find<'_> {
 /// to the directory may have to wait for the timeout. So that is short next to the time since the last change.
 fn dentry_life(dir: &Inode) -> Duration {
     let is_public = dir.known_permissions().is_some_and(|permissions| permissions.grants_everyone(EXECUTE));
-    let quiet = dir.unchanged_for();
-    if is_public && quiet >= QUIET_MIN { quiet / 8 } else { Duration::ZERO }
+    match dir.unchanged_for() {
+        _ if !is_public => Duration::ZERO,
+        quiet if quiet >= QUIET_MIN => quiet / 8,
+        _ if dir.is_contended() => Duration::ZERO,
+        // Only this node has been changing it, and probably goes on working below it.
+        _ => QUIET_MIN / 8,
+    }
 }
 
 impl Fs {

@@ -1,7 +1,7 @@
 //! The dentries that the kernel may use without asking.
 //!
 //! Only a subdirectory's gets a timeout, and only where the file system allows: in a parent that anyone may search
-//! and that has been quiet. Every other name is looked up at each use, so the kernel never has a false one. That
+//! and that other nodes have left alone. Every other name is looked up at each use, so the kernel never has a false one. That
 //! costs a request for the last component of a path, and saves those for the rest.
 //!
 //! **A name changes only when no kernel trusts it.** For another node's change, the dentry is expired. That takes
