@@ -25,7 +25,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [permission-checks](permission-checks.md): half of a holder's work was the kernel checking permissions.
 - [trails](trails.md): the locks of a deep path are fetched side by side.
 - [late-requests](late-requests.md): keeping a holder from serving a node that has been recovered.
-- [fetching-ahead](fetching-ahead.md): locks are fetched in advance only behind a walk, such as `du` or `rm -r`.
+- [prefetching](prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](moving-directories.md): a move locks its own ancestors, and not the whole tree.
 - [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.

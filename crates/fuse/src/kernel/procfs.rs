@@ -101,6 +101,12 @@ fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
     field(status, name)?.split_ascii_whitespace().map(|number| number.parse().ok()).collect()
 }
 
+/// How many threads on this machine are running, or waiting for a processor.
+pub fn runnable_threads() -> Option<usize> {
+    let load = std::fs::read_to_string("/proc/loadavg").ok()?;
+    load.split([' ', '/']).nth(3)?.parse().ok()
+}
+
 fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
     let mut file = std::fs::File::open(format!("/proc/{thread}/{file}")).ok()?;
     let mut bytes = vec![0; 4096];
