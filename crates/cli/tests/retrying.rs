@@ -223,46 +223,27 @@ fn a_path_leads_through_directories_whose_exchange_undid_another_nodes() {
     farm.finish();
 }
 
-/// A lookup that cannot get a file's attributes soon guesses them, which spoils a permission check under way.
+/// A lookup that cannot get a file's attributes soon guesses them. A permission check must not go by the guess.
 #[test]
-fn a_call_that_has_started_again_is_not_sent_back_for_anothers_guess() {
+fn a_permission_check_is_not_spoilt_by_another_calls_guess() {
     let farm = Farm::new(2);
-    let (holder, node) = (farm.node(0), farm.node(1));
     farm.shell("touch 0/file");
-    let place = rustix::fs::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+    let look_up = || rustix::fs::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+    let place = look_up();
+    farm.node(0).set_failpoints("fs.commit.before hold");
     let checked = thread::scope(|scope| {
-        let begin_chmod = |mode: u32| {
-            let holds = || holder.log().matches("failpoint fs.commit.before").count();
-            let (before, path) = (holds(), farm.path(0, "file"));
-            holder.set_failpoints("fs.commit.before hold");
-            scope.spawn(move || rustix::fs::chmod(path, mode.into()).unwrap());
-            wait_until("the chmod to have the lock", || holds() > before);
-        };
-        let look_up = || {
-            let lookup =
-                scope.spawn(|| rustix::fs::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap());
-            // Nothing shows that it is waiting and will not guess.
-            thread::sleep(LONG_WAIT / 4);
-            lookup
-        };
-        begin_chmod(0o640);
-        node.set_failpoints("fuse.getattr.begin sleep:0");
+        scope.spawn(|| rustix::fs::chmod(farm.path(0, "file"), 0o640.into()).unwrap());
+        farm.node(0).wait_for_failpoint("fs.commit.before");
         let check = scope.spawn(|| access(format!("/proc/self/fd/{}", place.as_raw_fd()), Access::READ_OK));
-        node.wait_for_failpoint("fuse.getattr.begin");
-        look_up().join().unwrap();
-
-        let holds = || node.log().matches("failpoint fuse.getattr.begin").count();
-        let before = holds();
-        node.set_failpoints("fuse.getattr.begin hold");
-        holder.set_failpoints("");
-        wait_until("the second attempt", || holds() > before);
-        begin_chmod(0o604);
-        node.set_failpoints("");
-        look_up();
-        holder.set_failpoints("");
-        check.join().unwrap()
+        let lookup = scope.spawn(look_up);
+        // Nothing shows that the check is waiting, or that the lookup has guessed.
+        thread::sleep(LONG_WAIT / 4);
+        let has_waited = !check.is_finished();
+        farm.node(0).set_failpoints("");
+        lookup.join().unwrap();
+        (has_waited, check.join().unwrap())
     });
-    assert_eq!(checked, Ok(()));
+    assert_eq!(checked, (true, Ok(())));
     drop(place);
     farm.finish();
 }
