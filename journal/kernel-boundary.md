@@ -32,7 +32,9 @@ Exactness decided it, though neither is clean. The first design's faults are rac
 
 **A wrong guess:** that a request for every last component would cost speed, as [permission-checks](permission-checks.md) had assumed. That held only for a
 driver that runs as root and owns every file. For anybody else the kernel fetched an ACL after each lookup, and a directory's attributes several times for each
-change. With ordinary users on 16 nodes, `farm` went from 3.6 FUSE calls an operation to 2.8.
+change. With ordinary users on 64 nodes, `farm` makes 3.9 FUSE calls an operation at `ab92d23` and with the first design, and 3.0 with the second. `hotdir` makes 7.0,
+6.9 and 2.9, and sends 5.4, 10.7 and 7.2 messages. The first design ran `farm` at 85,400, 63,900 and 84,300 a second, beside 70,100, 72,100 and 86,200 for `ab92d23`, and `hotdir` at
+10,000 beside 14,000. What does cost is a program that makes several calls on each path, such as `ls -l`: each now needs its own `LOOKUP`.
 
 ## Attributes that are valid before they are stored
 
@@ -53,7 +55,8 @@ sends its own `LOOKUP` anyway, and the timeout only has to last until the `getat
 
 Expiring one takes its directory's `i_rwsem`, and a lookup holds that while it waits for the very lock that is going. The gate existed to avoid this. Now the
 lock is *lent* back to local callers until the dentries have gone, so a lookup is simply answered, with no timeout. A local *change* that needs more than the node
-holds still blocks the notification, and the timeout is waited out. It is an eighth of the time for which the directory had been quiet.
+holds still blocks the notification, and the timeout is waited out. It is an eighth of the time for which the directory had been quiet. At first a
+node's own changes counted too, so that an untar looked up every component of every path. They no longer do.
 
 A revalidating lookup holds no lock, so its timeout can be applied after our notification. The old code allowed half a second for that. But the same thread
 nearly always asks again at once, for the next component, and that proves that it has acted. This *receipt* turned out to be what three other races needed too.
@@ -65,6 +68,15 @@ Dropping a dentry, where the kernel cannot merely expire it (before 6.5), would 
 The simulator found what neither design had foreseen. After `rmdir` the kernel marks dead the directory that *it* looked up. If another node had swapped in another
 meanwhile, a live directory said `ENOENT` for good to those who worked in it. So the file system now asks, under the lock, whether the victim is the one that
 the kernel means.
+
+## Zeros past the end, and the price of the page cache
+
+A cached `read` that overlaps another node's `O_TRUNC` gave zeros in 1% of saves. Holding the lock until the readers have found the new end brought that to between 1 in 17,000 and
+1 in 90,000. The rest cannot be prevented while `read` goes through the page cache, since the kernel may decline any smaller size.
+
+Opening every file with `FOPEN_DIRECT_IO` would end it. On 16 nodes with the disk in memory, warm `farm` then made 38,900, 41,100 and 38,300 a second against 39,900, 41,300 and 42,300,
+so by that measure the cache is worth only 4%. We kept it all the same. A node has no data cache of its own, so every `read` of a texture would cross the SAN, whose one link is already the limit on
+separate machines, and small reads would lose the kernel's read-ahead. A data cache in the node would remove both objections, and is the way to close this.
 
 ## Closes
 
