@@ -45,6 +45,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [full-preallocation](full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
 - [age](age.md): long runs are kept for large files.
 - [growing](growing.md): room is kept for the tables, and the rest is appended.
+- [room-to-grow](room-to-grow.md): feature flags, spare bytes, and ranges of protocol versions.
+- [running-a-studio](running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
 - [salvage](salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
