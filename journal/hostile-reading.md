@@ -43,6 +43,9 @@ answer or stop a node. A flaw found on paper was never run, so we know only that
 | [Paths](multipath.md), on paper | A fencer's own earlier attempt is another fencer. Resets could cause resets. LIO checks a write by the initiator's name. |
 | Paths, as code | No write after a fence. But a reset that aborts silently would leave an idle node without a heartbeat for 30 s. The stand-in disk always answered an aborted command, so no test could see it. |
 | The kernel's boundary, as code | A file that was freed while its lock was lent went on to the next holder, alive, in the lock's value (`a_file_that_is_freed_while_its_lock_is_lent_does_not_reach_the_next_holder` fails without the mend). A growth was never announced if its writer died. An inode could be made again with too small a size. |
+| Directory owners, as code | A listing could go on in a copy left from an earlier owner, and miss names that were made before it began. |
+| Void leases, as code | Nothing. |
+| Killed callers, as code | An abandoned `FLUSH` unlocked late, when the next process could have the same lock owner. An abandoned `SETLK` was granted after its process had closed the file. |
 
 **Most of these lay where a new mechanism broke an old, unwritten assumption:** that nothing changes during a surrender, that every release is a message, that every request has a prepare before it. Asking "what used to be impossible here?"
 found more than following the new code did.

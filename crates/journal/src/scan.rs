@@ -22,8 +22,10 @@ pub struct Summary {
     pub images: u64,
     /// Records that hold a change to one.
     pub deltas: u64,
-    /// Records of freed blocks.
+    /// Records of freed blocks, and of data that has landed.
     pub forgets: u64,
+    /// Records that hold a small file's data.
+    pub data: u64,
     /// Records of locks given away.
     pub releases: u64,
 }
@@ -46,6 +48,7 @@ pub async fn scan(
             Record::Image { .. } => &mut summary.images,
             Record::Delta { .. } => &mut summary.deltas,
             Record::Forget { .. } => &mut summary.forgets,
+            Record::Data { .. } => &mut summary.data,
             Record::Release { .. } => &mut summary.releases,
         } += 1;
         visit(position, record);
