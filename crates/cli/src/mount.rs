@@ -62,7 +62,8 @@ pub struct Args {
     /// How long a node may be silent before the others stop relying on it. It loses nothing. [default: 250ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     suspect_after: Option<Duration>,
-    /// How long a node's heartbeat may stand still before this one fences it. [default: 3s]
+    /// How long a node's heartbeat may stand still before this one fences it. Half of that is enough if
+    /// its whole machine is silent and a call is waiting for it. [default: 3s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     fence_after: Option<Duration>,
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]

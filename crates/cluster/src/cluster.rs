@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::watch;
 
+use crate::dark::{self, Waits};
 use crate::duty::Duties;
 use crate::peers::Peers;
 use crate::registrant::{Registrant, Running};
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     /// verdict.
     pub is_isolated: Cell<bool>,
     pub duties: Duties,
+    pub waits: Waits,
     /// Whom to tell before this node comes back from being void.
     pub on_void: RefCell<Vec<Box<dyn Fn()>>>,
     /// The session as the layers above use it. Its commands do not overtake others, as those of `me` do.
@@ -90,8 +92,10 @@ impl Cluster {
             is_isolated: Cell::new(false),
             disk,
             duties: Duties::default(),
+            waits: Waits::default(),
             on_void: RefCell::default(),
         });
+        dark::listen_for_waiters(&node);
         node.me.spawn(node.clone(), crate::watch::keep_watch);
         node.me.spawn(node.clone(), partition::take_part_in_surveys);
         node.me.spawn(node.clone(), partition::judge_surveys);
@@ -256,9 +260,13 @@ impl Cluster {
         }
     }
 
-    /// Hints that `node` has not answered. It is checked on, and suspected if it is really silent.
+    /// Hints that `node` keeps this one waiting. It is checked on, and suspected if it is really silent. If it
+    /// is void already, and its machine is dark, it is fenced sooner.
     pub fn suspect(&self, node: NodeId) {
-        self.0.peers.probe(node);
+        match self.0.me.views.roster().state(node) {
+            Some(State::Void) => drop(self.0.waits.here.borrow_mut().insert(node)),
+            _ => self.0.peers.probe(node),
+        }
     }
 
     /// The version of the protocol that this node and `peer` have agreed on, once they have been connected.

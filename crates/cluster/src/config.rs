@@ -30,7 +30,8 @@ pub struct Timing {
     pub beat: Duration,
     /// A node that is silent for this long is suspected.
     pub suspect_after: Duration,
-    /// A node whose heartbeat stands still for this long is fenced.
+    /// A node whose heartbeat stands still for this long is fenced. Half as long is enough if its machine
+    /// takes no connection either, and somebody is waiting for it.
     pub fence_after: Duration,
     /// Nodes that beat but cannot reach each other keep trying for this long, and a little longer
     /// in a large cluster, before the smaller side is fenced.

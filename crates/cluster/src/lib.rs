@@ -10,6 +10,7 @@
 mod clock;
 mod cluster;
 mod config;
+mod dark;
 mod duty;
 mod error;
 mod exclusive;

@@ -5,7 +5,7 @@
 //! die together, are watched and recovered by different survivors.
 
 use allmend_format::NodeId;
-use allmend_format::view::Roster;
+use allmend_format::view::{Roster, State};
 
 const WATCHERS: usize = 2;
 
@@ -21,6 +21,8 @@ pub(crate) struct Ring {
     /// The suspects that it must fence and recover if they turn out to be dead. Each suspect has one such
     /// *guardian*: the last trusted member before it on the ring.
     pub wards: Vec<NodeId>,
+    /// The members whose leases are void.
+    pub void: Vec<NodeId>,
     /// Whether it is the first trusted member, which does the chores that one does for all.
     pub is_first: bool,
 }
@@ -43,9 +45,16 @@ impl Ring {
                 .take_while(|(_, state)| !state.is_trusted())
                 .map(|(node, _)| *node)
                 .collect(),
+            void: others.iter().filter(|(_, state)| *state == State::Void).map(|(node, _)| *node).collect(),
             is_first: trusted().all(|node| me < node),
         }
     }
+}
+
+/// The member that has `suspect` as a ward.
+pub(crate) fn guardian_of(roster: &Roster, suspect: NodeId) -> Option<NodeId> {
+    let trusted = roster.members().filter(|(_, state)| state.is_trusted()).map(|(node, _)| node);
+    trusted.min_by_key(|node| position(suspect).wrapping_sub(position(*node)))
 }
 
 /// Where `node` is on the ring. Multiplying by the golden ratio puts consecutive slots as far apart as can
@@ -57,7 +66,7 @@ fn position(node: NodeId) -> u32 {
 #[cfg(test)]
 mod tests {
     use allmend_format::slot::ReservationKey;
-    use allmend_format::view::{Entry, State};
+    use allmend_format::view::Entry;
     use allmend_format::{Plan, Superblock};
 
     use super::*;

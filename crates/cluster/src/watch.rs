@@ -17,11 +17,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Alarm, Instant, Task, now, spawn};
+use allmend_env::{Alarm, Instant, Task, now, reached, spawn};
 use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
 use crate::cluster::Node;
+use crate::dark::{self, Darkness};
 use crate::duty::Duty;
 use crate::registrant::Pace;
 use crate::ring::Ring;
@@ -44,6 +45,7 @@ struct Case {
     beats_unanswered: u32,
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
+    darkness: Rc<Darkness>,
 }
 
 /// What this node has seen of the others.
@@ -98,6 +100,7 @@ impl Watch {
         let silent = self.cases.iter().filter(|(node, case)| is_silent(*node, case)).map(|(node, _)| *node);
         self.accuse(&silent.collect::<Vec<_>>(), "its heartbeat has stopped").await?;
         self.survey_if_cut_off().await?;
+        dark::tell_guardians(&self.node);
         for ward in &ring.wards {
             self.void_if_silent(*ward);
             self.recover_if_dead(*ward);
@@ -177,10 +180,13 @@ impl Watch {
                 let mut silence = Silence::new(me);
                 silence.observe(me, &pulses[&node.slot]);
                 peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
-                Case { silence, beats_unanswered: 0, voiding: None }
+                Case { silence, beats_unanswered: 0, voiding: None, darkness: Rc::default() }
             });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
+            if has_beaten {
+                case.darkness = Rc::default();
+            }
             case.beats_unanswered = match peers.unanswered_by(node) >= me.timing.doubt_after() {
                 true => case.beats_unanswered + u32::from(has_beaten),
                 false => 0,
@@ -248,8 +254,16 @@ impl Watch {
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
-        let silence = &self.cases[&ward].silence;
+        let Case { silence, darkness, .. } = &self.cases[&ward];
         let is_dead = match me.views.roster().state(ward) {
+            Some(State::Void)
+                if darkness.is_dark(&self.node, ward)
+                    && self.node.waits.is_awaited(ward)
+                    && silence.length() >= me.timing.fence_after / 2 =>
+            {
+                reached("a dark machine was fenced early");
+                true
+            }
             Some(State::Suspect | State::Void) => silence.length() >= peers.port(ward).patience(me),
             Some(State::Evicted | State::Expired) => true,
             _ => false,

@@ -63,7 +63,7 @@ impl Post {
 
     /// Has the cluster check on a node that keeps us waiting, and suspect it if it is silent.
     pub(crate) fn probe(&mut self, node: NodeId) {
-        if node != self.me && self.placement.is_responsive(node) {
+        if node != self.me && (self.placement.is_responsive(node) || self.placement.is_void(node)) {
             self.probes.insert(node);
         }
     }

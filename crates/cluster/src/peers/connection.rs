@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Poll, ready};
@@ -112,12 +112,17 @@ impl Peers {
         };
         link.borrow_mut().address = Some(address);
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
-        let from = Some(self.ip).filter(|ip| ip.is_ipv4() == address.is_ipv4());
-        let mut stream = timeout(STALL, net::connect(address, from)).await.map_err(timed_out)??;
+        let mut stream =
+            timeout(STALL, net::connect(address, self.source_for(address))).await.map_err(timed_out)??;
         let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer);
         let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
         link.borrow_mut().protocol = Some(protocol);
         Ok(stream)
+    }
+
+    /// The address from which this node calls `address`.
+    pub fn source_for(&self, address: SocketAddr) -> Option<IpAddr> {
+        Some(self.ip).filter(|ip| ip.is_ipv4() == address.is_ipv4())
     }
 
     /// Tells the watch if `failure` shows that the peer's process has ended.

@@ -101,6 +101,11 @@ impl Peers {
         self.ask(peer, |link| link.last_beat).unwrap_or_default()
     }
 
+    /// Whether a caller on this node is waiting for an answer from `peer`.
+    pub fn has_open_calls(&self, peer: NodeId) -> bool {
+        self.ask(peer, |link| link.calls.values().any(|caller| !caller.is_closed())).unwrap_or(false)
+    }
+
     pub fn heartbeat_heard(&self, peer: NodeId) -> Option<Heard> {
         self.ask(peer, |link| link.heartbeat).flatten()
     }

@@ -1,8 +1,12 @@
 //! A silent node's lease is declared void, and the node finds that out before it can renew.
 
+use std::time::Duration;
+
+use allmend_cluster::Channel;
 use allmend_cluster::Standing::{Active, Void};
-use allmend_env::sim::{self, Fault, Sim};
+use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_env::{Bug, random, sleep};
+use bytes::Bytes;
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
@@ -53,5 +57,45 @@ fn these_tests_notice_a_node_that_renews_unawares() {
         sleep(ms(1500)).await;
         farm.host(0).resume();
         farm.settle().await;
+    });
+}
+
+/// Silences node 1 while node 2 calls it, if `is_awaited`, and gives the time until it is gone.
+async fn time_to_fence(silence: fn(Host), is_awaited: bool) -> Duration {
+    let farm = Farm::start(8, 6).await;
+    farm.chatter.set(None);
+    sleep(ms(1200 + random() % 100)).await;
+    let (silent, caller) = (farm.node(1).me(), farm.node(2));
+    silence(farm.host(1));
+    if is_awaited {
+        farm.host(2).spawn(async move { caller.call(silent, Channel(40), Bytes::new()).await });
+    }
+    until("it is gone", || farm.all_see(silent, None)).await
+}
+
+#[test]
+fn only_a_dark_machine_that_somebody_waits_for_is_fenced_early() {
+    simulate(6, async || assert!(time_to_fence(Host::power_off, true).await < ms(1700)));
+    simulate(6, async || assert!(time_to_fence(Host::power_off, false).await > ms(2800)));
+    simulate(6, async || assert!(time_to_fence(Host::pause, true).await > ms(2800)));
+}
+
+#[test]
+fn a_whole_machine_that_stands_still_for_a_second_keeps_its_mount() {
+    simulate(24, async || {
+        let farm = Farm::start(8, 5).await;
+        let (frozen, others) = (farm.host(1), [0, 2, 3, 4].map(|index| farm.host(index)));
+        let links = || {
+            others.into_iter().chain([farm.disk.host()]).flat_map(|other| [(frozen, other), (other, frozen)])
+        };
+        sleep(ms(300 + random() % 100)).await;
+        frozen.pause();
+        links().for_each(|(from, to)| sim::cut(from, to));
+        sleep(ms(1000)).await;
+        links().for_each(|(from, to)| sim::mend(from, to));
+        frozen.resume();
+        sleep(ms(3000)).await;
+        farm.settle().await;
+        assert_eq!(farm.members().len(), 5);
     });
 }

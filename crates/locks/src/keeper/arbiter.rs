@@ -210,6 +210,7 @@ impl Lock<'_> {
             self.key,
             ToHolder::Waiting(waiter.request.ticket, obstacle),
         );
+        worst.filter(|node| placement.is_void(*node)).into_iter().for_each(|node| self.post.probe(node));
         if place == 0 || Some(place) == self.next_place() {
             blockers.iter().for_each(|node| self.post.probe(*node));
             // Their answers may have gone to the keeper of a view that we skipped.
