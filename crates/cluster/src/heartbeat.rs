@@ -59,6 +59,7 @@ impl Registrant {
         // The time comes first: a peer may count the lease out from when it hears of the new count.
         let sent = now();
         self.heartbeats_sent.update(|count| count + 1);
+        self.heartbeat_sent.notify_one();
         let heartbeat = Heartbeat {
             key: self.key,
             count: self.heartbeats_sent.get(),

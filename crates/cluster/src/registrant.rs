@@ -13,7 +13,7 @@ use allmend_env::{Instant, failpoint, now, random, reached, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
 use allmend_format::view::Roster;
 use allmend_format::{NodeId, Sector, Superblock};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 
 use crate::clock::WatchClock;
 use crate::lease::Lease;
@@ -58,6 +58,8 @@ pub(crate) struct Registrant {
     /// Where the last heartbeat was written, and its bytes. Locked while one is in flight.
     pub last_heartbeat: Mutex<Option<(u64, Sector)>>,
     pub heartbeats_sent: Cell<u64>,
+    /// Signalled when that rises.
+    pub heartbeat_sent: Notify,
     /// What the heartbeat is to carry for the layers above.
     pub note: RefCell<Vec<u8>>,
     /// Which members have answered in the current survey, as the heartbeat is to report (see `partition`).
@@ -107,6 +109,7 @@ impl Registrant {
             views,
             last_heartbeat: Mutex::default(),
             heartbeats_sent: Cell::default(),
+            heartbeat_sent: Notify::new(),
             note: RefCell::default(),
             reach: RefCell::default(),
             stats: RefCell::default(),

@@ -19,15 +19,18 @@ use crate::silence::{Heard, Port};
 
 impl Peers {
     pub(super) async fn tick(self: Rc<Self>) {
-        let (mut alarm, mut next_beat) = (Alarm::default(), now());
+        let (mut alarm, mut next_beat, mut told) = (Alarm::default(), now(), 0);
         loop {
-            if now() >= next_beat {
-                next_beat = self.me.next_on_grid(now(), self.me.timing.beat);
+            // The watchers hear of each heartbeat as it is sent, and can count the lease out from then.
+            let sent = self.me.heartbeats_sent.get();
+            if std::mem::replace(&mut told, sent) != sent || now() >= next_beat {
+                next_beat = self.me.next_on_grid(now(), self.me.timing.beat) + self.me.timing.tick();
                 self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
             }
             let pace = self.tend_links();
             tokio::select! {
                 biased;
+                () = self.me.heartbeat_sent.notified() => {}
                 () = alarm.sleep_until(self.me.next_at(pace)) => {}
                 () = self.asked.notified(), if pace == Pace::Idle => {
                     alarm.sleep_until(self.me.next_at(Pace::Busy)).await;
