@@ -11,13 +11,13 @@ that it might wake, renew the lease and trust its caches again.
 
 The guardian of a suspect, holding view *n* in which it is suspect:
 
-1. Waits until 700 ms after it first saw the heartbeat that still stands, as it would after a fence.
+1. Waits until 700 ms after it first saw the heartbeat that still stands, or heard over the network that it had been sent.
 2. *Marks* that heartbeat, by compare-and-write. Success proves that no later heartbeat landed, so the lease is out. A mark is no sign of life.
 3. Writes view *n* + 1, in which the node is void. If another view came first it starts again at step 2, marking the mark.
 
 The node, whenever its heartbeat miscompares for any reason but its own repeated command:
 
-1. Stops renewing its lease, and writes a heartbeat over whatever it found. It beats on, so it is not fenced.
+1. Stops renewing its lease, and compare-and-writes a heartbeat over whatever it found. It beats on, so it is not fenced.
 2. Reads the view, *after* that heartbeat has landed.
 3. Renews only once its copy of the view trusts it. It clears itself as any suspect does. If it is void, it first ends its *term*: the layers above
    disown what they held shared. Nobody else can clear it.
@@ -58,8 +58,7 @@ the bytes or the size lets go of the lock, and asks each of them until it has su
   by its exclusive locks alone. The one such change is the move of a directory. It has learnt that the destination is not below the directory, and nothing can be moved to below
   a directory without reading that directory, which the mover holds exclusively.
 
-**Other caches,** such as a directory owner's leases on names, follow the same rule. Whoever granted one may ignore a holder that its view shows as void or expired. The holder
-notes its term under a valid lease *before* it asks, and uses the answer only under a valid lease in that same term.
+**Leases on names** needed nothing of their own: a name in an owned directory rests on a shared lock of the file that it names.
 
 ## Idle exclusive locks
 
@@ -69,6 +68,7 @@ is downgraded. That costs no disk command, and one lazy message if the keepers k
 New files are the hard part. A keeper that lists nobody for a key assumes that its creator holds it exclusively, so every file that a dead node ever made was withheld, unless somebody held it.
 Telling the keepers of each file would cost three messages a create. Instead the creator puts a *watermark* in its heartbeat, for each kind of key: it holds no key with a lower serial exclusively
 *by birth*. A keeper that has a request waiting on a silent creator reads that sector, and lowers the creator's holding to shared. It is the same statement as a release, so it needs no flush and no mark.
+Like a release it must not overtake its sender's view, so the heartbeat carries that view's number. The first draft missed this, and a second reader found it.
 
 - A new file that is still being changed after 2 s is asked for like any other lock, so that the table lists it under a ticket and the watermark can pass it.
 - The watermark does not pass a serial that has been drawn for a file that is not committed yet. It is withdrawn long before the serials wrap.
@@ -80,3 +80,47 @@ Telling the keepers of each file would cost three messages a create. Instead the
 - *Count the lease out from the suspicion.* It needs nothing new on the disk, but 250 ms and 700 ms are more than the 0.9 s that we wanted.
 - *A bitmap of recently changed keys in the heartbeat,* so that idle exclusive locks are void too and need no downgrade. A node that makes 20,000 files a second fills it.
 - *Drop everything before renewing.* Simple to argue, but a recall can wait for a request in the kernel that itself waits for the lease.
+
+## What it gained
+
+`farm` with 256 jobs that wait for their calls (`--sequential`), offered 40,000 operations a second, cold. Each version had its own 32 machines of 3 cores, with two nodes each, and one of 8 cores for the disk,
+2 ms apart; the three ran at the same time. Five times a machine's two nodes were stopped, and five times a machine was cut off and its nodes killed. None of the three kept up: they averaged 30,300, 33,400 and 33,000.
+No answer was wrong. The newer versions also have a new kernel boundary and directory owners, so not all of the difference is this change.
+
+| the range of five faults | `ab92d23` | void leases (`2c9cc44`) | with the early fence |
+|---|---|---|---|
+| Stopped: longest wait | 3.27 to 3.57 s | 2.98 to 3.26 s | 3.06 to 3.29 s |
+| Stopped: job time lost in the next 10 s | 563 to 1,038 s | 409 to 581 s | 439 to 671 s |
+| Stopped: operations in the worst second | 6,100 to 11,600 | 12,700 to 22,400 | 17,800 to 24,700 |
+| Stopped: untouched directories | 299 to 356 ms | 192 to 335 ms | 265 to 318 ms |
+| Power cut: longest wait | 3.38 to 3.42 s | 3.02 to 3.25 s | 1.64 to 1.69 s |
+| Power cut: job time lost | 588 to 752 s | 333 to 433 s | 207 to 269 s |
+| Power cut: operations in the worst second | 6,000 to 12,700 | 18,200 to 24,400 | 28,000 to 34,200 |
+| Removing, where the dead had changed nothing for 3 s | 1.4 to 2.9 s | 0.71 s at most | 0.67 s at most |
+| Renaming there | 2.3 to 3.4 s | 0.66 s at most, but 3.0 and 3.1 s in two of ten | 0.72 s at most, but 3.1 s in one of ten |
+| Reading or creating there | 2.3 to 3.5 s | 1.9 to 3.3 s | stopped: up to 3.3 s; power cut: up to 1.7 s |
+
+The power cuts' marks were written about half a second after the cut, so that run says nothing of untouched files, and its job time lost is a little low for all three. Job time lost includes what the overload cost.
+
+**Two aims were missed.** Job time lost is two thirds of the old after a stop and 37% after a power cut, not a fifth. And reads and creates still wait for the fence in directories where the dead node's own programs had changed nothing.
+The wrong guess was that most waiting was for what the dead had only read. The waits that were logged are for files that the dead had just written, and for `frames/` and `scratch/`, and the slow calls
+include listings and `mkdir`. So the likely cause is that the dead node *owned* those directories, and was changing them for others. That was inferred, not traced. An owner's journal decides what its directory holds,
+and only a fence stops a stopped process from writing it. A job that makes one call after another soon meets such a directory. Moving ownership to whoever changed the directory last would only put the same waits in another row.
+
+## Fencing a dark machine sooner
+
+Both were built. With the early fence, a guardian knocks at a void node's port. If two connections in a row get no answer of any kind, and some node has said that it is waiting, half the patience is enough.
+
+| | 3 s for all (`2c9cc44`) | 1.5 s for a dark machine |
+|---|---|---|
+| Longest wait after a power cut | 3.25 s | 1.69 s |
+| Job time lost, mean | 373 s | 255 s |
+| A stopped or starved process keeps its mount for | 3 s | 3 s |
+| A frozen or unplugged machine keeps its mount for | 3 s | 1.5 s, if a call waits for it |
+
+The early fence stays, since it is the only thing that shortens the wait for an owner, and machines die more often than they freeze for two seconds. Only the guardian knocks, so a stopped process that is also cut off from its guardian counts as dark.
+In the simulator one run in six was 170 ms late, because the watchers had been told of the heartbeat *before* the one that stood. They are now told as each is sent.
+
+## Not measured
+
+What an idle downgrade costs a program that changes its own files again after 2 s: one request for each, of four messages. And the owner of the hottest directory was not chosen as a victim.
