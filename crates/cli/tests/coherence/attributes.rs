@@ -24,7 +24,7 @@ fn sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting() {
             let asked = farm.node(1).counter("/fuse/calls/getattr");
             let read = scope.spawn(|| read_at(&reader, 0, 1 << 16).len() as u64);
             // A read that the kernel would take too far has to wait for the truncate.
-            let is_waiting = || len == 5000 && farm.node(1).counter("/fuse/calls/getattr") > asked + 1;
+            let is_waiting = || len == 5000 && farm.node(1).counter("/fuse/calls/getattr") > asked;
             wait_until("the read to end or wait", || read.is_finished() || is_waiting());
             (stats, read)
         });

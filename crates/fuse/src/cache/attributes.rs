@@ -172,6 +172,11 @@ impl Cache {
         }
     }
 
+    /// Waits until the replies about the size of `file` that have been sent so far have taken effect.
+    pub async fn await_replies(&self, file: &File) {
+        file.receipts.wait(&*self.kernel).await;
+    }
+
     /// Ends the timeouts of a file's attributes, because it has changed or its lock is going.
     ///
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call

@@ -259,9 +259,9 @@ impl Cache {
             drop(turn);
             turn = self.take_pages_for(inode).await.downgrade();
         }
-        if inode.size.overshoots.get() {
+        if inode.size.delays_fills.get() {
             file.receipts.wait(&*self.kernel).await;
-            inode.size.overshoots.set(false);
+            inode.size.delays_fills.set(false);
         }
         pages.until(|| pages.phase.get() < Phase::Closed).await;
         fill.turn = Some(Either::Left(turn));

@@ -51,6 +51,12 @@ impl Adapter {
             self.cache.let_earlier_reads_end(&inode.file, bytes.start).await;
             data = read().await?;
         }
+        let known = bytes.start + data.len() as u64;
+        if inode.file.is_mapped() && !data.is_empty() && inode.size.may_be_below(known) {
+            // The announcement of a growth is still on its way. A write-back would zero the page past the old size.
+            Box::pin(self.cache.raise_size(inode, known)).await;
+            data = read().await?;
+        }
         if data.len() < length {
             let end = bytes.start + data.len() as u64;
             self.cache.read_ended_at(inode, end, thread);
@@ -171,19 +177,20 @@ impl Adapter {
             Ok(())
         };
         let allocated = allocate.await;
-        let punches = steps.contains(&Allocate::Punch);
+        let (punches, thread) = (steps.contains(&Allocate::Punch), request.header.thread);
         if punches && keep_size {
-            inode.size.truncated_by(request.header.thread, offset);
+            inode.size.truncated_by(thread, offset);
         }
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
         if !keep_size {
             self.cache.raise_sizes_beside(inode, end, end).await;
-            self.cache.extended_by(inode, end, request.header.thread);
-            if punches {
-                inode.size.truncated_by(request.header.thread, offset);
-            }
+            self.cache.extended_by(inode, end, thread);
+        }
+        if punches {
+            inode.size.truncated_by(thread, offset);
+            self.cache.fill_only_after(inode, thread);
         }
         Ok(Reply::Empty)
     }
