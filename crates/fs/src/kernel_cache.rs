@@ -10,11 +10,6 @@ pub trait KernelCache {
     /// the attributes and the contents; of a directory, those are its names.
     fn recall(&self, file: FileId, recall: Recall) -> LocalBoxFuture<'static, ()>;
 
-    /// Forgets one name in `dir`. This can wait for an unanswered call in `dir`, but for no longer than a lease.
-    fn recall_name(&self, dir: FileId, _name: &[u8]) -> LocalBoxFuture<'static, ()> {
-        self.recall(dir, Recall::in_place())
-    }
-
     /// Another node has extended `file`, which is open here, to `size`.
     fn extended(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})

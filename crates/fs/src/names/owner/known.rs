@@ -72,6 +72,9 @@ impl Fs {
         self.with_known_names(target.file, |names| names.has(dir, name)).filter(|has| *has)?;
         env::reached("a name was answered for by its file's lock");
         self.check_route(dir);
+        let is_own = target.file.creator() == Some(self.cluster.me())
+            && self.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive);
+        self.directories.routes.with(dir, |route| route.has_found_own = is_own && !target.is_directory());
         Some(target)
     }
 

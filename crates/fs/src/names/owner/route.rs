@@ -53,11 +53,14 @@ pub(super) struct Route {
     fetched: Option<FileId>,
     /// How many such files before it were removed, in a row.
     removals: u32,
+    /// Whether the last lookup found a file that this node has been writing, as the first of a rename does.
+    pub has_found_own: bool,
 }
 
 impl Route {
-    /// Whether the owner has only just shown that it is alive. Says so once.
+    /// Whether the owner has only just shown that it is alive, for a change that is about to be sent. Says so once.
     pub fn take_sign_of_life(&mut self) -> bool {
+        self.has_found_own = false;
         std::mem::take(&mut self.is_fresh) && self.heard_at.elapsed() < JUST_NOW
     }
 }
@@ -88,18 +91,19 @@ impl Routes {
                 last_absent: None,
                 fetched: None,
                 removals: 0,
+                has_found_own: false,
             },
         );
     }
 
-    /// How a lookup in `dir` had best fetch `file`. A kernel looks a name up before it removes it, and to fetch
+    /// How a lookup in `dir` had best fetch `file`. A kernel looks a name up before it removes or replaces it, and to fetch
     /// the lock shared would then cost a second trip.
     pub fn mode_to_fetch(&self, dir: FileId, file: FileId) -> Mode {
         let is_doomed = self.with(dir, |route| {
             if route.fetched.replace(file).is_some() {
                 route.removals = 0;
             }
-            route.removals >= REMOVALS_IN_A_ROW
+            std::mem::take(&mut route.has_found_own) || route.removals >= REMOVALS_IN_A_ROW
         });
         if is_doomed == Some(true) { Mode::Exclusive } else { Mode::Shared }
     }
