@@ -45,6 +45,10 @@ the same node. Now the reader's own job does it, from an inbox.
 | Announce changes, and judge at the reader | Rejected on paper. A reader cannot tell a stale absence from a removal that it has not yet heard of, so it could check only contents. It would also have to guess whether the writer had crashed. |
 | **Announce changes, and send what differs to the writer** | Built. A later judgement is only ever more lenient, so lost and late datagrams raise no false alarm. |
 
+On three machines with one mount each, 2 ms apart, `farm --scale 0.01` ran for 4 s on `ab92d23`. As built, 1,729 answers were held against
+other machines' changes and none was wrong. With `no-invalidation` planted, 24 of 1,671 were: short logs, and a replaced asset's old
+size and contents. On `809a3b8`, a machine that was cut off and lost its power was reported by the other two, with its three classes of wait.
+
 **Waits in a row.** Dividing times by the latency infers them, and fails under load. A Lamport clock in each task counts the
 longest chain since the node started, not since the call did. A counter passed down the call would miss all that shared tasks
 do for it, such as the commit, and would need a hook in every protocol. So the path travels with wake-ups, messages and disk
