@@ -64,3 +64,7 @@ owners replaced holders. As a check: closing a small file counts exactly two wri
   `-h` showed it. It is a trouble now.
 - **Two seconds of warming up give half the rate of three** (40,000 to 46,000 against 70,000 to 86,000, on different hosts).
   Compare `farm` only within one series, or warm.
+- **One comparison set a build without link-time optimisation against builds with it,** through a local Cargo setting, and blamed the newer code
+  for 42% more user time in the nodes. Built alike, `6a5c0a8` has 11, 24 and 31% more than `ab92d23` (8 nodes at a fixed rate, on a loaded
+  machine). The profile is flat: wake-ups are a quarter, and no function of ours has 1%. The newer code gets 23% more lookups, and a `FLUSH`
+  for every reader's close. `codegen-units = 1` took 5 to 17% off the user time and nearly doubled the build; it was not adopted on figures that noisy.
