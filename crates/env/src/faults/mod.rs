@@ -76,8 +76,6 @@ bugs! {
     PageUndoesTruncate = "page-undoes-truncate",
     /// Leave the kernel its attributes when this node changes a file's names.
     OldLinkCount = "old-link-count",
-    /// Hold nothing for a call that is on its second try.
-    SecondEstale = "second-estale",
     /// Append where the kernel takes the end to be.
     AppendAtOldEnd = "append-at-old-end",
     /// Let the kernel keep the attributes that a lookup has made up.

@@ -84,7 +84,8 @@ enum Phase {
 struct Locked {
     inode: NodeId,
     bytes: Range<u64>,
-    /// Otherwise it is either locked and empty, or unlocked and in need of dropping.
+    /// Otherwise they are a `WRITE`'s, and may be in need of dropping. That can wait for its answer: the last may be
+    /// locked, and a mapping may have dirtied the others before we have the lock.
     is_certain: bool,
 }
 
@@ -272,14 +273,12 @@ impl Cache {
     /// has kept the last page locked if it has filled only part of that, and the rest was not cached. The others may
     /// have been dropped since, and filled again without those bytes.
     pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
-        let (pages, last) = (inode.file.pages(), self.pages_of(bytes.end - 1..bytes.end));
-        let is_last_whole = bytes.start <= last.start && bytes.end == last.end;
-        let locked =
-            Locked { inode: inode.id, bytes: if is_last_whole { 0..0 } else { last }, is_certain: false };
-        let mut fill = Fill::new(inode, self.pages_of(bytes.clone()), locked);
+        let (pages, touched) = (inode.file.pages(), self.pages_of(bytes.clone()));
+        let mut fill =
+            Fill::new(inode, touched.clone(), Locked { inode: inode.id, bytes: touched, is_certain: false });
         fill.turn = Some(Either::Right(self.take_pages_for(inode).await));
         for read in inode.filled.read_since_write.take() {
-            let both = read.start.max(bytes.start)..read.end.min(bytes.end);
+            let both = overlap(&read, &bytes);
             if !both.is_empty() {
                 self.drop_pages(&inode.file, both, |other| other.id == inode.id).await;
             }
@@ -422,10 +421,11 @@ impl Cache {
                     let own = || locked.iter().filter(|locked| locked.inode == inode.id);
                     let around = gaps(bytes, own().map(|locked| locked.bytes.clone()).collect());
                     join_all(around.into_iter().map(|gap| drop(inode, gap))).await;
-                    for doubted in own().filter(|locked| {
-                        !locked.is_certain && !locked.bytes.is_empty() && bytes.contains(&locked.bytes.start)
-                    }) {
-                        let _ = timeout(PATIENCE, drop(inode, doubted.bytes.clone())).await;
+                    for doubted in own().filter(|locked| !locked.is_certain) {
+                        let both = overlap(&doubted.bytes, bytes);
+                        if !both.is_empty() {
+                            let _ = timeout(PATIENCE, drop(inode, both)).await;
+                        }
                     }
                 }
             };
@@ -468,6 +468,10 @@ impl Cache {
         let page = self.kernel.page_bytes();
         bytes.start / page * page..bytes.end.checked_next_multiple_of(page).unwrap_or(u64::MAX)
     }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
 }
 
 /// The parts of `bytes` that none of `taken` covers.

@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, now, planted, sleep, spawn};
+use allmend_env::{Instant, now, sleep, spawn};
 use allmend_fs::Handle;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -104,9 +104,6 @@ impl Retries {
 impl Adapter {
     /// Keeps `handle` open for the retrying sender of `request`, which is being told that it has found `inode`.
     pub(super) fn hold(&self, request: &Request, inode: NodeId, handle: Handle) {
-        if planted(Bug::SecondEstale) {
-            return;
-        }
         let (handle, cache) = (Rc::new(handle), self.cache.clone());
         if let Some(Retry { found, .. }) = self.retries.threads.borrow_mut().get_mut(&request.header.thread) {
             found.drain(..found.len().saturating_sub(HELD_MAX - 1));

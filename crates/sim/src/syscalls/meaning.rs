@@ -234,6 +234,7 @@ impl<'a> Meaning<'a> {
             .into_iter()
             .find(|error| self.errno().is_some_and(|it| it.raw_os_error() == error.errno()));
         let may_be_busy = matches!(op, names::Op::Rmdir(_) | names::Op::Rename(_, _, Rename::Replace));
+        let is_onto_itself = matches!(&op, names::Op::Rename(from, to, _) if from == to);
         let op = Op::Names(self.record.plot, op);
         match refusal {
             Some(Error::Exists | Error::NotDirectory | Error::IsDirectory) if !self.record.sent_change => {}
@@ -242,7 +243,8 @@ impl<'a> Meaning<'a> {
             None if self.errno() == Some(Errno::ACCESS) => self.judged(end.directory, WRITE | SEARCH, false),
             None => {
                 // A rename between two names of one file does nothing, and needs no right.
-                let may_do_nothing = matches!(self.record.call, Call::Rename(_)) && self.census.has_links;
+                let may_do_nothing =
+                    is_onto_itself || matches!(self.record.call, Call::Rename(_)) && self.census.has_links;
                 self.changes(op)?;
                 if self.errno().is_none() && self.record.sent_change && !may_do_nothing {
                     self.judged(end.directory, WRITE | SEARCH, true);

@@ -466,6 +466,11 @@ impl Program {
         farm.calls.update(|calls| calls + 1);
         mount.fs().inspect(|fs| farm.note_burials(fs));
 
+        let (ended, had_lease) = (farm.history.now(), had_lease && mount.has_lease());
+        if matches!(result, Err(Errno::IO)) && !machine.has_stopped() {
+            // A node stops a moment after the disk has first refused it. If it is not paused, that moment is this short.
+            allmend_env::sleep(std::time::Duration::from_millis(10)).await;
+        }
         let trail = process.take_trail();
         let walk = |index: usize| {
             let names = places.get(index).map_or(&[][..], |place| &place.names);
@@ -488,14 +493,14 @@ impl Program {
             plot: self.plot,
             call,
             began,
-            ended: farm.history.now(),
+            ended,
             walks: [walk(0), walk(1)],
             file: node.map(|nodeid| machine.file_of(nodeid)),
             is_relative: places.iter().any(|place| place.from.is_some()),
             is_cached: file.is_some_and(|file| !file.is_direct()),
             sent_change: !was_dead && (trail.sent_change || places.is_empty()),
             phantom_from: trail.phantom_from,
-            had_lease: had_lease && mount.has_lease(),
+            had_lease,
             has_stopped: machine.has_stopped(),
             result: result.clone(),
         });
