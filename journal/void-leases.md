@@ -93,14 +93,16 @@ No answer was wrong. The newer versions also have a new kernel boundary and dire
 | Stopped: job time lost in the next 10 s | 563 to 1,038 s | 409 to 581 s | 439 to 671 s |
 | Stopped: operations in the worst second | 6,100 to 11,600 | 12,700 to 22,400 | 17,800 to 24,700 |
 | Stopped: untouched directories | 299 to 356 ms | 192 to 335 ms | 265 to 318 ms |
-| Power cut: longest wait | 3.38 to 3.42 s | 3.02 to 3.25 s | 1.64 to 1.69 s |
+| Power cut: longest wait | 3.38 to 3.42 s | 3.02 to 3.25 s | 1.58 to 1.69 s |
 | Power cut: job time lost | 588 to 752 s | 333 to 433 s | 207 to 269 s |
 | Power cut: operations in the worst second | 6,000 to 12,700 | 18,200 to 24,400 | 28,000 to 34,200 |
 | Removing, where the dead had changed nothing for 3 s | 1.4 to 2.9 s | 0.71 s at most | 0.67 s at most |
 | Renaming there | 2.3 to 3.4 s | 0.66 s at most, but 3.0 and 3.1 s in two of ten | 0.72 s at most, but 3.1 s in one of ten |
 | Reading or creating there | 2.3 to 3.5 s | 1.9 to 3.3 s | stopped: up to 3.3 s; power cut: up to 1.7 s |
 
-The power cuts' marks were written about half a second after the cut, so that run says nothing of untouched files, and its job time lost is a little low for all three. Job time lost includes what the overload cost.
+The power cuts were announced to the drivers some tenths of a second late, so their job time lost is a little low for all three. It also includes what the overload cost.
+In the fourth cut, untouched files waited 648 and 701 ms under the two new versions, and in no other cut over 330 ms; the old version had up to 370 ms. The cause is not known. The cut may have reached
+the other machines before it reached the disk's, and a node that still beats is not suspected.
 
 **Two aims were missed.** Job time lost is two thirds of the old after a stop and 37% after a power cut, not a fifth. And reads and creates still wait for the fence in directories where the dead node's own programs had changed nothing.
 The wrong guess was that most waiting was for what the dead had only read. The waits that were logged are for files that the dead had just written, and for `frames/` and `scratch/`, and the slow calls
@@ -119,7 +121,16 @@ Both were built. With the early fence, a guardian knocks at a void node's port. 
 | A frozen or unplugged machine keeps its mount for | 3 s | 1.5 s, if a call waits for it |
 
 The early fence stays, since it is the only thing that shortens the wait for an owner, and machines die more often than they freeze for two seconds. Only the guardian knocks, so a stopped process that is also cut off from its guardian counts as dark.
-In the simulator one run in six was 170 ms late, because the watchers had been told of the heartbeat *before* the one that stood. They are now told as each is sent.
+In the simulator two runs in six were 100 to 200 ms late, it seems because the watchers had been told of the heartbeat *before* the one that stood. They are now told as each is sent.
+
+## Checks
+
+- **A thousand pauses** of 0.3 to 2.5 s, on eight of twelve real nodes at once, with a disk that tears and delays writes, on a machine at twice its capacity: 753 leases were void, 3,851 changes ended while their
+  sleeper slept, nobody was fenced, and no answer was old, through a mapping and `sendfile` too. An earlier run ended after about 600 voids, when seven stopped nodes were killed at one instant, just as the shell
+  that had started the test in the background exited. The test was not changed.
+- **The simulation** passed 6,000 new seeds. With the check before renewing taken out, its answers and lock tables showed the fault in only 2 seeds of 1,500, because the node learns of the view a few round trips later anyway.
+  So it now also asserts that a node has no lease when it finds itself void, which fails in the first seed. Its plain model of the kernel drops pages with their attributes, so only real mounts and spin check the rule for contents.
+- **`private`** still sends 0.00 messages an operation. Its rate was not compared on a quiet machine.
 
 ## Not measured
 
