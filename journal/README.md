@@ -36,7 +36,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [forged-metadata](forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
-- [carried-data](carried-data.md): a small file's data rides in its commit, so its `close` waits for one write.
+- [carried-data](carried-data.md): why a small file's `close` still waits for two writes.
 - [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
 - [unmap](unmap.md): an UNMAP is a write; where free space is remembered across a crash.
 - [bad-sectors](bad-sectors.md): spares below the file system, and a table that travels with the view.

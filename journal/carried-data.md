@@ -1,33 +1,27 @@
-# A small file's data rides in its commit
+# A small file's data in its commit: built, and taken out again
 
-**Problem.** `close` waited for two disk writes in a row: the data, and then the commit that maps it. Only files of up to
-3,600 bytes, which lie in their inodes, took one.
+**Problem.** `close` waits for two disk writes in a row: the data, and then the commit that maps it. Only files of up to
+3,600 bytes, which lie in their inodes, take one.
 
 - *A checksum in the commit.* The data is written once, beside the commit, and a replay stops at a commit whose data does
   not match. But then no commit is durable until the data of all before it has landed, so one slow or refused write holds up
-  the node. And a block that rots, or is overwritten too soon, silently ends the journal.
-- *The data in the commit.* It is written twice, both at once, and a replay writes it again. A commit means what it always
-  meant. Chosen, on paper; the first was not built.
+  the node. And a block that rots, or is overwritten too soon, silently ends the journal. Not built.
+- *The data in the commit.* It is written twice, both at once, and a replay writes it again. Built in `a335012`, for the first
+  contents of a file, up to 28 KiB.
 
-It is done only for a `close` or a sync, of a file that was empty, in one extent, and for at most 28 KiB in a commit. The
-rest takes two writes as before. So the bytes that are written twice are bounded, and the commit still goes ahead of bulk
-data. A frame of 64 KiB does not gain. Whether a higher limit pays where the disk is the bottleneck has not been measured.
+A replay must not write the data over anything newer. So once the data had landed, the next commit voided it. Nobody waited for that
+record: a freeing or a release comes no sooner, and only an overwrite in place had to ask for it.
 
-**A replay must not write the data over anything newer.** Once the data has landed, the next commit voids it with a *forget*
-record. Nobody waits for that, or it would be the second write again. It is enough, because the file stays locked until
-the data has landed:
+**Result.** In the simulator `close` waited for one write, and 8,000 seeds with faults passed, with 430 replays that wrote data.
+It was never measured on a real workload.
 
-- a transaction that frees the blocks, or the record that releases the lock, is in that commit or a later one;
-- an overwrite in place asks the journal, and waits for the record. If it follows at once, that costs the write that was saved.
+**Why it is out.** A reader found what no seed had. The mapping is durable before the disk has accepted the data. If the disk then
+refuses it (no spare is left, or a thin disk is full), a transaction must take the mapping back. That needs room in the ring, while the
+checkpoint that makes room must wait for it. So a slow refusal on a busy node stopped the node. Its replay met the same refusal, and its locks were
+withheld until the disk was seen to. With two writes, the same fault fails one `close`.
 
-A checkpoint does not pass data that has not landed. If the disk refuses the data, and no spare will take it, the file is
-emptied again and the loss is [reported](lost-writes.md) as usual. A crash just then leaves a journal that cannot be replayed
-until the disk is seen to, as with any block that has no home. A [salvage](salvage.md) does not write data from before a lost
-commit, which may have voided it. If that data had not landed, the file shows what its blocks held before.
+**What a next attempt needs.** Room held back for each taking back. And a replay that can empty the file by itself, for instance from
+a second image of the inode: merely skipping the data would show what the blocks held before.
 
-**Result.** In the simulator, with a disk that takes 10 ms, `close` waits for one write up to 28 KiB, and for two above
-(`fs/tests/fs/carried.rs`).
-
-**A wrong guess.** The first version gave the data to the journal before its transaction had room there. A checkpoint then
-waited for the data, and the transaction for the checkpoint. Seed 1826 of the short campaign found it. The data now has
-only a booking until its transaction is in.
+**A wrong guess.** The first version gave the data to the journal before its transaction had room there, and deadlocked with the checkpoint.
+A seed found that at once. We mended that case and accepted its twin as too rare, without following it into the replay.

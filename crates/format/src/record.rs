@@ -11,8 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 pub use crate::delta::Delta;
 use crate::delta::{self, DELTA_BYTES_MAX};
 use crate::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, NodeId, Owner, SECTOR_BYTES, Seal, SealKey, Slot, VolumeId,
-    checksum,
+    Block, BlockAddr, BlockKind, NodeId, Owner, SECTOR_BYTES, Seal, SealKey, Slot, VolumeId, checksum,
 };
 
 const HEAD_MAGIC: [u8; 4] = *b"AlJh";
@@ -24,7 +23,6 @@ const IMAGE: u8 = 1;
 const DELTA: u8 = 2;
 const FORGET: u8 = 3;
 const RELEASE: u8 = 4;
-const DATA: u8 = 5;
 
 /// The longest commit, header and padding included.
 pub const COMMIT_BYTES_MAX: usize = 1 << 20;
@@ -34,8 +32,6 @@ pub const COMMIT_OVERHEAD_BYTES: usize = size_of::<RawCommit>() + SECTOR_BYTES;
 pub const BLOCK_RECORD_BYTES_MAX: usize = 1 + 8 + 16 + 2 + DELTA_BYTES_MAX;
 /// The length of a [`Record::Forget`].
 pub const FORGET_BYTES: usize = 1 + 8;
-/// What a [`Record::Data`] takes besides the data.
-pub const DATA_OVERHEAD_BYTES: usize = 1 + 8 + 1;
 /// The length of a [`Record::Release`].
 pub const RELEASE_BYTES: usize = 1 + 16 + 8;
 
@@ -178,13 +174,11 @@ pub enum Record<'a> {
     Image { addr: BlockAddr, owner: Owner, delta: Delta<'a> },
     /// A change to a block since its last record, which is in the commit that `previous` names.
     Delta { addr: BlockAddr, previous: Link, delta: Delta<'a> },
-    /// The block was freed, or the data that starts there has landed. Its earlier records are void.
+    /// The block was freed. Its earlier records are void.
     Forget { addr: BlockAddr },
     /// The blocks of `owner` are home and given away. Its images at positions below `before` are void,
     /// with their deltas.
     Release { owner: Owner, before: u64 },
-    /// Whole blocks of a file, from `addr` on, which may not have reached their place.
-    Data { addr: BlockAddr, bytes: &'a [u8] },
 }
 
 /// Tells a commit from all others in the ring. With it a salvage knows whether a chain has lost a record.
@@ -244,10 +238,6 @@ impl<'a> Records<'a> {
             },
             FORGET => Record::Forget { addr: BlockAddr(self.number()?) },
             RELEASE => Record::Release { owner: Owner(self.take()?), before: self.number()? },
-            DATA => {
-                let (addr, [blocks]) = (BlockAddr(self.number()?), self.take()?);
-                Record::Data { addr, bytes: self.0.split_off(..usize::from(blocks) * BLOCK_BYTES)? }
-            }
             _ => return None,
         })
     }
@@ -300,13 +290,6 @@ impl CommitBuilder {
         self.bytes.push(RELEASE);
         self.bytes.extend_from_slice(&owner.0);
         self.bytes.extend_from_slice(&before.to_le_bytes());
-    }
-
-    /// Adds a [`Record::Data`].
-    pub fn data(&mut self, addr: BlockAddr, bytes: &[u8]) {
-        self.begin(DATA, addr);
-        self.bytes.push(u8::try_from(bytes.len() / BLOCK_BYTES).expect("only a little data is carried"));
-        self.bytes.extend_from_slice(bytes);
     }
 
     fn begin(&mut self, tag: u8, addr: BlockAddr) {

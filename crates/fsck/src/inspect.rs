@@ -298,8 +298,7 @@ async fn journal(volume: &Volume, slot: Slot, out: &mut dyn Write) -> Result<()>
         let line = match record {
             Record::Image { addr, .. } => format!("image of block {addr}"),
             Record::Delta { addr, .. } => format!("change to block {addr}"),
-            Record::Forget { addr } => format!("block {addr} freed, or its data in place"),
-            Record::Data { addr, bytes } => format!("{} bytes of data for block {addr}", bytes.len()),
+            Record::Forget { addr } => format!("block {addr} freed"),
             Record::Release { owner, before } => match owner.as_file() {
                 file if file.block().0 != 0 => format!("inode {file:?} given away, as of {before}"),
                 _ => format!("a group or ledger given away, as of {before}"),

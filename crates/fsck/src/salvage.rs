@@ -39,9 +39,6 @@ pub(crate) async fn write_what_is_safe(volume: &Volume, slots: &[Slot], options:
             let head = superblock.ledger_page(slot, 0);
             saved.certain.push(Block::new(BlockKind::Ledger, superblock.volume, head, slot.into()));
         }
-        for (addr, bytes) in saved.data {
-            disk.write(addr.offset(), bytes).await?;
-        }
         write_homes(volume, &saved.certain).await?;
         saved.certain.iter().chain(&saved.doubtful).for_each(|image| enrol(&mut census, image));
         for image in saved.doubtful {

@@ -15,7 +15,7 @@ use crate::state::{Phase, Shared, State, alarm};
 impl Shared {
     /// Whether the ring could still take the open commit if a transaction of the largest size were added to
     /// it.
-    pub(crate) fn ring_has_room(&self, state: &State) -> bool {
+    fn ring_has_room(&self, state: &State) -> bool {
         state.open - state.tail + state.batch.bytes_after_next_max() as u64 <= self.ring.capacity_bytes()
     }
 
@@ -92,7 +92,6 @@ impl Shared {
             (state.durable, state.dirty.addrs())
         };
         self.send_home(&addrs, tail).await?;
-        self.land(tail).await?;
         // A block that was freed meanwhile has not gone home. Until its freeing is durable, a crash would
         // bring it back, and its chain must still be there.
         self.commit_all().await?;
@@ -103,7 +102,6 @@ impl Shared {
         let state = &mut *self.state.borrow_mut();
         state.tail = tail;
         state.dirty.trim(tail);
-        state.loads.trim(tail, state.durable);
         state.stats.checkpoints += 1;
         self.made_room.notify_waiters();
     }

@@ -18,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 use crate::state::{Shared, State, alarm};
-use crate::{Lsn, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result, carry};
+use crate::{Lsn, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
 
 const TRANSACTION_BYTES_MAX: usize =
     MAX_TRANSACTION_BLOCKS * BLOCK_RECORD_BYTES_MAX + MAX_TRANSACTION_FORGETS * FORGET_BYTES;
@@ -47,7 +47,6 @@ impl Batch {
             + self.blocks.len() * BLOCK_RECORD_BYTES_MAX
             + self.releases.len() * RELEASE_BYTES
             + TRANSACTION_BYTES_MAX
-            + carry::RECORDS_BYTES_MAX
     }
 
     pub fn is_full(&self) -> bool {
@@ -131,7 +130,6 @@ impl Shared {
         let (position, mut commit) = (state.open, CommitBuilder::new(self.stamp));
         // Forgets come first: a block that is still dirty was created after it was last forgotten.
         state.batch.forgets.drain(..).for_each(|addr| commit.forget(addr));
-        state.loads.log(&mut commit, position);
         state.batch.blocks.drain(..).for_each(|addr| state.dirty.log(addr, &mut commit, position));
         state.batch.releases.drain(..).for_each(|(owner, before)| commit.release(owner, before));
         state.batch.due = None;
@@ -158,7 +156,6 @@ impl Shared {
         assert_eq!(commit.position, state.durable, "commits are acknowledged in order");
         state.durable += commit.bytes.len() as u64;
         state.durable_lsn = commit.last_lsn;
-        state.loads.trim(state.tail, state.durable);
         state.stats.commits += 1;
         state.stats.committed_bytes += commit.bytes.len() as u64;
         self.committed.notify_waiters();

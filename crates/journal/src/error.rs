@@ -14,9 +14,6 @@ pub enum Error {
     /// The journal takes no more transactions.
     #[error("the journal is closed")]
     Closed,
-    /// The disk refused a file's data, and there was no room to take back the commit that maps it.
-    #[error("the disk refused data that the journal holds; see to the disk")]
-    DataRefused,
     /// Neither the sector that says where the journal begins nor its copy is sound.
     #[error("the head of journal {0} is damaged; unmount everywhere and run `allmend fsck --repair`")]
     DamagedHead(Slot),

@@ -3,12 +3,11 @@
 //! Memory is bounded. When there are too many blocks, those with the highest addresses are dropped and
 //! left for another pass over the ring. Unless checkpoints were put off on purpose, one pass is enough.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use allmend_env::{Bug, planted, reached};
 use allmend_format::record::{Link, Record, Records, blank};
 use allmend_format::{Block, BlockAddr, Owner, SealKey, VolumeId};
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 /// The records of one block so far, added up.
@@ -30,8 +29,6 @@ pub(crate) struct Images {
     rest: Option<BlockAddr>,
     chains: FxHashMap<BlockAddr, Chain>,
     by_owner: BTreeSet<(Owner, BlockAddr)>,
-    /// File data that may not have landed, with the position of its commit. There is never much.
-    data: BTreeMap<BlockAddr, (Bytes, u64)>,
 }
 
 impl Images {
@@ -43,7 +40,6 @@ impl Images {
             rest: None,
             chains: FxHashMap::default(),
             by_owner: BTreeSet::new(),
-            data: BTreeMap::new(),
         }
     }
 
@@ -71,13 +67,7 @@ impl Images {
                     chain.last = position;
                 }
             }
-            Record::Data { addr, bytes } => {
-                _ = self.data.insert(addr, (Bytes::copy_from_slice(bytes), position))
-            }
-            Record::Forget { addr } => {
-                self.data.remove(&addr);
-                self.remove(addr);
-            }
+            Record::Forget { addr } => self.remove(addr),
             Record::Release { .. } if planted(Bug::ReplayOverReleased) => {}
             Record::Release { owner, before } => {
                 let owned = self.by_owner.range((owner, BlockAddr(0))..=(owner, BlockAddr(u64::MAX)));
@@ -106,12 +96,6 @@ impl Images {
         if let Some(chain) = self.chains.remove(&addr) {
             self.by_owner.remove(&(chain.owner, addr));
         }
-    }
-
-    /// Takes the file data from the commits at `from` and later.
-    pub fn take_data(&mut self, from: u64) -> Vec<(BlockAddr, Bytes)> {
-        let late = std::mem::take(&mut self.data).into_iter().filter(|(_, (_, position))| *position >= from);
-        late.map(|(addr, (bytes, _))| (addr, bytes)).collect()
     }
 
     /// The images in the order of their homes, and where the next pass must begin. `None` if an image does

@@ -9,12 +9,11 @@ use std::rc::Rc;
 use allmend_cluster::RemappedDisk;
 use allmend_env::failpoint;
 use allmend_format::record::{Head, Stamp};
-use allmend_format::{Block, BlockAddr, Extent, NodeId, Owner, Superblock};
-use bytes::Bytes;
+use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
 
 use crate::ring::Ring;
 use crate::state::{Phase, Shared, State, Stats};
-use crate::{Carried, Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
+use crate::{Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
 
 /// The number of a transaction in its journal, counted from one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -133,17 +132,6 @@ impl Journal {
         }
         self.shared().batch_grew(state);
         state.last_lsn
-    }
-
-    /// Books a place for `data` in a commit, unless it is too much. A transaction may then map `extent`, which must be
-    /// newly allocated, before the data is there.
-    pub fn carry(&self, extent: Extent, data: &Bytes) -> Option<Carried> {
-        self.shared().carry(extent, data)
-    }
-
-    /// Waits until no replay will write carried data to `extent`. It must come before an overwrite.
-    pub async fn disown(&self, extent: Extent) -> Result<()> {
-        self.shared().disown(extent).await
     }
 
     /// The newest image of a block, unless its home has it.

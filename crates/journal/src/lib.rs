@@ -12,14 +12,12 @@
 //! 2. Nothing goes home before its record is durable, and no two writes to one home overlap in time.
 //! 3. The tail passes a chain's image only when the chain is home, or its block is durably forgotten.
 //! 4. A release is logged only after the chains that it voids are home.
-//! 5. File data that rides in a commit (`carry`) is durably void before its blocks get other contents.
 //!
 //! Failpoints, all beginning `journal.`: `open.{before,after}_head`, `commit.{before,after}_write`,
 //! `home.{before,after}_write`, `checkpoint.{begin,before_tail,after_tail}`,
 //! `release.{before_home,before_record,after_record}`,
 //! `replay.{begin,after_read,before_write,after_write,before_close,after_close}`.
 
-mod carry;
 mod checkpoint;
 mod commit;
 mod config;
@@ -37,7 +35,6 @@ mod scan;
 mod state;
 mod unmap;
 
-pub use carry::Carried;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use images::fuzz_records;

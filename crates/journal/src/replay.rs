@@ -9,7 +9,6 @@ use allmend_device::{Disk, Error as DiskError};
 use allmend_env::{failpoint, reached};
 use allmend_format::record::{Head, Record};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, Damage, NodeId, Slot, Superblock};
-use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -67,11 +66,6 @@ async fn replay_if(
             reached("a replay went on after losing its session");
         }
         let Some(pass) = pass? else { return Ok(replayed) };
-        let data = pass.data.into_iter().map(|(addr, bytes)| {
-            reached("a replay wrote a file's data");
-            write_at(&ring, addr, bytes)
-        });
-        join_all(data).await.into_iter().collect::<Result<()>>()?;
         write_homes(&ring, &pass.images).await?;
         replayed.journal_bytes = pass.journal_bytes;
         replayed.blocks += pass.images.len() as u64;
@@ -91,7 +85,6 @@ struct Pass {
     head: Head,
     journal_bytes: u64,
     images: Vec<Block>,
-    data: Vec<(BlockAddr, Bytes)>,
     /// The first address that did not fit in memory.
     rest: Option<BlockAddr>,
 }
@@ -118,21 +111,14 @@ async fn read_pass(
         Ok(())
     };
     let end = Reader::new(ring, head.stamp, tail).read(visit).await?.certain(ring)?;
-    let data = images.take_data(tail);
     let (images, rest) = images.finish().ok_or(ring.damaged(tail, "a block names another's home"))?;
-    Ok(Some(Pass { head, journal_bytes: end - tail, images, data, rest }))
+    Ok(Some(Pass { head, journal_bytes: end - tail, images, rest }))
 }
 
-/// False for a record that would be written outside the volume, or among its control sectors.
+/// False for the image of a block that lies outside the volume, or among its control sectors.
 pub(crate) fn has_home(superblock: &Superblock, record: Record<'_>) -> bool {
     let homes = superblock.ledger_page(Slot(0), 0)..superblock.copy_addr();
-    match record {
-        Record::Image { addr, .. } => homes.contains(&addr),
-        Record::Data { addr, bytes } => {
-            homes.contains(&addr) && addr + (bytes.len() / BLOCK_BYTES) as u64 <= homes.end
-        }
-        _ => true,
-    }
+    !matches!(record, Record::Image { addr, .. } if !homes.contains(&addr))
 }
 
 async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
@@ -155,15 +141,13 @@ async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
 
 /// Writes what the disk will take of a run that it has refused, and names a block that it will not.
 async fn write_singly(ring: &Ring, run: &[Block]) -> Result<()> {
-    let writes = run.iter().map(|block| write_at(ring, block.addr(), block.sealed(ring.seal_key)));
-    join_all(writes).await.into_iter().collect()
-}
-
-async fn write_at(ring: &Ring, home: BlockAddr, bytes: Bytes) -> Result<()> {
-    match ring.disk.write(home.offset(), bytes).await {
-        Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home }),
-        written => Ok(written?),
-    }
+    let write =
+        async |block: &Block| match ring.disk.write(block.addr().offset(), block.sealed(ring.seal_key)).await
+        {
+            Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() }),
+            written => Ok(written?),
+        };
+    join_all(run.iter().map(write)).await.into_iter().collect()
 }
 
 /// Lets a campaign of simulations prove that it has met a torn home. The replay itself does not care.

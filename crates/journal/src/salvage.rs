@@ -10,8 +10,7 @@
 
 use allmend_device::Disk;
 use allmend_format::record::{Head, Record};
-use allmend_format::{Block, BlockAddr, Slot, Superblock};
-use bytes::Bytes;
+use allmend_format::{Block, Slot, Superblock};
 
 use crate::Result;
 use crate::images::Images;
@@ -26,8 +25,6 @@ pub struct Salvage {
     pub certain: Vec<Block>,
     /// These may be out of date, and their homes may be another file's.
     pub doubtful: Vec<Block>,
-    /// File data that a replay would have written. What a lost commit may have made void is left out.
-    pub data: Vec<(BlockAddr, Bytes)>,
     /// Whether commits follow one that is lost.
     pub has_gap: bool,
 }
@@ -50,7 +47,6 @@ pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result
             Beyond::Damage { resume, .. } => (from, salvage.has_gap) = (resume, true),
         }
     };
-    salvage.data = images.take_data(certain_from);
     for (addr, image, last_record) in images.into_chains() {
         let Ok(image) = Block::verify(&image.sealed(ring.seal_key), ring.seal_key, addr) else { continue };
         if last_record >= certain_from { &mut salvage.certain } else { &mut salvage.doubtful }.push(image);

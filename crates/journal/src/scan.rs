@@ -22,10 +22,8 @@ pub struct Summary {
     pub images: u64,
     /// Records that hold a change to one.
     pub deltas: u64,
-    /// Records of freed blocks, and of data that has landed.
+    /// Records of freed blocks.
     pub forgets: u64,
-    /// Records that hold a small file's data.
-    pub data: u64,
     /// Records of locks given away.
     pub releases: u64,
 }
@@ -48,7 +46,6 @@ pub async fn scan(
             Record::Image { .. } => &mut summary.images,
             Record::Delta { .. } => &mut summary.deltas,
             Record::Forget { .. } => &mut summary.forgets,
-            Record::Data { .. } => &mut summary.data,
             Record::Release { .. } => &mut summary.releases,
         } += 1;
         visit(position, record);

@@ -10,7 +10,6 @@ use allmend_format::record::Stamp;
 use serde::Serialize;
 use tokio::sync::Notify;
 
-use crate::carry::Loads;
 use crate::commit::Batch;
 use crate::dirty::Dirty;
 use crate::ring::Ring;
@@ -64,7 +63,6 @@ pub(crate) struct State {
     pub open: u64,
     pub batch: Batch,
     pub dirty: Dirty,
-    pub loads: Loads,
     pub spent: Spent,
     /// The last transaction that was appended.
     pub last_lsn: Lsn,

@@ -30,7 +30,6 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a ledger was adopted"),
     (200, "an orphan was still open"),
     (200, "a replay left a released block alone"),
-    (200, "a replay wrote a file's data"),
     (200, "a dead node's kernel repeated an answer"),
     (200, "a paused node's kernel repeated an answer"),
     (200, "a file was prefetched for a walk"),

@@ -10,7 +10,6 @@ use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
-use super::write_back::Wanted;
 use crate::advisory::Locking;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
@@ -86,7 +85,7 @@ impl Fs {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
-        let written = self.write_back_if_buffered(handle.file(), Wanted::Now).await;
+        let written = self.write_back_if_buffered(handle.file()).await;
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
         self.commit_all().await?;

@@ -10,7 +10,6 @@ use std::ops::{ControlFlow, Range};
 use allmend_format::item::Mapping;
 use bytes::Bytes;
 
-use super::write_back::Wanted;
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -46,8 +45,7 @@ impl Fs {
     async fn write_through(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
         let merged = self.blocks_to_merge(locked, offset..offset + data.len() as u64).await?;
         self.put_in_buffer(locked, offset, data, merged).await?;
-        self.write_out(locked, *self.take_buffer(locked).expect("it has just been filled"), Wanted::Later)
-            .await
+        self.write_out(locked, *self.take_buffer(locked).expect("it has just been filled")).await
     }
 
     /// Makes written ones of the unwritten mappings that touch `blocks`, but for any that reaches past the size.

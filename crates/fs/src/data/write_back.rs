@@ -3,18 +3,14 @@
 //! Blocks that the file has are overwritten in place. New ones are chosen here, when the whole run
 //! is known. If the mappings take several transactions, the size moves in the last, and until then
 //! the file is marked as trimming, so that a crash undoes the extension whole.
-//!
-//! The exception is a small file's first contents, when somebody waits for them to be durable. They ride in the
-//! commit, which is written at the same time as they are (`journal/carried-data.md`).
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{self as env, Bug, failpoint, planted};
+use allmend_format::FileId;
 use allmend_format::inode::Flag;
 use allmend_format::item::{INLINE_BYTES_MAX, Mapping};
-use allmend_format::{BlockAddr, Extent, FileId};
-use allmend_journal::Carried;
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -37,13 +33,6 @@ struct Piece {
     claim: Option<Claim>,
 }
 
-/// When the transaction of a write-back is to be durable.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Wanted {
-    Now,
-    Later,
-}
-
 impl Fs {
     /// Makes every write and every change that has returned on this node durable.
     pub async fn sync(&self) -> Result<()> {
@@ -56,10 +45,7 @@ impl Fs {
         let (due, started) = (&self.buffered.due, &self.buffered.started);
         let files: Vec<_> =
             due.borrow().iter().chain(started.borrow().iter()).map(|(_, file)| *file).collect();
-        join_all(files.into_iter().map(|file| self.write_back_if_buffered(file, Wanted::Later)))
-            .await
-            .into_iter()
-            .collect()
+        join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await.into_iter().collect()
     }
 
     /// Writes back each buffer that has reached `BUFFERED_MAX`. Runs for as long as the node does.
@@ -79,7 +65,7 @@ impl Fs {
                 if self.has_unwritten(file) && self.buffered.due.borrow_mut().insert(due) {
                     let fs = self.clone();
                     env::spawn(async move {
-                        fs.write_back_if_buffered(file, Wanted::Later).await.ok();
+                        fs.write_back_if_buffered(file).await.ok();
                         fs.buffered.due.borrow_mut().remove(&due);
                     });
                 }
@@ -93,14 +79,14 @@ impl Fs {
 
     /// Writes back the buffer of `file`, or waits for a write-back that is under way. If there is neither,
     /// the file's lock is not fetched.
-    pub(super) async fn write_back_if_buffered(&self, file: FileId, wanted: Wanted) -> Result<()> {
+    pub(super) async fn write_back_if_buffered(&self, file: FileId) -> Result<()> {
         if !self.has_unwritten(file) {
             return Ok(());
         }
-        match self.exclusive(file).await {
+        match self.written_back(file).await {
             // It was unlinked and closed, and has been deleted meanwhile with all that was written.
             Err(Error::Stale) => Ok(()),
-            locked => self.write_back_for(&locked?, wanted).await,
+            written => written.map(drop),
         }
     }
 
@@ -113,13 +99,9 @@ impl Fs {
 
     /// Empties the file's buffer into transactions. If that fails, the writes are lost.
     pub(crate) async fn write_back(&self, locked: &Exclusive) -> Result<()> {
-        self.write_back_for(locked, Wanted::Later).await
-    }
-
-    async fn write_back_for(&self, locked: &Exclusive, wanted: Wanted) -> Result<()> {
         let Some(buffer) = self.take_buffer(locked) else { return Ok(()) };
         locked.writing_back.set(true);
-        let outcome = Box::pin(self.write_out(locked, *buffer, wanted)).await;
+        let outcome = Box::pin(self.write_out(locked, *buffer)).await;
         if let Err(error) = &outcome {
             Box::pin(self.record_loss(locked, error)).await;
         }
@@ -128,7 +110,7 @@ impl Fs {
     }
 
     /// Writes the data of `buffer`, and then commits its mappings and the file's new size.
-    pub(super) async fn write_out(&self, locked: &Exclusive, buffer: Buffer, wanted: Wanted) -> Result<()> {
+    pub(super) async fn write_out(&self, locked: &Exclusive, buffer: Buffer) -> Result<()> {
         if locked.fields().has(Flag::Inline) && buffer.size <= INLINE_BYTES_MAX as u64 {
             return self.write_inline(locked, buffer).await;
         }
@@ -142,20 +124,7 @@ impl Fs {
         let has_hole = leaves_hole(&pieces, old_size, size);
         let writes: Vec<_> =
             pieces.iter().map(|piece| (piece.mapping.extent.start.offset(), piece.data.clone())).collect();
-        let carried = match &pieces[..] {
-            // Only an empty file is easily put back as it was, should the disk refuse the data.
-            [Piece { mapping, data, claim: Some(_) }]
-                if wanted == Wanted::Now
-                    && edit.fields().has(Flag::Inline)
-                    && old_size == 0
-                    && edit.tree.root.node().level() == 0
-                    && !planted(Bug::SizeBeforeData) =>
-            {
-                self.journal.carry(mapping.extent, data)
-            }
-            _ => None,
-        };
-        if carried.is_none() && !planted(Bug::SizeBeforeData) {
+        if !planted(Bug::SizeBeforeData) {
             self.write_data(locked, &writes).await?;
         }
 
@@ -193,35 +162,7 @@ impl Fs {
             env::sleep(Duration::from_millis(20)).await;
             self.write_data(locked, &writes).await?;
         }
-        match carried {
-            Some(mut carried) => {
-                carried.depart(lsn);
-                self.land(locked, carried, &writes[0], &space).await
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Writes the data that a commit carries, along with that commit. If the disk refuses, the file is empty again.
-    async fn land(
-        &self,
-        locked: &Exclusive,
-        mut carried: Carried,
-        (offset, data): &(u64, Bytes),
-        space: &Reservation,
-    ) -> Result<()> {
-        failpoint("fs.write_back.before_data").await;
-        let written = self.disk.write(*offset, data.clone()).await;
-        if written.is_err() {
-            env::reached("the disk refused data that a commit carried");
-            carried.refused();
-            let mut edit = Edit::new(self, locked, space).owed();
-            edit.fields().size = 0.into();
-            edit.trim().await?;
-            self.commit([edit]).await?;
-        }
-        carried.landed();
-        Ok(written?)
+        Ok(())
     }
 
     /// Stores the contents of a file that is still small enough to lie in its own tree.
@@ -244,10 +185,6 @@ impl Fs {
         // the new bytes would appear in the middle of the old file.
         if let Some(lsn) = locked.shortened.take() {
             self.journal.durable(lsn).await?;
-        }
-        for (offset, data) in writes {
-            let [start, end] = [offset / BLOCK, (offset + data.len() as u64).div_ceil(BLOCK)].map(BlockAddr);
-            self.journal.disown(Extent::between(start, end)).await?;
         }
         failpoint("fs.write_back.before_data").await;
         // Every write must have ended before the failure of one lets their blocks go back to the pool.

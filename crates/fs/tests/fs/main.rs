@@ -3,7 +3,6 @@
 mod advisory;
 mod age;
 mod bad_sectors;
-mod carried;
 mod contents;
 mod famine;
 mod forgery;
