@@ -145,7 +145,7 @@ What it was, what found it, and why earlier tests had not.
 - **fsck: a repair threw away a journal for one bad bit, and a salvage could write over a reused block** ([salvage](salvage.md)). Known from a review. Tests: `fsck/tests/damage/salvage.rs`.
 - **A sector that could not be written failed files and stopped nodes again and again** ([bad-sectors](bad-sectors.md)). Known from a review; the campaigns' disk errors all pass. Tests: `fs/tests/fs/bad_sectors.rs`.
 
-These were found by [the model of the kernel](kernel-model.md), and their test is its campaign. Real mounts had shown only the last but one.
+These were found by [the model of the kernel](kernel-model.md), and their test is its campaign. Real mounts had shown only the undone write.
 
 - **FUSE: a deadlock before Linux 6.6.** A write that began inside a page and ended at its end kept that page locked, and a recall waited for it.
 - **FUSE: a live directory said `ENOENT` for good.** After `rmdir` the kernel marks dead the directory that it looked up, and another node had swapped a different one in.
@@ -153,4 +153,6 @@ These were found by [the model of the kernel](kernel-model.md), and their test i
 - **FUSE: a store to a mapping was lost** to a thread that had been told of a smaller size or a hole, and cleared the pages only when it next ran.
 - **FUSE: a subdirectory's name was trusted for a tick too long.** The kernel rounds a timeout up, and honours it through its last tick.
 - **FUSE: before Linux 6.6, a write through the page cache was undone.** Its page was dropped and read again between the kernel's copy and its `WRITE`, and a mapping then dirtied it.
+- **FUSE: a write-back zeroed the end of another node's write.** The page had been filled before the kernel heard that the file had grown.
+- **FUSE: two hangs while raising `i_size`:** in an inode that the kernel had evicted, and behind a write-back that the raiser's own truncate held up.
 - **FUSE: before Linux 6.16, a write-back overwrote another node's write.** It was queued in the kernel, behind a truncate or a sync, when its page was dropped.
