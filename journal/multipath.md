@@ -75,6 +75,22 @@ None of these was built. Each fell to an interleaving on paper, and the first tw
 - **Grant the 90 s only on evidence of a failover,** as a reviewer urged: a node with both cables pulled now holds its locks for 90 s, where it was 6. But a watcher on the
   controller that survives may see nothing of a hold on another node, and a wrong guess costs a mount. With one path the 6 s stand.
 
+## What it costs
+
+64 nodes at 40,000 operations a second on one machine of 32 cores, by `scripts/fail-over`. No call failed, no mount ended, and fsck was clean in each.
+
+| Code | Faults | p99 | Longest wait |
+|---|---|--:|--:|
+| `8901982`, and a failpoint | each controller killed 50 times | 1.41 s | **4.30 s** |
+| the same | each hung 5 times, for 2 s | 836 ms | 1.50 s |
+| `e3e5ac1` | each killed 50 times | 13.8 ms | 242 ms |
+
+The first run misses the aim of 2 s, and **we do not know why.** Its logs were not kept. The host withheld 503 s of processor time from it, against 342 s in the last, and work that is due
+piles up at this rate. Between the two commits the directory owner was rewritten; nothing changed in how a dead controller is handled.
+
+`torture --controllers 2` with seed 2, on 64 nodes at 40,000 calls a second, had nodes die in the failovers. It broke one promise before the stand-in was mended (see below), and none on `e3e5ac1`.
+33,000 seeds of the simulation passed, with 38,000 failovers; that was before `silent_aborts`.
+
 ## What went wrong on the way
 
 - **A reviewer found that a reset can swallow an idle node's heartbeat.** Most arrays do not answer a command that another initiator has aborted, and pings still work, so the
@@ -83,7 +99,7 @@ None of these was built. Each fell to an interleaving on paper, and the first tw
   never stops it did not finish at 16 million states; with one write at any moment it has 4.5 million. It has two paths, so the rule about p's age, which needs three, rests on argument.
 - **Eight rules were taken out of the code, and the tests missed one:** the look at the keys after registering. An earlier look hid it. The test now also holds the node between the two.
 - **`torture` saw a bystander wait 6.4 s, and once 11.6 s.** The stand-in had frozen a write that was past recall for as long as its controller hung, and the drain
-  rightly waited. Such a write now goes on. An array that does hold one still stalls its node, and nothing safe can be done about that.
+  rightly waited. (The first run's logs were not kept; its seed draws the same fault.) Such a write now goes on. An array that does hold one still stalls its node, and nothing safe can be done about that.
 - **Lost registrations take the sentinel too,** after one restart of each controller, and no node could have mounted again. The next to leave now takes its place.
 
 ## A reservation that is cleared or dropped
