@@ -1,5 +1,7 @@
 # Hot directories: one lock, ranges of names, or a holder
 
+The holder described here has since become the [owner](directory-owners.md).
+
 **Problem.** Dozens of nodes publish into one directory while others poll it. Passing its lock costs three disk writes and a
 round of messages, one after another, for every change. With the plain lock `hotdir` ran at about 1,000 operations a second
 however many nodes there were. The kernel makes it worse: it asks for a directory's attributes to check permissions, about
