@@ -127,7 +127,8 @@ In the simulator two runs in six were 100 to 200 ms late, it seems because the w
 
 - **A thousand pauses** of 0.3 to 2.5 s, on eight of twelve real nodes at once, with a disk that tears and delays writes, on a machine at twice its capacity: 753 leases were void, 3,851 changes ended while their
   sleeper slept, nobody was fenced, and no answer was old, through a mapping and `sendfile` too. An earlier run ended after about 600 voids, when seven stopped nodes were killed at one instant, just as the shell
-  that had started the test in the background exited. The test was not changed.
+  that had started the test in the background exited. The test was not changed. On `4ee04a1` it passed again, with 730 voids.
+- **Twenty minutes without faults,** on 12 nodes at 3,000 operations a second, while builds and other tests kept 32 cores at a median load of 53 (27 to 354): nobody was fenced or suspected, and no lease was void.
 - **The simulation** passed 6,000 new seeds. With the check before renewing taken out, its answers and lock tables showed the fault in only 2 seeds of 1,500, because the node learns of the view a few round trips later anyway.
   So it now also asserts that a node has no lease when it finds itself void, which fails in the first seed. Its plain model of the kernel drops pages with their attributes, so only real mounts and spin check the rule for contents.
 - **`private`** still sends 0.00 messages an operation. Its rate was not compared on a quiet machine.
