@@ -30,6 +30,9 @@ const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(100);
 const SPARE_RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How long a new login is given to end the commands in doubt, before they are drained from another path.
 const LOGIN_PATIENCE: Duration = Duration::from_millis(400);
+/// A disk that loses power in the middle of a login sends no reset, and waiting the whole timeout for it can get
+/// a node fenced. So an attempt is given up this soon, unless the one before it was slow too.
+const FIRST_LOGIN_MAX: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Path {
     /// Its place among the session's paths, which is never given to another.
@@ -223,6 +226,7 @@ impl Path {
     /// Tries to log in until that succeeds. `None` if there is no point in it any more.
     async fn connect(self: &Rc<Self>, session: &Rc<Session>) -> Option<Link> {
         let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
+        let mut is_patient = self.state.get() == State::Untried;
         loop {
             if self.state.get() != State::Untried {
                 // At random, so that a farm does not knock in step.
@@ -231,7 +235,15 @@ impl Path {
             if session.closed.get() || session.fence.get() == Fence::Lost {
                 return None;
             }
-            match self.log_in(session).await.map_err(|error| error.to_string()) {
+            let began = allmend_env::now();
+            let outcome = match is_patient {
+                true => self.log_in(session).await,
+                false => allmend_env::timeout(FIRST_LOGIN_MAX, self.log_in(session))
+                    .await
+                    .unwrap_or_else(|_| Err(io::Error::other("the target does not answer the login"))),
+            };
+            is_patient = allmend_env::now() - began >= FIRST_LOGIN_MAX;
+            match outcome.map_err(|error| error.to_string()) {
                 Ok(link) => return link,
                 Err(error) if error == reported => {}
                 Err(error) => {
