@@ -41,8 +41,9 @@ pub struct Retries {
 
 struct Retry {
     since: Instant,
-    /// The name under which it gets a directory's inode to itself. See `Adapter::doomed`.
-    private: Option<Name>,
+    /// The name that it was about to change, if that is known, and whether it gets the inode of a directory under
+    /// that name to itself. See `Adapter::doomed`.
+    target: Option<(Name, bool)>,
     /// What it has looked up last.
     found: Vec<(NodeId, Weak<Handle>)>,
 }
@@ -59,12 +60,19 @@ impl Retries {
         self.threads
             .borrow()
             .get(&request.header.thread)
-            .is_some_and(|retry| retry.private.as_ref() == Some(name))
+            .is_some_and(|retry| matches!(&retry.target, Some((target, true)) if target == name))
     }
 
-    /// Sends a call back, to find an inode of its own under `private`, if that is given.
-    pub fn send_back(&self, request: &Request, private: Option<Name>) -> Errno {
-        let retry = Retry { since: now(), private, found: Vec::new() };
+    /// Whether a call that changes `name` may be on its second try. A second try that ends with a failed lookup
+    /// leaves its thread counting as retrying, so the next call is told from it by the name.
+    pub fn may_have_retried(&self, request: &Request, name: &Name) -> bool {
+        let is_same = |retry: &Retry| retry.target.as_ref().is_none_or(|(target, _)| target.1 == name.1);
+        self.is_retrying(request) && self.threads.borrow().get(&request.header.thread).is_some_and(is_same)
+    }
+
+    /// Sends back a call that was about to change `target`, to find an inode of its own there if `is_private`.
+    pub fn send_back(&self, request: &Request, target: Name, is_private: bool) -> Errno {
+        let retry = Retry { since: now(), target: Some((target, is_private)), found: Vec::new() };
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
     }
@@ -87,7 +95,7 @@ impl Retries {
         if !is_stale {
             return answer;
         }
-        let private = ended.as_ref().and_then(|retry| retry.private.clone());
+        let target = ended.as_ref().and_then(|retry| retry.target.clone());
         // Only a directory whose lock is on another node can be freed although it was held.
         if ended.is_some_and(|retry| retry.found.iter().any(|(inode, _)| *inode == request.inode())) {
             return Err(Errno::NOENT);
@@ -96,7 +104,7 @@ impl Retries {
         if threads.len() == threads.capacity() {
             threads.retain(|_, retry| retry.since.elapsed() < RETRY_MAX);
         }
-        threads.entry(thread).or_insert(Retry { since: now(), private, found: Vec::new() }).since = now();
+        threads.entry(thread).or_insert(Retry { since: now(), target, found: Vec::new() }).since = now();
         answer
     }
 }
