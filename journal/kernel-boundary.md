@@ -67,7 +67,11 @@ Dropping a dentry, where the kernel cannot merely expire it (before 6.5), would 
 
 The simulator found what neither design had foreseen. After `rmdir` the kernel marks dead the directory that *it* looked up. If another node had swapped in another
 meanwhile, a live directory said `ENOENT` for good to those who worked in it. So the file system now asks, under the lock, whether the victim is the one that
-the kernel means.
+the kernel means. If it is not, the call is sent back with `ESTALE`, and finds an inode that nobody else has.
+
+The kernel retries only once, and `torture` soon met a rename that had none left, and failed with `EBUSY`: it had already been sent back to end a dentry's timeout. Our first
+mend gave that retry its private inode if the target was empty. It changed nothing, since `torture`'s targets are not empty, and the same seed failed again. Now such a rename
+waits the timeout out and keeps its retry. A thread could also still count as retrying in its *next* call, if its second try had ended with a failed lookup.
 
 ## Zeros past the end, and the price of the page cache
 

@@ -28,6 +28,7 @@ No new lock message was needed. Files that one node made in a row share a partit
 together. So a writer, a hard link and the wait after a death cost what they did, except that a walker which dies holds shared locks on files that it never reached.
 
 `cold` on three machines of two cores, 1 to 2 ms apart, before polling (see below). The first two columns are from the same machines, and the third from three others.
+One run each. The new code was built without link-time optimisation and the old with it, which we learned only afterwards, so the table is biased against the new.
 
 | seconds | `ab92d23` | prefetching | the same |
 |---|--:|--:|--:|
