@@ -24,13 +24,16 @@ out. In the second mode another node keeps listing both volumes and reading the 
 | `ab92d23`, alone | 166 | 11 | 453 | clean |
 | `7f9d372`, alone | 168 | 9 | 453 | clean |
 | `7f9d372`, with the reader: those 177, and 344 | 169 | 9 | | clean |
+| `206737f`, alone | 173 | 10 | 447 | clean |
+| `206737f`, with the reader | 172 | 10, and 069 unfinished after 400 s | | clean |
 
 Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
 
 | Failure | Reason |
 |---|---|
 | 426, 467, 477, 756, 777 | `open_by_handle_at` after the caches were dropped. The mount cannot be exported. |
-| 394, 564 | They raise `RLIMIT_FSIZE`, which the machine does not allow on any file system. |
+| 394, 531, 564 | They raise a resource limit, which the machine does not allow on any file system. |
+| 062 | Only on the machines that ran `206737f`, whose `awk` is not GNU's. With that one it passes on `31a40de`, in both modes. |
 | 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. |
 | 478 | Closing a copy of a read-only descriptor left the process's `fcntl` lock. Mended in `3e866d7`. |
 | 683, 684 | On `ab92d23` only: set-group-ID survived a stranger's `fallocate`. |
