@@ -72,6 +72,8 @@ the kernel means. If it is not, the call is sent back with `ESTALE`, and finds a
 The kernel retries only once, and `torture` soon met a rename that had none left, and failed with `EBUSY`: it had already been sent back to end a dentry's timeout. Our first
 mend gave that retry its private inode if the target was empty. It changed nothing, since `torture`'s targets are not empty, and the same seed failed again. Now such a rename
 waits the timeout out and keeps its retry. A thread could also still count as retrying in its *next* call, if its second try had ended with a failed lookup.
+`rmdir` failed in the same way next. Waiting would cost `rm -r` half a second a directory, so its first try now runs with the removal forbidden: it gives its true error, or is sent back for
+a private inode. The price is that `inotify` on that directory itself hears nothing.
 
 ## Zeros past the end, and the price of the page cache
 
