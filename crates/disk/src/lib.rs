@@ -13,7 +13,6 @@
 //! store               sparse files, or memory
 //! ```
 
-mod answers;
 mod backend;
 pub mod bench;
 mod caller;
@@ -28,6 +27,7 @@ mod login;
 mod medium;
 mod nexus;
 mod reservations;
+mod responses;
 mod scsi;
 mod server;
 #[cfg(feature = "sim")]

@@ -380,3 +380,68 @@ fn a_hung_controller_holds_up_no_write_for_longer_than_the_back_end_does() {
         assert!(load.longest_wait.get() < ms(2000), "a write took {:?}", load.longest_wait.get());
     });
 }
+
+#[test]
+fn a_target_without_task_queries_is_soon_found_to_have_swallowed_a_command_and_is_not_flooded_in_a_stall() {
+    simulate(8, async || {
+        let old = Faults { no_task_queries: true, silent_aborts: true, ..Faults::default() };
+        let array = new_array(pick(&[1, 2]), old.clone());
+        let (resetter, writer) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        array.set_faults(Faults { latency_us: 50_000, ..old });
+        let began = sim::elapsed();
+        let reset = async {
+            sleep(ms(10)).await;
+            resetter.drain().await
+        };
+        tokio::try_join!(biased; writer.write(0, filled(1, 512)), reset).unwrap();
+        assert!(array.counters().aborted > 0);
+        assert!(sim::elapsed() - began < ms(2500), "it took {:?}", sim::elapsed() - began);
+
+        resetter.close();
+        sleep(ms(3000)).await;
+        let session = writer.session();
+        array.stall(ms(20_000));
+        writer.write(0, filled(2, 512)).await.unwrap();
+        assert_eq!(writer.session(), session);
+        assert!(array.counters().stalled <= 16, "{} commands were held", array.counters().stalled);
+    });
+}
+
+/// A reset would abort the commands of the whole farm.
+#[test]
+fn a_path_that_has_only_just_come_back_takes_over_without_a_reset() {
+    simulate(16, async || {
+        let array = new_array(2, Faults { latency_us: 2000, ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        for turn in 0..8 {
+            array.set_controller(turn % 2, Dead);
+            array.set_controller(1 - turn % 2, Optimized);
+            sleep(ms(1000 + random() % 500)).await;
+        }
+        load.assert_running();
+        assert!(disk.stats().failovers > 0);
+        assert_eq!(array.counters().resets, 0);
+    });
+}
+
+#[test]
+fn writes_that_a_fenced_node_has_left_on_the_wire_do_not_land_when_the_reservation_is_cleared() {
+    simulate(32, async || {
+        let array = new_array(pick(&[1, 2]), Faults { latency_us: 2000, ..Faults::default() });
+        let (fencer, victim, array_of_victim) = (registered(&array, FENCER).await, host(2), array.clone());
+        let disk = victim.spawn(async move { registered(&array_of_victim, WRITER).await }).await;
+        sim::cut(victim, array.host());
+        let load = Load::start(&array, &disk, victim);
+        sleep(ms(10)).await;
+        assert_eq!(fencer.preempt_and_abort(WRITER).await.unwrap(), Preempt::Done);
+        array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
+        sleep(ms(random() % 500)).await;
+        sim::mend_all();
+        sleep(ms(10_000)).await;
+        assert!(array.peek(0, AREA_BYTES) == [0; AREA_BYTES], "it has written");
+        for lane in load.lanes {
+            assert_eq!(lane.await, Error::Fenced);
+        }
+    });
+}

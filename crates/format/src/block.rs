@@ -10,7 +10,9 @@ use bytes::Bytes;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{BLOCK_BYTES, BlockAddr, Owner, SEAL_BYTES, Seal, SealKey, VolumeId, inode, ledger, node};
+use crate::{
+    BLOCK_BYTES, BlockAddr, BlockOwner, SEAL_BYTES, Seal, SealKey, VolumeId, inode, node, slot_list,
+};
 
 const MAGIC: [u8; 4] = *b"AlMb";
 
@@ -27,7 +29,7 @@ struct Header {
     reserved: [u8; 2],
     volume: VolumeId,
     addr: U64,
-    owner: Owner,
+    owner: BlockOwner,
     version: U64,
 }
 
@@ -37,15 +39,17 @@ pub enum BlockKind {
     /// A file's attributes and the root of its tree.
     Inode = 1,
     /// Any other node of a file's tree.
-    Node = 2,
+    TreeNode = 2,
     /// What is left of a deleted inode, so that an old id finds nothing.
     Tombstone = 3,
     /// The header of an allocation group.
     Group = 4,
     /// One of a group's bitmaps.
     Bitmap = 5,
-    /// A page of a slot's ledger.
-    Ledger = 6,
+    /// A page of a slot list.
+    SlotList = 6,
+    /// A page of a slot's quota counters.
+    Counters = 7,
 }
 
 /// Why bytes from the disk were not accepted.
@@ -71,7 +75,7 @@ pub struct Block(Rc<[u8; BLOCK_BYTES]>);
 
 impl Block {
     /// A block of version 0 with a body of zeros, which is an empty one of every kind.
-    pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: Owner) -> Self {
+    pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: BlockOwner) -> Self {
         let mut block = Self(Rc::new([0; BLOCK_BYTES]));
         *block.header_mut() = Header {
             seal: Seal::default(),
@@ -104,9 +108,9 @@ impl Block {
         block.header_mut().seal = Seal::default();
         match block.kind().ok_or(Damage::Malformed("its kind is unknown"))? {
             BlockKind::Inode => inode::verify(&block)?,
-            BlockKind::Node => node::verify(block.node())?,
-            BlockKind::Ledger => ledger::verify(&block)?,
-            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap => {}
+            BlockKind::TreeNode => node::verify(block.node())?,
+            BlockKind::SlotList => slot_list::verify(&block)?,
+            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap | BlockKind::Counters => {}
         }
         Ok(block)
     }
@@ -150,11 +154,13 @@ impl Block {
     pub fn kind(&self) -> Option<BlockKind> {
         use BlockKind::*;
         let kind = self.header().kind.get();
-        [Inode, Node, Tombstone, Group, Bitmap, Ledger].into_iter().find(|known| *known as u16 == kind)
+        [Inode, TreeNode, Tombstone, Group, Bitmap, SlotList, Counters]
+            .into_iter()
+            .find(|known| *known as u16 == kind)
     }
 
     /// Whether this is a block of `kind` under the lock of `owner`.
-    pub fn is(&self, kind: BlockKind, owner: impl Into<Owner>) -> bool {
+    pub fn is(&self, kind: BlockKind, owner: impl Into<BlockOwner>) -> bool {
         self.header().kind.get() == kind as u16 && self.owner() == owner.into()
     }
 
@@ -164,7 +170,7 @@ impl Block {
     }
 
     /// Whose lock covers the block.
-    pub fn owner(&self) -> Owner {
+    pub fn owner(&self) -> BlockOwner {
         self.header().owner
     }
 

@@ -25,7 +25,7 @@ pub struct Summary {
     /// Records of freed blocks.
     pub forgets: u64,
     /// Records of locks given away.
-    pub releases: u64,
+    pub revokes: u64,
 }
 
 /// Shows `visit` each record in the journal of `slot`, with the position of its commit.
@@ -46,7 +46,7 @@ pub async fn scan(
             Record::Image { .. } => &mut summary.images,
             Record::Delta { .. } => &mut summary.deltas,
             Record::Forget { .. } => &mut summary.forgets,
-            Record::Release { .. } => &mut summary.releases,
+            Record::Revoke { .. } => &mut summary.revokes,
         } += 1;
         visit(position, record);
         Ok(())

@@ -10,6 +10,7 @@ mod attributes;
 mod contents;
 mod names;
 mod stalls;
+mod walks;
 
 use std::fs::{File, FileTimes};
 use std::os::unix::fs::FileExt;

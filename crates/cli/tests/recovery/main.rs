@@ -21,4 +21,5 @@ mod recoverer;
 mod remount;
 mod rolling;
 mod steps;
+mod streams;
 mod void_leases;

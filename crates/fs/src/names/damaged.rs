@@ -10,12 +10,11 @@ use allmend_format::inode::FileKind;
 use allmend_locks::Mode;
 use rustc_hash::FxHashSet;
 
-use super::entries::Target;
-use crate::inode::{Provisional, now};
+use super::entries::{LockedTarget, Target};
+use crate::inode::{Provisional, Tree, now};
+use crate::names::Directories;
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
-use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
+use crate::{Caller, Capability, EXECUTE, Error, Lock, Result};
 
 /// The files that root has been shown although their inodes are damaged. Any other id that leads to no inode is
 /// taken for a deleted file's.
@@ -35,7 +34,7 @@ impl Error {
     }
 }
 
-impl Fs {
+impl Directories {
     /// What `name` in `dir` stands for, if its inode is damaged and `caller` may discard it.
     pub async fn find_damaged(
         &self,
@@ -47,21 +46,21 @@ impl Fs {
             return Ok(None);
         }
         let found = {
-            let locked = self.shared(dir).await?;
+            let locked = self.inodes.shared(dir).await?;
             locked.expect_directory()?;
-            locked.permissions(self).await?.check(caller, EXECUTE)?;
-            Tree::of(self, &locked).find(name).await?
+            locked.permissions(&self.volume).await?.check(caller, EXECUTE)?;
+            Tree::of(&self.volume, &locked).find(name).await?
         };
         let Some(Target { file, kind }) = found else { return Ok(None) };
         // A file that is deleted loses its name first, so one that still has it afterwards was not.
         if !is_unreadable(self.getattr(file).await)? || self.resolve(dir, name).await?.0 != Some(file) {
             return Ok(None);
         }
-        self.directories.damaged.0.borrow_mut().insert(file);
+        self.damaged.0.borrow_mut().insert(file);
         Ok(Some((file, kind)))
     }
 
-    /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it, and returns its file.
+    /// Removes `name` from `dir` if [`Directories::find_damaged`] finds it, and returns its file.
     pub async fn discard_damaged(
         &self,
         dir: FileId,
@@ -70,9 +69,11 @@ impl Fs {
     ) -> Result<Option<FileId>> {
         let Some((file, _)) = self.find_damaged(dir, name, caller).await? else { return Ok(None) };
         let attempt = async |space: &Reservation| {
-            self.provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await).await
+            self.inodes
+                .provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await)
+                .await
         };
-        Ok(self.with_space(attempt).await?.then_some(file))
+        Ok(self.allocator.with_space(attempt).await?.then_some(file))
     }
 
     /// False if the name no longer stands for `file`.
@@ -88,16 +89,16 @@ impl Fs {
         let locks = [Lock::Access(file.block()), Lock::File(file), Lock::File(dir)];
         let mut guards = self.lock_inodes(&locks.map(|lock| (lock.key(), Mode::Exclusive))).await?;
         let parent = provisional.load_exclusive(dir, guards.pop().expect("one for each key")).await?;
-        parent.permissions(self).await?.check_change(caller)?;
-        if parent.is_prepared() || Tree::of(self, &parent).find(name).await?.is_none_or(|it| it.file != file)
-        {
+        parent.permissions(&self.volume).await?.check_change(caller)?;
+        let found = Tree::of(&self.volume, &parent).find(name).await?;
+        let Some(target) = found.filter(|it| it.file == file && !parent.is_prepared()) else {
             return Ok(false);
-        }
-        let mut edit = Edit::new(self, &parent, space);
-        edit.set_entry(name, None, now()).await?;
-        self.commit([edit]).await?;
-        self.directories.accesses.forget(file.block());
-        self.directories.hints.note(dir, name, None);
+        };
+        let mut edit = self.inodes.edit(&parent, space);
+        edit.set_entry(name, Some(LockedTarget::damaged(target, &guards[1])), None, now()).await?;
+        self.inodes.commit([edit]).await?;
+        self.accesses.forget(file.block());
+        self.hints.note(dir, name, None);
         tracing::warn!(
             "removed a name of the damaged inode {file}; its space stays taken until `allmend fsck --repair`"
         );

@@ -1,0 +1,265 @@
+//! The walk over all files, and the few bytes that it remembers of each.
+//!
+//! It goes in waves: all inodes that are known and unread are sorted by address and read in merged
+//! runs, and the directories among them make the next wave. Every inode is read once, so loops cost
+//! nothing. Memory grows with files, names and extents, and not with the size of the volume.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::quota::{Amount, QuotaId};
+use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId, Superblock};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+
+use crate::claims::{Claim, Claimant};
+use crate::contents::{Contents, Item};
+use crate::finding::Findings;
+use crate::volume::{Fetched, READS_IN_FLIGHT, ReadFault, Volume, expect, runs};
+use crate::{Problem, Result, tree};
+
+/// A file's place in the inode map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FileNumber(pub u32);
+
+impl FileNumber {
+    pub const ROOT: Self = Self(0);
+
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A file that something refers to.
+pub(crate) struct ScannedFile {
+    pub id: FileId,
+    /// `None` if there is no such inode.
+    pub kind: Option<FileKind>,
+    pub links: u32,
+    pub trimming: bool,
+    /// Whether a slot list has it as an orphan.
+    pub listed: bool,
+    /// The quota that it is charged to, and the one whose top it is.
+    pub quota: Option<QuotaId>,
+    pub inner_quota: Option<QuotaId>,
+}
+
+/// A directory entry, without its name.
+#[derive(Clone, Copy)]
+pub(crate) struct Dirent {
+    pub directory: FileNumber,
+    /// Enough of its hash to tell it from the file's other names in that directory.
+    pub hash: u32,
+    pub file: FileNumber,
+    pub kind: FileKind,
+}
+
+/// All that has been learnt of the files so far.
+#[derive(Default)]
+pub(crate) struct InodeMap {
+    files: Vec<ScannedFile>,
+    numbers: FxHashMap<FileId, FileNumber>,
+    /// The files from this one on have not been read.
+    unread: usize,
+    pub names: Vec<Dirent>,
+    pub claims: Vec<Claim>,
+    /// What each directory takes for its parent.
+    pub parents: FxHashMap<FileNumber, FileId>,
+    /// For each file with a prepared link, where its name would be: its directory and its hash.
+    pub prepared: FxHashMap<FileNumber, (FileId, u32)>,
+    /// For each moving file, and each directory with a fallback: its partner, and the key of that fallback.
+    pub moving: BTreeMap<FileNumber, (FileId, u64)>,
+    /// The fallbacks that count as gone, because their moves have happened: directory, key and file.
+    pub superseded: BTreeSet<(FileNumber, u64, FileId)>,
+    /// The file that the root takes for the quota file.
+    pub quota_file: Option<FileNumber>,
+    /// What the inodes with each label own.
+    pub charged: BTreeMap<QuotaId, Amount>,
+    /// Why the files that do not exist do not.
+    pub missing: FxHashMap<FileNumber, ReadFault>,
+    /// The files that a repair must rewrite.
+    pub damaged: BTreeSet<FileNumber>,
+    pub findings: Findings,
+}
+
+impl InodeMap {
+    pub fn with_root(superblock: &Superblock) -> Self {
+        let mut inodes = Self::default();
+        inodes.discover(superblock.root());
+        inodes
+    }
+
+    /// The number of `id`. A file that is new to the inode map is read by the next [`InodeMap::read_all`].
+    pub fn discover(&mut self, id: FileId) -> FileNumber {
+        *self.numbers.entry(id).or_insert_with(|| {
+            self.files.push(ScannedFile {
+                id,
+                kind: None,
+                links: 0,
+                trimming: false,
+                listed: false,
+                quota: None,
+                inner_quota: None,
+            });
+            FileNumber(self.files.len() as u32 - 1)
+        })
+    }
+
+    pub fn find(&self, id: FileId) -> Option<FileNumber> {
+        self.numbers.get(&id).copied()
+    }
+
+    /// How many files are known, whether or not they exist.
+    pub fn len(&self) -> usize {
+        self.files.len()
+    }
+
+    /// The files that exist, with their kinds.
+    pub fn existing(&self) -> impl Iterator<Item = (FileNumber, &ScannedFile, FileKind)> {
+        self.all().filter_map(|(number, file)| Some((number, file, file.kind?)))
+    }
+
+    /// Every file that something refers to.
+    pub fn all(&self) -> impl Iterator<Item = (FileNumber, &ScannedFile)> {
+        (0..).map(FileNumber).zip(&self.files)
+    }
+
+    /// Whether `file` is the quota file, which has one link and needs no name for it.
+    pub fn is_quota_file(&self, file: FileNumber) -> bool {
+        self.quota_file == Some(file) && (self[file].kind, self[file].links) == (Some(FileKind::Regular), 1)
+    }
+
+    /// Records damage that rewriting `file` will mend.
+    pub fn note_damage(&mut self, file: FileNumber, problem: Problem, detail: impl std::fmt::Display) {
+        self.damaged.insert(file);
+        self.findings.note(problem, self[file].id, detail);
+    }
+
+    /// Reads the discovered files and all that they lead to, telling `on_read` of each batch.
+    pub async fn read_all(&mut self, volume: &Volume, on_read: &impl Fn(u64)) -> Result<()> {
+        while self.unread < self.files.len() {
+            let wave = self.next_wave(volume);
+            let inodes = &RefCell::new(&mut *self);
+            let read_run = async |run: &[(BlockAddr, FileNumber)]| {
+                let blocks = volume.fetch_run(run, |(addr, _)| *addr).await?;
+                for (&(_, number), fetched) in run.iter().zip(blocks) {
+                    examine(volume, inodes, number, fetched).await?;
+                }
+                on_read(run.len() as u64);
+                Result::<()>::Ok(())
+            };
+            let reads = stream::iter(runs(&wave, |(addr, _)| *addr)).map(read_run);
+            reads.buffer_unordered(READS_IN_FLIGHT).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    /// The files that are known and unread, in the order of their addresses.
+    fn next_wave(&mut self, volume: &Volume) -> Vec<(BlockAddr, FileNumber)> {
+        let mut wave = Vec::with_capacity(self.files.len() - self.unread);
+        for number in (self.unread..self.files.len()).map(|index| FileNumber(index as u32)) {
+            let addr = self[number].id.block();
+            if number == FileNumber::ROOT || volume.superblock.group_of(addr.into()).is_some() {
+                wave.push((addr, number));
+            } else {
+                self.missing.insert(number, Damage::Misplaced.into());
+            }
+        }
+        self.unread = self.files.len();
+        wave.sort_unstable();
+        wave
+    }
+
+    /// Enters the attributes of a file that was just read. Returns its inode, if that is sound.
+    fn record_inode(&mut self, number: FileNumber, fetched: Fetched) -> Option<Block> {
+        let is_root = number == FileNumber::ROOT;
+        let inode = expect(fetched, BlockKind::Inode, self[number].id).and_then(|block| {
+            let fits = !is_root || block.inode().kind() == FileKind::Directory;
+            fits.then_some(block).ok_or(Damage::Malformed("it is no directory").into())
+        });
+        let block = inode.map_err(|fault| self.missing.insert(number, fault)).ok()?;
+        let (inode, file) = (block.inode(), &mut self[number]);
+        (file.kind, file.links) = (Some(inode.kind()), inode.links.get());
+        file.trimming = inode.has(Flag::Trimming);
+        (file.quota, file.inner_quota) = (inode.quota.get(), inode.inner_quota.get());
+        if let Some(id) = inode.quota.get() {
+            *self.charged.entry(id).or_default() += Amount::of(inode);
+        }
+        if inode.kind() == FileKind::Directory {
+            self.parents.insert(number, inode.parent);
+        }
+        if inode.has(Flag::PreparedLink) {
+            self.prepared.insert(number, (inode.parent, hash_in(inode.prepared_key.get())));
+            // A repair may move names, so it resolves every prepared link.
+            self.damaged.insert(number);
+        }
+        if inode.has(Flag::Moving) {
+            self.moving.insert(number, (inode.partner, inode.fallback_key.get()));
+            self.damaged.insert(number);
+        }
+        if is_root {
+            self.quota_file = inode.quota_file().map(|file| self.discover(file));
+        } else {
+            self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
+        }
+        Some(block)
+    }
+
+    fn record_item(&mut self, owner: FileNumber, item: Item<'_>) {
+        match item {
+            Item::TreeNode(addr) => self.claims.push(Claim::new(addr.into(), Claimant::Metadata(owner))),
+            Item::Mapping(mapping) => self.claims.push(Claim::new(mapping.extent, Claimant::Data(owner))),
+            Item::Entry(entry, key) => {
+                let file = self.discover(entry.file);
+                self.names.push(Dirent {
+                    directory: owner,
+                    hash: key.map_or(0, hash_in),
+                    file,
+                    kind: entry.kind,
+                });
+            }
+            Item::Bytes(..) => {}
+        }
+    }
+}
+
+/// The part of an entry's key that [`Dirent`] keeps.
+pub(crate) fn hash_in(key: u64) -> u32 {
+    (key >> 8) as u32
+}
+
+/// Enters one file in the inode map, with all that its tree holds.
+async fn examine(
+    volume: &Volume,
+    inodes: &RefCell<&mut InodeMap>,
+    number: FileNumber,
+    fetched: Fetched,
+) -> Result<()> {
+    let Some(block) = inodes.borrow_mut().record_inode(number, fetched) else { return Ok(()) };
+    let record = |item: Item<'_>| inodes.borrow_mut().record_item(number, item);
+    let mut contents = Contents::new(&volume.superblock, &block, record);
+    tree::walk(volume, &block, &mut contents).await?;
+    let findings = contents.finish();
+    if !findings.is_empty() {
+        let mut inodes = inodes.borrow_mut();
+        inodes.damaged.insert(number);
+        inodes.findings.absorb(findings);
+    }
+    Ok(())
+}
+
+impl Index<FileNumber> for InodeMap {
+    type Output = ScannedFile;
+
+    fn index(&self, number: FileNumber) -> &ScannedFile {
+        &self.files[number.index()]
+    }
+}
+
+impl IndexMut<FileNumber> for InodeMap {
+    fn index_mut(&mut self, number: FileNumber) -> &mut ScannedFile {
+        &mut self.files[number.index()]
+    }
+}

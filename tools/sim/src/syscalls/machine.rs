@@ -1,0 +1,265 @@
+//! A node's machine: the model of its kernel, joined to the real adapter through the adapter's own seam.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::sim::Host;
+use allmend_env::{self as env, Instant, Task, sleep};
+use allmend_fs::{FileId, Fs};
+use allmend_fuse::kernel::reply::Timeout;
+use allmend_fuse::{Adapter, Credentials, InodeId, Notification, Reply};
+use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
+use allmend_kernel_model::{Device, Kernel, PAGE, ThreadState};
+use allmend_mount::Waiting;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rustix::io::Errno;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::Program;
+use super::late_replies::LateReplies;
+use crate::dice::{self, one_in, pick};
+use crate::farm::Farm;
+use crate::mount::Mount;
+
+/// Under a flood the queue of requests is never empty, but what was in it has gone after these many turns.
+const BACKLOG_TURNS_MAX: usize = 50;
+
+pub struct Machine {
+    pub(super) mount: Rc<Mount>,
+    pub(super) kernel: Rc<Kernel>,
+    /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
+    host: Host,
+    device: Device,
+    waiting: Rc<RefCell<Waiting<()>>>,
+    late_replies: Rc<LateReplies>,
+    farm: Weak<Farm>,
+    adapter: OnceCell<Weak<Adapter>>,
+    /// Of every inode that the kernel was ever told of.
+    files: RefCell<BTreeMap<u64, FileId>>,
+}
+
+impl Machine {
+    /// Mounts `fs`, and serves the kernel's requests for as long as this process lives.
+    pub fn boot(farm: &Rc<Farm>, mount: &Rc<Mount>, fs: &Rc<Fs>) -> Rc<Self> {
+        let host = Host::new(
+            format!("kernel{}", mount.number),
+            Ipv4Addr::from_bits(0x0a03_0000 + mount.number as u32).into(),
+        );
+        host.copy_clock(mount.host);
+        let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
+        tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
+        let kernel = Kernel::mount(host, settings);
+        let machine = Rc::new(Self {
+            mount: mount.clone(),
+            device: kernel.device(),
+            waiting: Rc::default(),
+            late_replies: LateReplies::draw(),
+            kernel,
+            host,
+            farm: Rc::downgrade(farm),
+            adapter: OnceCell::new(),
+            files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
+        });
+        let device = machine.device.clone();
+        env::at_process_exit(move || device.abort());
+        let init = machine.device.try_read().expect("the kernel starts the connection");
+        let features =
+            allmend_fuse::handshake(&*machine, init.into(), false).expect("the kernel is new enough");
+        let adapter = Adapter::new(fs.root(), false, fs.clone(), machine.clone(), features);
+        machine.adapter.get_or_init(|| Rc::downgrade(&adapter));
+        env::spawn(serve(machine.device.clone(), machine.waiting.clone(), adapter));
+        host.spawn(machine.clone().keep_house());
+        machine
+    }
+
+    pub fn start_program(self: &Rc<Self>, farm: &Rc<Farm>) -> Task<()> {
+        self.host.spawn(Program::new(farm, self).run())
+    }
+
+    /// See [`Program::read_everything`].
+    pub fn read_everything(self: &Rc<Self>, farm: &Rc<Farm>) -> Task<Option<u64>> {
+        self.host.spawn(Program::new(farm, self).read_everything())
+    }
+
+    /// What a session does before its node leaves, once no program has a file open.
+    pub async fn unmount(&self) {
+        while !self.device.is_idle() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        self.device.abort();
+        let adapter = self.adapter();
+        adapter.unmounted();
+        adapter.close().await;
+    }
+
+    pub(super) fn file_of(&self, nodeid: u64) -> FileId {
+        self.files.borrow()[&nodeid]
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.mount.fs().is_none_or(|fs| fs.cluster().why_stopped().is_some())
+    }
+
+    fn adapter(&self) -> Rc<Adapter> {
+        self.adapter.get().and_then(Weak::upgrade).expect("it lives as long as its process")
+    }
+
+    /// The flusher thread, and reclaim.
+    async fn keep_house(self: Rc<Self>) {
+        let pause_ms = pick(&[5, 50, 3000]);
+        while !self.mount.has_ended() {
+            // Only while there is work, so that an idle machine costs nothing.
+            let is_busy = !self.mount.calls_under_way.borrow().is_empty();
+            sleep(dice::up_to_ms(&[if is_busy { pause_ms } else { 1000 }])).await;
+            match one_in(2) {
+                true => self.kernel.reclaim(pick(&[1, 3])),
+                false => self.kernel.write_back().await,
+            }
+        }
+    }
+
+    /// Notes what a reply shows, and returns the way to write it.
+    fn prepare(&self, unique: u64, reply: Result<Reply, Errno>) -> impl FnOnce(Duration) + use<> {
+        // The answer may show a dead node's loss, and this node may die before the call ends.
+        self.farm.upgrade().zip(self.mount.fs()).inspect(|(farm, fs)| farm.note_burials(fs));
+        if let Ok(Reply::Entry(_) | Reply::Created(..)) = reply {
+            self.overhear(&message(unique, &reply, Duration::ZERO)[size_of::<OutHeader>()..]);
+        }
+        if let Ok(Reply::Listing(listing)) = &reply {
+            listing.entries().for_each(|entry| self.overhear(entry));
+        }
+        let device = self.device.clone();
+        move |late| {
+            let written = device.write(&message(unique, &reply, late));
+            assert!(written.is_ok() || device.is_aborted(), "the kernel refused a reply: {written:?}");
+        }
+    }
+
+    /// Notes which file an entry stands for, and which file of the model that is.
+    fn overhear(&self, entry: &[u8]) {
+        let Some(farm) = self.farm.upgrade() else { return };
+        let (EntryOut { nodeid, attr, .. }, _) = EntryOut::read_from_prefix(entry).expect("it is an entry");
+        if let Some(file) = self.adapter().file_of(InodeId(nodeid)) {
+            self.files.borrow_mut().insert(nodeid, file);
+            farm.syscalls.recognise(file, attr.gid);
+        }
+    }
+}
+
+/// Now and then the rest of the node has its turn first, and requests wait in the device. Half of the nodes read
+/// ahead of what they serve, as busy ones do, which lets some requests pass others.
+async fn serve(device: Device, waiting: Rc<RefCell<Waiting<()>>>, adapter: Rc<Adapter>) {
+    let reads_max = pick(&[1, 8]);
+    while waiting.borrow().tags().next().is_some() && !device.is_aborted() || device.wait_for_request().await
+    {
+        if one_in(4) {
+            env::yield_now().await;
+        }
+        let read = std::iter::from_fn(|| device.try_read()).take(reads_max);
+        read.for_each(|request| waiting.borrow_mut().push((), request.into()));
+        let request = waiting.borrow_mut().pop();
+        request.into_iter().for_each(|request| adapter.accept(request));
+    }
+    std::future::pending().await
+}
+
+/// What answers request `unique` now, so `late`.
+fn message(unique: u64, reply: &Result<Reply, Errno>, late: Duration) -> Vec<u8> {
+    let (parts, mut body) = (reply.as_ref().unwrap_or(&Reply::Empty), Vec::new());
+    let (words, count) = Timeout::encode(parts.timeouts(), env::now(), late);
+    parts.lay_out(|bytes| body.extend_from_slice(bytes.unwrap_or(words[..count].as_bytes())));
+    let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
+    let header = OutHeader { len: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
+    [header.as_bytes(), &body].concat()
+}
+
+impl allmend_fuse::Kernel for Machine {
+    fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        self.prepare(unique, reply)(Duration::ZERO);
+    }
+
+    fn reply_soon(&self, unique: u64, reply: Result<Reply, Errno>) {
+        self.late_replies.send(self.prepare(unique, reply));
+    }
+
+    fn last_stall(&self) -> Instant {
+        self.late_replies.last_stall()
+    }
+
+    fn expire_attributes(&self, inode: InodeId) -> bool {
+        let body = InvalInodeOut { ino: inode.0, off: -1, len: 0 };
+        let len = (size_of::<OutHeader>() + size_of_val(&body)) as u32;
+        let header = OutHeader { len, error: notify::INVAL_INODE, unique: 0 };
+        self.device.write(&[header.as_bytes(), body.as_bytes()].concat()).is_ok()
+    }
+
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
+        let ((message, unreadable), device) = (notification.to_bytes(), self.device.clone());
+        let (has_blocked, acts_first) = (Rc::new(Cell::new(false)), notification.acts_before_blocking());
+        let (earlier_replies, blocks) = (self.late_replies.written(), has_blocked.clone());
+        let outcome = env::spawn(async move {
+            earlier_replies.await;
+            match (device.notify_watched(message, unreadable, blocks).await, notification) {
+                (Ok(()), _) | (Err(Errno::FAULT), Notification::RaiseSize(..)) => true,
+                (Err(Errno::NOENT), _) | (Err(_), Notification::Prune(_) | Notification::AwaitLock(_)) => {
+                    false
+                }
+                (Err(_), _) if device.is_aborted() => false,
+                (Err(errno), notification) => panic!("the kernel refused {notification:?}: {errno}"),
+            }
+        });
+        let mut outcome = outcome.boxed_local();
+        if !acts_first {
+            return outcome;
+        }
+        Box::pin(async move {
+            loop {
+                match env::timeout(Duration::from_millis(6), &mut outcome).await {
+                    Ok(was_found) => return was_found,
+                    Err(_) if has_blocked.get() => return true,
+                    Err(_) => {}
+                }
+            }
+        })
+    }
+
+    fn read_backlog(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {
+            let has_request = || self.device.has_request() || self.waiting.borrow().tags().next().is_some();
+            for _ in (0..BACKLOG_TURNS_MAX).take_while(|_| has_request()) {
+                env::yield_now().await;
+            }
+        })
+    }
+
+    fn credentials(&self, thread: u32, uid: u32, _: u32) -> Option<Credentials> {
+        let found = self.kernel.credentials_of(thread).filter(|found| found.uid == uid)?;
+        Some(Credentials {
+            capabilities: if found.uid == 0 { u64::MAX } else { 0 },
+            ..Credentials::default()
+        })
+    }
+
+    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let (kernel, earlier_replies) = (self.kernel.clone(), self.late_replies.written());
+        Box::pin(async move {
+            earlier_replies.await;
+            while kernel.thread_state(thread) == ThreadState::Runnable {
+                sleep(Duration::from_millis(1)).await;
+            }
+            kernel.thread_state(thread) == ThreadState::Sleeping
+        })
+    }
+
+    fn killed(&self, _: u32) -> LocalBoxFuture<'static, ()> {
+        Box::pin(std::future::pending())
+    }
+
+    fn page_bytes(&self) -> u64 {
+        PAGE
+    }
+}
