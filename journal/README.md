@@ -3,51 +3,29 @@
 One file for each decision: the problem, the options with their figures, and the wrong guesses. Each was written when the
 decision was made, so its figures are of that day's code. [docs/](../docs) says how things stand now.
 
-The older files use words that have since given way to the field's:
-
-| then | now |
-|---|---|
-| first keeper, keepers | lock master, replicas |
-| surrender | downconvert |
-| a lock's value | lock value block (LVB) |
-| release record | revoke record |
-| guardian, ward | recoverer, suspect |
-| lobby | slotless heartbeats |
-| holder | a directory's owner |
-| ledger, pool | slot list, local allocation |
-| trail | prefetch |
-| the fault `brim` | `full-fallocate`, and the old name still works |
-| turned back, set aside | restarted, preallocated |
-
 ## Membership and recovery
 
 - [failure-detection](failure-detection.md): signs of life go over the network, and verdicts come from the disk.
 - [void-leases](void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
-- [short-terms](short-terms.md): what jobs wait for after a silent death, and letting go of it at once.
-- [slot-protocol](slot-protocol.md): heartbeats for recoverers that have no slot yet.
+- [slot-protocol](slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [multipath](multipath.md): several paths under one fence, and a proof in place of a timeout.
-- [big-node](big-node.md): threads that move bytes and decide nothing.
 - [view](view.md): 1,024 members behind a compare-and-write of one sector.
 - [peer-connections](peer-connections.md): numbered messages, so that no connection need be refused.
-- [redo-journal](redo-journal.md): group commit, revoke records, and a replay in one pass.
+- [redo-journal](redo-journal.md): group commit, release records, and a replay in one pass.
 
 ## Locks
 
-- [lock-masters](lock-masters.md): a sector for each partition says who was last its master.
-- [lock-handoff](lock-handoff.md): a grant goes down a chain of three replicas.
+- [lock-keepers](lock-keepers.md): a sector for each partition says who last kept it.
+- [lock-handoff](lock-handoff.md): a grant goes down a chain of three keepers.
 - [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [file-ids](file-ids.md): an id names its creator, so a create sends no message.
-- [hot-directories](hot-directories.md): the plain lock, ranges of names and an owner, all built and measured.
+- [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [directory-owners](directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
-- [owner-waits](owner-waits.md): threads send a busy owner's answers, a create is prepared during its lookup, and numbered files are prefetched.
 - [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
-- [permission-checks](permission-checks.md): half of an owner's work was the kernel checking permissions.
-- [path-prefetch](path-prefetch.md): the locks of a deep path are fetched side by side.
-- [late-requests](late-requests.md): keeping an owner from serving a node that has been recovered.
+- [permission-checks](permission-checks.md): half of a holder's work was the kernel checking permissions.
+- [trails](trails.md): the locks of a deep path are fetched side by side.
+- [late-requests](late-requests.md): keeping a holder from serving a node that has been recovered.
 - [prefetching](prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
-- [attributes-in-entries](attributes-in-entries.md): the other way to a fast first walk, and why it lost.
-- [readdirplus](readdirplus.md): during a walk, the kernel trusts the names of files for 20 ms.
-- [cold-runs](cold-runs.md): what another node's files cost in the end, beside MooseFS.
 - [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](moving-directories.md): a move locks its own ancestors, and not the whole tree.
 - [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
@@ -58,19 +36,17 @@ The older files use words that have since given way to the field's:
 - [forged-metadata](forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
-- [carried-data](carried-data.md): a first try at closing a small file in one write, and why it was taken out.
-- [one-write-close](one-write-close.md): a new file's data goes beside its commit, with a checksum in the inode.
+- [carried-data](carried-data.md): why a small file's `close` still waits for two writes.
 - [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
 - [unmap](unmap.md): an UNMAP is a write; where free space is remembered across a crash.
 - [bad-sectors](bad-sectors.md): spares below the file system, and a table that travels with the view.
-- [slot-list-room](slot-list-room.md): a transaction that would crowd the slot list is refused, and its call starts again.
-- [local-allocation](local-allocation.md): nodes own free extents, and hold no allocation group.
+- [ledger-room](ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
+- [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
 - [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
-- [full-preallocation](full-preallocation.md): preallocated space is filled with zeros if the tree has no room to cut it.
+- [full-preallocation](full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
 - [age](age.md): long runs are kept for large files.
 - [growing](growing.md): room is kept for the tables, and the rest is appended.
 - [room-to-grow](room-to-grow.md): feature flags, spare bytes, and ranges of protocol versions.
-- [quotas](quotas.md): a label in every inode, counters in every slot, and allowances without a coordinator.
 - [running-a-studio](running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
 - [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
@@ -80,9 +56,7 @@ The older files use words that have since given way to the field's:
 
 - [kernel-boundary](kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
 - [mapped-pages](mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
-- [file-sizes](file-sizes.md): a kernel is given a size only under the file's lock.
 - [kernel-caches](kernel-caches.md), [kernel-races](kernel-races.md): the first boundary, which those replaced, and what it taught.
-- [file-handles](file-handles.md): a node id says where to look, and a keyed generation proves what was found.
 - [killed-callers](killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [fuse-codec](fuse-codec.md): why no FUSE library would do.
 - [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
@@ -91,7 +65,6 @@ The older files use words that have since given way to the field's:
 
 ## Testing and measuring
 
-- [first-reading](first-reading.md): where a newcomer stumbled in the source, and what was done about it.
 - [simulator](simulator.md): an executor that jumps from event to event, and can pause a process.
 - [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
 - [kernel-model](kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
@@ -107,11 +80,4 @@ The older files use words that have since given way to the field's:
 - [scale](scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](idle-cost.md): what an idle node wakes for, and why its disk commands stay.
 - [baseline](baseline.md): the commit that gains are measured against, and why it is not untuned.
-
-## Runs
-
-- [measurements](measurements.md): every series of benchmarks, with its commits.
-- [scale-runs](scale-runs.md): separate machines, 512 nodes, ten million files and an aged volume.
-- [fault-runs](fault-runs.md): every run of `allmend torture`, and each change to one of its checks.
-- [campaigns](campaigns.md): millions of simulated seeds, and those that failed.
 - [bugs](bugs.md): every bug that a test or a review found, and why earlier tests had not.

@@ -117,7 +117,7 @@ What it was, what found it, and why earlier tests had not.
 - **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `crates/fs/tests/fs/formatting.rs`.
 - **Names: the sticky bit could be got round by a race between nodes.** Only the kernel checked it, against the file that it had looked up, and another node could then give that name to somebody else's. It is now checked again with the file locked. Found by reading; pjdfstest runs on one node. Test: `a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked`.
 - **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, so there is no test.
-- **Space: a crowd of frees could overflow the ledger, and abort the node.** Each had found room before any had used it ([slot-list-room](slot-list-room.md)). Found by a review; no test had a hundred fragmented files freed at once. Test: `a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume`.
+- **Space: a crowd of frees could overflow the ledger, and abort the node.** Each had found room before any had used it ([ledger-room](ledger-room.md)). Found by a review; no test had a hundred fragmented files freed at once. Test: `a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume`.
 - **Space: a truncation could be too large for the journal, if the ledger grew while it waited to commit.** Found by looking for others like the last; every test had the smallest ledger, which fits in a transaction whole. Test: `a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction`.
 - **Space: with 3,000 unlinked files open, every `unlink`, `rmdir`, `rename`, `truncate` and `fallocate` on the node gave `ENOSPC`,** also if it had only adopted them. Found by a review; the tests' thousands of orphans were all closed. Tests: `thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files`, `a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete`.
 - **Data: an `fsync` succeeded though another node had just lost its writes to a bad sector** ([lost-writes](lost-writes.md)). Found by a review; the simulation's disk errors pass when they are retried. Test: `an_fsync_fails_once_for_a_write_that_another_node_lost_to_a_bad_sector`.
@@ -156,14 +156,3 @@ These were found by [the model of the kernel](kernel-model.md), and their test i
 - **FUSE: a write-back zeroed the end of another node's write.** The page had been filled before the kernel heard that the file had grown.
 - **FUSE: two hangs while raising `i_size`:** in an inode that the kernel had evicted, and behind a write-back that the raiser's own truncate held up.
 - **FUSE: before Linux 6.16, a write-back overwrote another node's write.** It was queued in the kernel, behind a truncate or a sync, when its page was dropped.
-- **FUSE: a recall missed pages, and then hung.** The kernel forgot a file's last inode during it, and the next lookup made a second record of the file.
-- **FUSE: a store was lost after a wait had timed out,** once in a cycle with a truncate, and once behind a read that a recovery held up. A thread that had lowered the size cleared the page later.
-- **FUSE: before Linux 6.6, a `stat` undid a write or a store.** It lowered the size, and then waited for the page that the write had locked.
-- **FUSE: a direct read showed a write and missed the store before it.** The page had been filled again while the read waited for the lock.
-- **FUSE: a store past the end came back after a truncate.** A short read had lowered the size already, so the kernel cleared nothing.
-- **FUSE: before Linux 6.6, a store stayed in the cache and not in the file.** Its page was written back just ahead of the write beneath it.
-- **FUSE: a size stayed short.** A raise was counted after a reply had lowered the size again.
-- **FUSE: a subdirectory's name outlived a rename.** A retrying thread's lookup was taken to end a timeout that belonged to a newer dentry.
-- **FUSE: before Linux 6.13, `fstat` showed an old owner.** A late reply to a lookup made the inode anew, after the old one had been expired and evicted.
-- **FUSE: before Linux 6.14, a `chmod` undid another node's raise of the size.** Its attributes had grown old while the mend above waited for a lookup.
-- **FUSE: `ESTALE` from `rename`.** The answer to an earlier call's read-ahead was taken to end the thread's retry.

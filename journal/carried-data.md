@@ -20,7 +20,7 @@ refuses it (no spare is left, or a thin disk is full), a transaction must take t
 checkpoint that makes room must wait for it. So a slow refusal on a busy node stopped the node. Its replay met the same refusal, and its locks were
 withheld until the disk was seen to. With two writes, the same fault fails one `close`.
 
-**What a next attempt needs.** ([The next](one-write-close.md) went another way.) Room held back for each taking back. And a replay that can empty the file by itself, for instance from
+**What a next attempt needs.** Room held back for each taking back. And a replay that can empty the file by itself, for instance from
 a second image of the inode: merely skipping the data would show what the blocks held before.
 
 **A wrong guess.** The first version gave the data to the journal before its transaction had room there, and deadlocked with the checkpoint.

@@ -63,7 +63,7 @@ a path now costs time, where it used to cost a promise. A lookup waits only for 
 
 ### Who owns
 
-A node becomes the owner when it has had to fetch a directory in order to change it, and others are queued or the last change was recent. It stops after 1.5 to 1.9 s without a change ([now much sooner](short-terms.md)),
+A node becomes the owner when it has had to fetch a directory in order to change it, and others are queued or the last change was recent. It stops after 1.5 to 1.9 s without a change,
 when one other node has made all the recent changes, or when the questions so outnumber the changes that the readers are better off with a copy each.
 
 ## Options that lost on paper
@@ -123,4 +123,4 @@ of the same kind. The new code also has the new kernel boundary, prefetching and
   else its node has changed, which keeps a node's changes in order through a crash. The aim was three.
 
 With two of the 64 nodes killed under `hotdir` at 8,000 a second, the longest waits were 0.76, 0.96 and 1.17 s, counted from when the work was due, and 11 to 17 ms for untouched files. The code before was not run in that case.
-[owner-waits](owner-waits.md) goes on from here.
+Separate machines and 256 nodes have not been measured.

@@ -69,39 +69,11 @@ The simulator found what neither design had foreseen. After `rmdir` the kernel m
 meanwhile, a live directory said `ENOENT` for good to those who worked in it. So the file system now asks, under the lock, whether the victim is the one that
 the kernel means. If it is not, the call is sent back with `ESTALE`, and finds an inode that nobody else has.
 
-The kernel retries only once, and that retry had a second use: a call that would change a trusted name was sent back to end the timeout. `torture` soon met calls with none left, which
-failed with `EBUSY`, and each got a mend of its own: `rename` listed its target to guess whether it would need the retry, and `rmdir` ran a first try that was only allowed to fail. The simulator
-excused every `EBUSY`, 6,200 times in a million seeds.
-
-**The wrong guess was that a name must be untrusted before it is removed.** The kernel unhashes that dentry itself, under the directory's lock, and a recall waits for that lock. Only a dentry that
-*moves* takes its timeout along. So `rmdir` is no longer sent back for a timeout at all, which also gave `inotify` its `IN_DELETE_SELF` back, and one rule is left: a second try has its target to itself.
-
-| other options | |
-|---|---|
-| A first try under a trusted dentry may only fail | Serves both calls, but every `rm -r` then removes through a private inode, unheard by `inotify`. |
-| Carry the timeout's record to the new name | No retry at all. But the new parent may be closed to others, and the dentry would let them through. |
-| A private inode for every lookup of the target's *name* | No `EBUSY` at all. But `mv a/x b/x`, or a path that has the name twice, would unhash a live directory and detach its mounts. |
-
-What is left is a second try whose path leads to another parent, and that is displaced again there. A request does not say which try it belongs to, and a second try that the kernel
-ends by itself leaves no trace. Knowing a call by its target's name alone gave a needless `EBUSY` in 1 of 10,000 seeds about names, so it is known by both names and its flags.
-
-With the excuse narrowed, these were behind the other failing seeds about names:
-
-| Seen | Cause | Rule now |
-|---|---|---|
-| A removed or moved directory was still found | The reply that ends a timeout was counted when it was sent. | It has a receipt like any other. |
-| `ESTALE` from `d_splice_alias` | An exchange moved a private inode, and we moved the shared one. | A private inode displaces the shared one. |
-| A live directory was dead | The record of a displaced directory hung on its successor, which the kernel forgot at once. | The record belongs to the name. |
-| `ESTALE` from `open(O_CREAT)` | A second look was needed to tell a directory from a link, and met a third state. | The file system says which it met. |
-| `EIO` on a node that had not stopped | A fenced node went on until its next heartbeat. | The first refused command stops it. |
-| `ENOENT` from `link` | `fuse_entry_unlinked` takes one off whatever count it has. | An exception. Preventing it would send back every `rename` over a name that nodes contend for. |
-| A failed login | The simulator's own `fsck` came while a failover was still going on. | It waits. |
-
-## What was weighed and left
-
-- `protected_symlinks` could be had by refusing `READLINK`, but a follow cannot be told from a `readlink`, so root's backup would fail on every user's link in a sticky directory.
-- A stranger could be given a separate inode for a private directory, which would keep `inotify` from him. But each `ls -l` of his would then unhash the owner's working directory.
-- Running a program could require the right to read it. That would break mode 711, to protect text that NFS does not protect either.
+The kernel retries only once, and `torture` soon met a rename that had none left, and failed with `EBUSY`: it had already been sent back to end a dentry's timeout. Our first
+mend gave that retry its private inode if the target was empty. It changed nothing, since `torture`'s targets are not empty, and the same seed failed again. Now such a rename
+waits the timeout out and keeps its retry. A thread could also still count as retrying in its *next* call, if its second try had ended with a failed lookup.
+`rmdir` failed in the same way next. Waiting would cost `rm -r` half a second a directory, so its first try now runs with the removal forbidden: it gives its true error, or is sent back for
+a private inode. The price is that `inotify` on that directory itself hears nothing.
 
 ## Zeros past the end, and the price of the page cache
 

@@ -24,7 +24,7 @@ durable. The thread's wait status tells the two apart.
 
 **No late changes.** The scheduler starts the job again elsewhere, and the dead one's `rename` must not land on top of that when the disk
 comes back. So a commit that is not owed fails once its call is interrupted, and so does a write once it has its lock. What had been
-committed does complete. So at first did whatever was on its way to a directory's owner, which was a bug: see [late-requests](late-requests.md).
+committed, or sent to a directory's owner, does complete.
 
 **Undoing the reply.** The kernel never learns of the inode or the handle, so they are forgotten. It has not moved a rename's dentries, nor changed
 a size. And it may forget the call's own inodes meanwhile, which it never could before: a `link` to a FIFO would have tripped an assertion.

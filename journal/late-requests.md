@@ -16,26 +16,8 @@ the holder 3.9 s after the recovery, and present afterwards.
 
 Every node reads the view's number with each heartbeat, 100 ms apart, so a holder nearly always knows without asking that a trusted
 sender has not been recovered. A lone death has been suspected for longer than the notice, and is recovered as fast as before. A node that
-nobody suspected, or one of many that die together, takes up to 180 ms more. The figures in [scale-runs](scale-runs.md) are from before this.
+nobody suspected, or one of many that die together, takes up to 180 ms more. The figures in `docs/scale.md` are from before this.
 
 **It cost more than was thought.** The longest wait after two kills grew from 0.74 to 0.95 s. The recoverers' logs showed why: the first one's change of
 view kept the second from knowing that its node had been distrusted all along, so it waited the 180 ms in full. But only a node itself can clear a
 suspicion, and a fenced one cannot. The notice now counts from one read of the view after the fence (`f037579`).
-
-## The second bug of the kind, and deadlines
-
-A `mv` or `rm` whose caller had been killed could land after that caller was reaped. An asker looked at its interrupt only when it committed, and a rename or a
-forwarded call commits nothing there. A test confirmed it for a request that was still to be sent, and for one in a paused owner's socket. The job that was started
-again could so have its frame replaced by the dead one's.
-
-| option | |
-|---|---|
-| Look at the interrupt before sending | Needed in any case, but it does nothing for a request that has left. |
-| Send a cancellation after the request | A paused owner reads its sockets in any order, and the request comes first in its own. |
-| Keep the caller until the owner has answered | A silent owner takes three seconds to be fenced, and a killed job is promised to end in one. |
-| Have the owner ask back, with the directory locked | A round trip for each change, in the one place where all nodes queue. |
-| **A deadline on the owner's clock** | Chosen. Answers carry a reading of that clock, and a request names the last one plus the rest of its sender's lease. |
-
-Both a recovery and a killed caller then wait for the end of the lease, so one rule covers both bugs, and the owner no longer consults its view. A request that is
-late is sent again, and after some tries the asker takes the lock, so a network slower than a lease costs only time. A reviewer saw that a forwarded call which
-always waits longer than that for its locks would always be thrown away. So its owner asks back, but only then.

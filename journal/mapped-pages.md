@@ -47,4 +47,4 @@ file through the page cache while another node saves over it with `O_TRUNC`; the
 the size is often still too large from the change *before*, because the reply that would have lowered it was crossed by that recall. More passes made that the
 usual case.
 
-What is left needs the page cache to be given up for `read`: a direct read does not look at `i_size` at all. So we thought; [a rule](file-sizes.md) did it instead.
+What is left needs the page cache to be given up for `read`: a direct read does not look at `i_size` at all.

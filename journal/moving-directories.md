@@ -26,19 +26,3 @@ that was busy with much else. The long queue did not form in the run before. In 
 
 **A surprise.** With the ancestors' locks dropped as soon as they are read, the tests still pass. Nothing can move into or out of a directory's
 subtree without climbing through it, and the mover has that one exclusively. They are kept all the same, so that a climb sees one state of the tree, and a circle in it means damage.
-
-## With owners: tangled directories gather on one node
-
-Under load on a slow disk, one move among four directories that all nodes moved into each other took 32 s, with no fault. My first guess was the rule that a caller
-lets go after 20 ms and joins the back of every queue. Counting showed something worse: ownership changed twice for each call. Every node that wanted to move
-something first fetched both parents, became their owner, and then went on fighting for them after they had been taken away again.
-
-In virtual time, with a walk of the tree before each move (`owners/ring.rs`), over 1,000 disk latencies; each cell has two or three seeds:
-
-| | 24 nodes, 10 ms a write: calls, longest | 48 nodes, 20 ms | 48 nodes, 1 ms |
-|---|---|---|---|
-| Before | 256 to 279, 2.1 s | 273 to 345, 12.2 s | 353, 0.43 s |
-| A move is forwarded without fetching the other parent, to the owner in the lower slot, which also becomes the owner of what it moves | 245 to 6,892, 2.2 s | 291 to 335, 10.0 s | 6,359, 0.012 s |
-| **And a call whose directory has been taken away looks for the owner again; a call holds on for as long as it is old** | 1,583 to 7,108, 1.4 s | 11,133 to 12,658, 2.5 s | 6,359, 0.012 s |
-
-The middle row has two stable states. Once one node has all the directories it keeps them, but while dozens of calls insist on their locks, no node ever has all.

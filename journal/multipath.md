@@ -40,8 +40,8 @@ on the same path, or after another path p has *drained* it:
 3. If that is no proof (see below), reset the logical unit. The old path has no registration now, so what is still on the wire will be refused.
 4. Change D(p) to K. The other paths are admitted again when they can be.
 
-Step 2 is a proof if each preemption was answered GOOD at its first attempt, no change of registration was in doubt, and either p has had K since before the
-oldest write in doubt was sent or a snapshot taken after step 1 lists K for every other path. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
+Step 2 is a proof if each preemption was answered GOOD at its first attempt, no change of registration was in doubt, and p has had K since before the
+oldest write in doubt was sent. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
 
 **COMPARE AND WRITE** is a write like any other. After a second attempt a miscompare may be its own first one, so it is flushed and read again, as before.
 **Read, flush, act:** a flush goes to every path that carries data, and the session number rises whenever that set changes or one of them reconnects.
@@ -85,20 +85,8 @@ None of these was built. Each fell to an interleaving on paper, and the first tw
 | the same | each hung 5 times, for 2 s | 836 ms | 1.50 s |
 | `e3e5ac1` | each killed 50 times | 13.8 ms | 242 ms |
 
-The first run misses the aim of 2 s. Its logs were not kept, so its cause is inferred. Smaller runs (16 nodes, 6,000 a second, on a busy machine) found two.
-
-- **The cold start, which is no failover.** The script warms up for 3 s on a fixed schedule, and a cold farm that is short of processors falls behind it. With no fault at all, two runs of eight had a longest
-  wait of 2.6 and 2.0 s, all in the first measured second and spread over every kind of call. The host withheld 503 s of processor time from the slow run, and a cold farm of 64 manages little more than the
-  rate asked for. This fits best. The script prints its worst seconds, so it can now be told apart.
-- **A node that missed the 0.6 s in which both controllers were up.** It slept up to 500 ms between attempts at a spare path, even once it had no other, which is long enough to be suspected. And its new path was
-  younger than its writes in doubt, so its drain reset the unit for the whole farm. Now the sleep ends when the last other path goes, and counting the registrations proves the drain. With `BACK_SECONDS=0.1`, three runs each:
-
-| | Resets | Suspicions | p99 | Longest wait |
-|---|--:|--:|--:|--:|
-| Before | 16, 0, 0 | 1, 1, 0 | 8.9 s, 160 ms, 160 ms | 13.5 s, 420 ms, 384 ms |
-| After | 0 | 0 | 20 ms, 34 ms, 9 ms | 117 ms, 2.68 s, 42 ms |
-
-  Of six more runs after the change, four stayed under 150 ms, and two had waits of 2.0 and 2.9 s in the first two seconds. On four overloaded cores the resets were 21, 11 and 6 before, and none after.
+The first run misses the aim of 2 s, and **we do not know why.** Its logs were not kept. The host withheld 503 s of processor time from it, against 342 s in the last, and work that is due
+piles up at this rate. Between the two commits the directory owner was rewritten; nothing changed in how a dead controller is handled.
 
 `torture --controllers 2` with seed 2, on 64 nodes at 40,000 calls a second, had nodes die in the failovers. It broke one promise before the stand-in was mended (see below), and none on `e3e5ac1`.
 33,000 seeds of the simulation passed, with 38,000 failovers; that was before `silent_aborts`.
@@ -108,7 +96,7 @@ The first run misses the aim of 2 s. Its logs were not kept, so its cause is inf
 - **A reviewer found that a reset can swallow an idle node's heartbeat.** Most arrays do not answer a command that another initiator has aborted, and pings still work, so the
   node would have sat for 30 s. Our stand-in always answered. A ping now brings a TEST UNIT READY with it, and the stand-in has `silent_aborts`.
 - **The first model said "holds" and checked nothing.** Its pruning rule was true halfway through an atomic step. Only the runs with a rule taken out showed it. With a writer that
-  never stops it did not finish at 16 million states; with one write at any moment it has 4.5 million. It has two paths, so the rule about p's age, which needs three, got a small model of its own (`drain.pml`).
+  never stops it did not finish at 16 million states; with one write at any moment it has 4.5 million. It has two paths, so the rule about p's age, which needs three, rests on argument.
 - **Eight rules were taken out of the code, and the tests missed one:** the look at the keys after registering. An earlier look hid it. The test now also holds the node between the two.
 - **`torture` saw a bystander wait 6.4 s, and once 11.6 s.** The stand-in had frozen a write that was past recall for as long as its controller hung, and the drain
   rightly waited. (The first run's logs were not kept; its seed draws the same fault.) Such a write now goes on. An array that does hold one still stalls its node, and nothing safe can be done about that.
@@ -117,22 +105,9 @@ The first run misses the aim of 2 s. Its logs were not kept, so its cause is inf
 ## A reservation that is cleared or dropped
 
 A fenced node's writes could land if the reservation went while its connection stood. That cannot be closed from the node's side: nothing else stands between a write on the wire and the
-medium. At first it was only narrowed: TCP gives up a write after 5 s, no fence is recorded unless the reservation stands, and every node looks for it every 2 s.
-
-Now the fencer ends the victim's sessions too. It reads the names and ISIDs with READ FULL STATUS before it preempts, and afterwards logs in as each (`reinstate.rs`). A test that cuts the victim's
-link, fences it, clears the reservation and mends the link saw the writes land before, and sees none now. What else SCSI offers, and why not:
-
-- **The unit attention interlock** would refuse every command until the victim asks why. It is a setting of the whole unit, and LIO does not let an initiator change it.
-- **NACA** makes one refused command stop those behind it, but on most arrays it stops every other initiator's too.
-- **A cold reset of the target** ends all connections, those of 63 healthy nodes and of other volumes among them.
-
-One round trip is left open: a fenced node with one path logs in, finds the reservation, and writes, and the reservation is cleared between the last two.
-
-## A stall that holds everything
-
-The TEST UNIT READY that went with each ping was held by a stalled disk like any other command, 20 of them in 20 s, and with a second path they would have filled half the queue. The stand-in had been
-changed to answer it, which hid that. It holds everything again. The initiator now asks with QUERY TASK, which is no command and is not queued. A target older than RFC 7144, such as LIO,
-still gets the TEST UNIT READY, but each that is held doubles the wait for the next.
+medium. The fencer could end the victim's sessions by logging in under its name and ISID, but an array with a secret for each initiator forbids that, and we did not build it. It was narrowed instead.
+TCP gives up a write after 5 s, even for a paused process or a closed socket, where it went on for a quarter of an hour; no test covers that. No fence is recorded unless the reservation stands.
+And every node looks for it every 2 s.
 
 ## Several connections for one node
 

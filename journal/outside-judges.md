@@ -26,21 +26,14 @@ out. In the second mode another node keeps listing both volumes and reading the 
 | `7f9d372`, with the reader: those 177, and 344 | 169 | 9 | | clean |
 | `206737f`, alone | 173 | 10 | 447 | clean |
 | `206737f`, with the reader | 172 | 10, and 069 unfinished after 400 s | | clean |
-| `9c9eaf5`, alone: 615 of the 630 | 168 | 9 | 438 | clean |
-| `9c9eaf5`, with the reader | 166 | 9, and 069 and 346 unfinished when the run was ended | | clean |
-| `ff3bd14`, alone | 180 | 4 | 446 | clean |
-| `ff3bd14`, with the reader | 179 | 4, and 069 unfinished after 500 s | | clean |
 
 Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
 
-On `ff3bd14` the four are 394, 504, 531 and 564. In a run on `619bd29`, the reader once got `ENXIO` beside 011, which puts device files under names that it had just seen as regular ones.
-
 | Failure | Reason |
 |---|---|
-| 426, 467, 477, 756, 777 | `open_by_handle_at` after the caches were dropped. Only up to `206737f`: the mount could not be exported. |
+| 426, 467, 477, 756, 777 | `open_by_handle_at` after the caches were dropped. The mount cannot be exported. |
 | 394, 531, 564 | They raise a resource limit, which the machine does not allow on any file system. |
-| 062 | Only on machines whose `awk` is not GNU's. With that one it passes. |
-| 128, 294, 306, 452 | Only on `9c9eaf5`, by the options that we gave every mount: `allow-suid` overrode the test's `nosuid`, and a remount printed a warning about the others. |
+| 062 | Only on the machines that ran `206737f`, whose `awk` is not GNU's. With that one it passes on `31a40de`, in both modes. |
 | 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. |
 | 478 | Closing a copy of a read-only descriptor left the process's `fcntl` lock. Mended in `3e866d7`. |
 | 683, 684 | On `ab92d23` only: set-group-ID survived a stranger's `fallocate`. |
@@ -50,27 +43,6 @@ with a limit of 120 s; it passes in 276 s. 069 overran that limit on `ab92d23` t
 
 Samba's `ping_pong` on three nodes must see a data increment of 1, 2 and 3 as they join. With `-rw` it always did. With `-rwm`, which maps the file, it saw 0 or 1 on `ab92d23`, and
 sees 1, 2 and 3 since the kernel boundary was rebuilt.
-
-## The old failures, ten times over
-
-The programs that had shown `ab92d23` wrong were run on `9c9eaf5`, with others written from the same descriptions by someone who had not written the kernel boundary. Each ran on three nodes, twice: in the machine's PID
-namespace, and with nodes and programs together in one of their own. **No answer was wrong.**
-
-| What had gone wrong | Tries, each time |
-|---|--:|
-| A mapping undoes a synced write: with a reader elsewhere; on one node alone; another node's write | 20,000 each |
-| Two nodes' `msync`s undo each other | 40,000 |
-| An append is missed by AIO, `sendfile` or `splice`; by io_uring, `copy_file_range` or a mapping | 100 each; 2,000 each |
-| Two nodes win one `rename`; through io_uring | 20,000 each |
-| A former owner may `chmod`, or a new one may not | 5,200 |
-| A reader gets zeros or `EINTR` beside saves with `O_TRUNC` | 20,000 saves, 800,000 reads |
-| `stat` gives an old time | 147 million |
-| `ESTALE` when users race for a name | 50,000 |
-
-On `ff3bd14` the same runs, and `ping_pong -rwm`, were right again, but for one: **three reads had zeros, in 40,000 saves.** That [came with `ca6eaa2`](fault-runs.md#ten-minutes-on-separate-machines-on-ff3bd14).
-
-A node that is alone in a PID namespace refuses to mount for programs outside it. We also lied to it, by `--contained`. Then all callers have the id 0, and it cannot tell when one has run: calls beside another node's changes took
-far longer, and the reader beside the saves **got zeros.** The synced writes, the renames and the `chmod`s stayed right. Since `30eb010` such callers read past the page cache; that run has not been repeated.
 
 ## A local file system as the judge
 

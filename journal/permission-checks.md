@@ -48,7 +48,7 @@ With all that, `hotdir` gained less than the count of requests promised, and a p
 | Permissions and names, `4796d81` | 11,953 / 11,220 / 12,328 | 8.3 | 4.74 / 5.05 / 4.86 ms | 5.18 / 5.82 / 5.38 ms |
 | A holder that stays, `ea219d4` (one run, on another machine) | 14,793 | 8.3 | | |
 
-The first two rows are three alternate runs on a quiet machine, `farm` without [path-prefetch](path-prefetch.md). The final figures are in [measurements](measurements.md).
+The first two rows are three alternate runs on a quiet machine, `farm` without [trails](trails.md). The final figures are in [performance](../docs/performance.md).
 Making holders sooner and keeping them longer (200 ms and 1 s, for 20 and 250 ms) changed nothing: 4.35 / 4.35 / 3.97 ms against 4.06 / 4.22 / 4.16.
 
 **The holder's thread is still the limit.** Nearly half of its time is in `send`, and three quarters of that is waking the asker's core. Handing the writes to other

@@ -42,7 +42,7 @@ One run each. The new code was built without link-time optimisation and the old 
 
 `ls -l` got slower. One large directory was the old code's best case, and the new [kernel boundary](kernel-boundary.md) sends a `LOOKUP` for each of the three calls on a file.
 
-The other design, [attributes in the entry](attributes-in-entries.md), was built later and lost. Four batches are now under way at once, and [listings carry attributes](readdirplus.md).
+**Attributes in the directory entry,** the other design, has not been built. It could save at most the difference between a first walk and a second.
 
 ## A wrong guess: that locks were most of the cost
 

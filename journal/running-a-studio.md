@@ -4,7 +4,7 @@
 do the rest. But nobody knows how many names the file has. The sweep would free the block, and removing a second name would then write an inode
 over another file's data. So only the entry goes, and the blocks wait for `fsck`.
 
-**Free space in `top`, `status` and the metrics** is read from the slot lists on the disk. A node's `statfs` is fresher by a second or two, but asks every
+**Free space in `top`, `status` and the metrics** is read from the ledgers on the disk. A node's `statfs` is fresher by a second or two, but asks every
 other node, so scraping 64 nodes would cost 4,096 messages, and `status` would no longer work on the disk alone.
 
 **Who is busy** goes only to `top`, which needs the volume's secret. The metrics and the mount's counters are open to every user.
@@ -15,7 +15,6 @@ other node, so scraping 64 nodes would cost 4,096 messages, and `status` would n
 **`O_TMPFILE`.** Whether an orphan may be linked is kept in memory with the open file. Only the node that made it can have a descriptor with
 which to link it, and after a crash it is freed anyway, so the format needs no flag.
 
-**The packages.** Stripped, the Debian package is 5.0 MB and its program 18 MB, where they were 18 MB and 115 MB. `lintian` finds no error in it, and warns of two things: a first upload that closes
-no bug, and a unit that is wanted by `remote-fs.target`. The RPM has a static
+**The packages.** Stripped, the Debian package is 5.0 MB and its program 18 MB, where they were 18 MB and 115 MB. The RPM has a static
 program, since one that is linked on Debian 12 may want a newer C library than RHEL 9 has. It is unpacked and run when it is built, but has
 not been installed on RHEL. `scripts/test` does not build it, as that takes a second optimised build.

@@ -133,8 +133,6 @@ In the simulator two runs in six were 100 to 200 ms late, it seems because the w
   So it now also asserts that a node has no lease when it finds itself void, which fails in the first seed. Its plain model of the kernel drops pages with their attributes, so only real mounts and spin check the rule for contents.
 - **`private`** still sends 0.00 messages an operation. Its rate was not compared on a quiet machine.
 
-What the waits were really for, and what came of that, is in [short-terms](short-terms.md).
-
 ## Not measured
 
-What an idle downgrade costs a program that changes its own files again after 2 s: one request for each, of four messages.
+What an idle downgrade costs a program that changes its own files again after 2 s: one request for each, of four messages. And the owner of the hottest directory was not chosen as a victim.

@@ -1,7 +1,7 @@
 # What the farm's time goes on, and what was tried against it
 
 **The problem.** `farm` at 40,000 operations a second on 64 nodes should have a p99 under 2 ms, and under 5 ms for
-mutations. It had about 11 and 16 ms. The work here brought it to about 5 and 7.5 ms; [path-prefetch](path-prefetch.md) and
+mutations. It had about 11 and 16 ms. The work here brought it to about 5 and 7.5 ms; [trails](trails.md) and
 [cheaper holders](permission-checks.md) came later.
 
 Every figure is from `scripts/measure -- --rate 40000` on a quiet 32-core machine, a virtual one whose host has other

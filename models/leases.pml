@@ -1,10 +1,10 @@
 /*
- * Voiding a lease without a fence (crates/cluster/src/liveness/{heartbeat,void}.rs and crates/locks/src/cache/void.rs;
+ * Voiding a lease without a fence (crates/cluster/src/{heartbeat,void}.rs and crates/locks/src/cache/void.rs;
  * the argument is in docs/recovery.md).
  *
  * A reader caches one lock and answers from it. It may be suspected, and may pause, between any two steps, and
- * so may each of two recoverers and the lock's master. A writer takes the lock whenever the master lets it. The
- * reader and the master learn of views late, and may skip any. Each atomic step is one command or one message.
+ * so may each of two guardians and the lock's keeper. A writer takes the lock whenever the keeper lets it. The
+ * reader and the keeper learn of views late, and may skip any. Each atomic step is one command or one message.
  *
  * Safety: the reader never answers from an old copy, nor carries one into an exclusive grant, and the contents
  * never change under its pages.
@@ -14,10 +14,10 @@
  * Each of these takes out one rule, and must give a counterexample:
  *   -DNO_CHECK       a node renews its lease although its heartbeat found a mark
  *   -DNO_FRESH_VIEW  it goes by a view that it read before it replaced the mark
- *   -DNO_COUNT_OUT   a recoverer does not wait for the lease to end
- *   -DNO_REMARK      a recoverer that loses the race for the view tries again without a new mark
+ *   -DNO_COUNT_OUT   a guardian does not wait for the lease to end
+ *   -DNO_REMARK      a guardian that loses the race for the view tries again without a new mark
  * and with -DLOCKS:
- *   -DNO_NOTE_VIEW   the master uses the watermark without catching up with its writer's view
+ *   -DNO_NOTE_VIEW   the keeper uses the watermark without catching up with its writer's view
  *   -DNO_CLOSE       a void node leaves its requests open
  *   -DNO_HOLD_BACK   it asks for locks before it has cleared itself
  *   -DNO_PAGES       the writer changes the contents without waiting for a void reader
@@ -25,12 +25,12 @@
 
 /* The two halves are checked apart, each with as little of the other as it needs. */
 #ifdef LOCKS
-#define RECOVERERS  1
+#define GUARDIANS  1
 #define SUSPICIONS 1
 #define BEATS      2
 #define TICKETS    2
 #else
-#define RECOVERERS  2
+#define GUARDIANS  2
 #define SUSPICIONS 2
 #define BEATS      2
 #define TICKETS    0
@@ -63,8 +63,8 @@ byte doubt;
 byte level, wanted, ticket, asked_in;
 bool is_void;
 
-/* The master, and its grant to the reader while that is on its way. */
-byte master_seen;
+/* The keeper, and its grant to the reader while that is on its way. */
+byte keeper_seen;
 byte listed, listed_ticket;
 byte granted, granted_ticket, granted_in;
 
@@ -128,7 +128,7 @@ end:
     od
 }
 
-proctype Recoverer() {
+proctype Guardian() {
     byte base, value;
 end:
     do
@@ -187,36 +187,36 @@ end:
     :: d_step { !watermark && level < EXCLUSIVE -> watermark = true; watermark_in = seen }
 #endif
 
-    /* A downconvert, which empties the kernel too. */
+    /* A surrender, which empties the kernel too. */
     :: d_step { level != NOTHING -> level = NOTHING; is_void = false; is_stale = false }
 
     :: d_step { level != NOTHING && !is_void && HAS_LEASE -> assert(!is_stale && !is_writing) }
     od
 }
 
-#define IS_IN_THE_WAY (listed == EXCLUSIVE || listed == SHARED && standing[master_seen] != VOID)
+#define IS_IN_THE_WAY (listed == EXCLUSIVE || listed == SHARED && standing[keeper_seen] != VOID)
 
-proctype Master() {
+proctype Keeper() {
 end:
     do
-    :: d_step { master_seen < newest -> master_seen = newest }
+    :: d_step { keeper_seen < newest -> keeper_seen = newest }
 
-    /* A request, and a release, bring the master's view up to the sender's. */
+    /* A request, and a release, bring the keeper's view up to the sender's. */
     :: d_step {
            wanted != NOTHING && listed_ticket < ticket && granted == NOTHING && !is_writing ->
-           master_seen = LATER(master_seen, asked_in);
+           keeper_seen = LATER(keeper_seen, asked_in);
            listed = wanted; listed_ticket = ticket;
-           granted = wanted; granted_ticket = ticket; granted_in = master_seen
+           granted = wanted; granted_ticket = ticket; granted_in = keeper_seen
        }
     :: d_step {
            listed > level && (wanted == NOTHING || listed_ticket < ticket) ->
-           master_seen = LATER(master_seen, seen);
+           keeper_seen = LATER(keeper_seen, seen);
            listed = level
        }
     :: d_step {
            watermark && listed == EXCLUSIVE && listed_ticket == 0 ->
 #ifndef NO_NOTE_VIEW
-           master_seen = LATER(master_seen, watermark_in);
+           keeper_seen = LATER(keeper_seen, watermark_in);
 #endif
            listed = SHARED
        }
@@ -236,8 +236,8 @@ end:
     /* It changes a name or a mode. */
     :: d_step { is_writing -> is_stale = (level != NOTHING) }
 
-    /* It asks the void reader whether that has downconverted, and changes the contents. */
-    :: d_step { is_writing && must_ask -> learn(master_seen); must_ask = is_void }
+    /* It asks the void reader whether that has surrendered, and changes the contents. */
+    :: d_step { is_writing && must_ask -> learn(keeper_seen); must_ask = is_void }
     :: d_step { is_writing && MAY_WRITE -> assert(level == NOTHING) }
 
     :: d_step { is_writing -> is_writing = false; must_ask = false }
@@ -248,9 +248,9 @@ init {
     byte suspicions;
     atomic {
         level = (TICKETS > 0 -> EXCLUSIVE : SHARED); listed = level;
-        run Heartbeat(); run Reader(); run Master(); run Writer(); run Recoverer();
-#if RECOVERERS > 1
-        run Recoverer()
+        run Heartbeat(); run Reader(); run Keeper(); run Writer(); run Guardian();
+#if GUARDIANS > 1
+        run Guardian()
 #endif
     };
 end:

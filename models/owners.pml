@@ -1,24 +1,20 @@
 /*
  * Directory owners: crates/fs/src/names/owner.
  *
- * One file can have three names: A and B in an owned directory, and HERE in one that the requester has to
- * itself. The requester makes one change of any kind. A rival, which never fails, changes the same names and
- * reads them, before, during and after. The requester and the owner may each die at any step, or both.
- *
- * The requester's caller may be killed too. Its request's deadline passes before it is let go, as it
- * does before a recovery ends.
+ * One file can have three names: A and B in an owned directory, and HERE in one that the asker has to
+ * itself. The asker makes one change of any kind. A rival, which never fails, changes the same names and
+ * reads them, before, during and after. The asker and the owner may each die at any step, or both.
  *
  * A death loses what is only in memory. A request outlives its sender. A successor takes the dead owner's
  * place at once, and knows only what is durable.
  *
  * Each of these takes out one rule, and must give a counterexample:
  *   -DNO_DURABLE_PREPARE   the request is sent before the prepared link is durable
- *   -DNO_KNOWLEDGE         the requester trusts a lookup from before it had the file's lock
- *   -DNO_LATE_CHECK        the owner serves a request after its deadline
+ *   -DNO_KNOWLEDGE         the asker trusts a lookup from before it had the file's lock
+ *   -DNO_LATE_CHECK        the owner serves a node that has been recovered
  *   -DNO_DURABLE_ANSWER    the owner shows what is only in its memory
  *   -DNO_MARK              the directory of a fallback is read without resolving the file
- *   -DNO_SPARE_CHECK       a spare is taken although another call has resolved its link
- *   -DNO_COMPLETION        a forwarded call is repeated when its owner dies
+ *   -DNO_RECEIPT           a forwarded call is repeated when its owner dies
  */
 
 #define A    1
@@ -27,9 +23,9 @@
 #define OWNED (A | B)
 #define COUNT(names) (((names) & 1) + ((names) >> 1 & 1) + ((names) >> 2 & 1))
 
-mtype = { nobody, requester, owner, rival, done, refused, gone };
+mtype = { nobody, asker, owner, rival, done, refused, gone };
 
-/* What the file's lock covers. The requester's own directory changes only together with the file. */
+/* What the file's lock covers. The asker's own directory changes only together with the file. */
 typedef File {
     byte links;
     byte prepared;      /* the name in the owned directory that `links` counts and that may not exist */
@@ -41,8 +37,8 @@ mtype locked_by = nobody;
 
 /* The owned directory. */
 byte names, durable_names;
-bool completion, durable_completion;
-#define IS_DURABLE (names == durable_names && completion == durable_completion)
+bool receipt, durable_receipt;
+#define IS_DURABLE (names == durable_names && receipt == durable_receipt)
 #ifdef NO_DURABLE_ANSWER
 #define MAY_SHOW true
 #else
@@ -54,7 +50,7 @@ bool is_sent, is_forwarded, is_being_served;
 byte take, give;
 mtype answer = nobody;
 
-bool requester_is_dead, is_past_deadline;
+bool asker_is_dead, asker_is_recovered;
 
 /* Only for the checks. */
 byte applied, durably_applied;
@@ -91,7 +87,7 @@ inline lock_and_resolve(me, seen) {
     fi
 }
 
-proctype Requester() {
+proctype Asker() {
     byte seen;
     {
         /* The lookup that precedes the call. */
@@ -104,14 +100,14 @@ proctype Requester() {
                 answer != nobody;
                 if
                 :: answer == gone ->
-#ifndef NO_COMPLETION
-                    atomic { MAY_SHOW; if :: completion -> answer = done; break :: else fi };
+#ifndef NO_RECEIPT
+                    atomic { MAY_SHOW; if :: receipt -> answer = done; break :: else fi };
 #endif
                     answer = nobody
                 :: else -> break
                 fi
             od
-        :: atomic { locked_by == nobody -> locked_by = requester };
+        :: atomic { locked_by == nobody -> locked_by = asker };
 #ifndef NO_KNOWLEDGE
             look(seen);
 #endif
@@ -130,16 +126,6 @@ proctype Requester() {
 #ifndef NO_DURABLE_PREPARE
             d_step { copy(durable_file, file) };
 #endif
-            /* A spare is unlocked between its prepare and its request. */
-            if
-            :: give && !take && !file.has_fallback ->
-                locked_by = nobody;
-                atomic { locked_by == nobody -> locked_by = requester };
-#ifndef NO_SPARE_CHECK
-                if :: !file.prepared -> answer = refused; unlock(); goto finish :: else fi
-#endif
-            :: true
-            fi;
             is_sent = true;
             answer != nobody;
             if
@@ -157,7 +143,7 @@ proctype Requester() {
 finish:
         /* It happened once if the caller is told so, and otherwise not at all. */
         assert(durably_applied == (answer == done) && applied == durably_applied)
-    } unless { requester_is_dead }
+    } unless { asker_is_dead }
 }
 
 proctype Owner() {
@@ -168,16 +154,15 @@ end:
             is_sent = false;
             if
 #ifndef NO_LATE_CHECK
-            :: is_past_deadline -> answer = refused
+            :: asker_is_recovered
 #endif
             :: else ->
-                assert(!is_past_deadline || requester_is_dead);
                 is_being_served = true;
                 if
                 :: (names & (take | give)) == take ->
                     names = names & ~take | give; applied++;
                     if
-                    :: is_forwarded -> locked_by = owner; file.links--; completion = true
+                    :: is_forwarded -> locked_by = owner; file.links--; receipt = true
                     :: else
                     fi
                 :: else
@@ -185,7 +170,7 @@ end:
             fi
         }
     :: d_step { !IS_DURABLE ->
-            durable_names = names; durable_completion = completion; durably_applied = applied;
+            durable_names = names; durable_receipt = receipt; durably_applied = applied;
             if :: locked_by == owner -> copy(durable_file, file); locked_by = nobody :: else fi
         }
     :: d_step { is_being_served && MAY_SHOW ->
@@ -201,7 +186,7 @@ proctype Rival() {
         rounds++;
         if
         :: look(seen)
-        :: /* The requester's directory, whose lock goes with the file's here. */
+        :: /* The asker's directory, whose lock goes with the file's here. */
 #ifdef NO_MARK
             atomic { locked_by == nobody -> locked_by = rival };
 #else
@@ -232,14 +217,13 @@ proctype Rival() {
     od
 }
 
-proctype RequesterDies() {
+proctype AskerDies() {
     if
-    :: requester_is_dead = true;
+    :: asker_is_dead = true;
         d_step {
-            is_past_deadline = true;
-            if :: locked_by == requester -> copy(file, durable_file); locked_by = nobody :: else fi
+            asker_is_recovered = true;
+            if :: locked_by == asker -> copy(file, durable_file); locked_by = nobody :: else fi
         }
-    :: is_past_deadline = true   /* only the caller */
     :: true
     fi
 }
@@ -249,7 +233,7 @@ proctype OwnerDies() {
     :: d_step {
             /* What anybody has seen, no crash takes back. */
             assert(!was_shown || applied == durably_applied);
-            names = durable_names; completion = durable_completion; applied = durably_applied;
+            names = durable_names; receipt = durable_receipt; applied = durably_applied;
             if :: locked_by == owner -> copy(file, durable_file); locked_by = nobody :: else fi;
             if :: is_sent || is_being_served -> answer = gone :: else fi;
             is_sent = false; is_being_served = false
@@ -262,6 +246,6 @@ init {
     atomic {
         if :: names = A :: names = 0; file.here = true :: names = A; file.here = true fi;
         durable_names = names; file.links = COUNT(names) + file.here; copy(durable_file, file);
-        run Requester(); run Owner(); run Rival(); run RequesterDies(); run OwnerDies()
+        run Asker(); run Owner(); run Rival(); run AskerDies(); run OwnerDies()
     }
 }

@@ -1,5 +1,5 @@
 /*
- * Several paths under one fence: crates/iscsi/src/{registrar,keys,path}.rs and crates/cluster/src/recovery/fence.rs.
+ * Several paths under one fence: crates/iscsi/src/{registrar,keys,path}.rs and crates/cluster/src/fence.rs.
  *
  * One node has two paths, and sends one write at any moment: every fault that matters is some one write's.
  * Connections break at any step and any number of times, and what was in flight
@@ -151,7 +151,7 @@ next:
         fi;
         atomic {
             is_draining[p] = !is_cut; lose(OTHER); victim = KEY;
-            is_proved = (is_proved || key[OTHER] == KEY) && !key_in_doubt[OTHER]
+            is_proved = is_proved && !key_in_doubt[OTHER]
         };
         do
         :: atomic { victim != NONE && (is_cut || key[p] != DRAINING(p)) -> is_draining[p] = false; goto next }

@@ -4,8 +4,8 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
-      - {series: 'allmend_members_suspected{instance="quick"}', values: 0 1 1 0 0 0 0 0 0}
-      - {series: 'allmend_members_suspected{instance="stuck"}', values: 0 1 1 1 1 1 1 1 1}
+      - {series: 'allmend_members_doubted{instance="quick"}', values: 0 1 1 0 0 0 0 0 0}
+      - {series: 'allmend_members_doubted{instance="stuck"}', values: 0 1 1 1 1 1 1 1 1}
       - {series: 'allmend_lease_seconds{instance="quick"}', values: 0.4 0 0.4 0.4 0 0.4 0.4 0.4 0}
       - {series: 'allmend_lease_seconds{instance="stuck"}', values: 0.4 0.4 0.4 0.4 0 0 0 0 0}
     alert_rule_test:

@@ -21,7 +21,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The heartbeats of {{ $labels.instance }} keep being late."}
       - alert: AllmendRecoveryStuck
-        expr: allmend_members_suspected > 0
+        expr: allmend_members_doubted > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has seen a suspected or dead node for over a minute."}
@@ -47,20 +47,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Changes on {{ $labels.instance }} wait for room in the journal."}
-      - alert: AllmendVolumeFilling
-        expr: min by (job) (allmend_volume_free_bytes / allmend_volume_size_bytes) < 0.1
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "Less than a tenth of the volume is free."}
-      - alert: AllmendQuotaUsedUp
-        expr: sum by (job) (increase(allmend_quota_refusals_total[10m])) > 0
-        labels: {severity: warning}
-        annotations: {summary: "Jobs are being refused because a quota is used up."}
       - alert: AllmendSpaceShort
         expr: increase(allmend_space_shortages_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} finds the volume full, or nearly so."}
-      - alert: AllmendPeersRejected
-        expr: increase(allmend_peer_rejections_total[10m]) > 10
+      - alert: AllmendStrangers
+        expr: increase(allmend_peer_strangers_total[10m]) > 10
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is called by something that is not one of its peers."}

@@ -23,7 +23,6 @@ ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
 install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
-install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
 install -Dm644 manual/allmend.bash %{buildroot}/usr/share/bash-completion/completions/allmend

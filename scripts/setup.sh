@@ -72,10 +72,10 @@ need_promtool() {
     rm -rf "$work"
 }
 
-# need_crate NAME VERSION [OPTION...]: a program from crates.io. The options are for `cargo install`.
+# need_crate NAME VERSION: a program from crates.io.
 need_crate() {
     grep -qs "^\"$1 $2 " "$target/tools/.crates.toml" ||
-        cargo install --quiet --root "$target/tools" --version "=$2" "$1" "${@:3}"
+        cargo install --quiet --root "$target/tools" --version "=$2" "$1"
 }
 
 need_fuse() {
@@ -84,10 +84,3 @@ need_fuse() {
         exit 1
     }
 }
-
-# packager: the name and address of whoever is building a package. Without any, those of the last commit's author.
-packager() {
-    local name=${DEBFULLNAME:-$(git config user.name || git log -1 --format=%an)}
-    local address=${DEBEMAIL:-$(git config user.email || git log -1 --format=%ae)}
-    echo "${name:-$(id -un)} <${address:-$(id -un)@$(hostname --fqdn)}>"
-} 2>/dev/null

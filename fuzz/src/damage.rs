@@ -132,7 +132,7 @@ fn seal_of_sectors(superblock: &Superblock, addr: BlockAddr) -> Option<Seal> {
         None
     } else if addr.offset() == superblock.journal_head_offset(Slot(0)) {
         Some(Seal::SectorStart)
-    } else if addr > BlockAddr(0) && addr < superblock.slot_list_page(Slot(0), 0) {
+    } else if addr > BlockAddr(0) && addr < superblock.ledger_page(Slot(0), 0) {
         Some(Seal::SectorEnd)
     } else {
         Some(Seal::None)
@@ -154,7 +154,7 @@ fn aim(bytes: &[u8], seal: Seal, choice: u16) -> usize {
 /// Makes the first reference to a file from `at` on refer to the owner of `source`.
 fn redirect(specimen: &Specimen, bytes: &mut [u8], at: usize, source: &[u8]) {
     let ids: Vec<_> =
-        specimen.image.tree.values().map(|seen| allmend_format::BlockOwner::from(seen.file).0).collect();
+        specimen.image.tree.values().map(|seen| allmend_format::Owner::from(seen.file).0).collect();
     if let Some(found) = bytes[at..].windows(16).position(|window| ids.iter().any(|id| id == window)) {
         overwrite(bytes, at + found, &source[HEADER_BYTES - 16..HEADER_BYTES]);
     }

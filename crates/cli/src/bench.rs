@@ -55,12 +55,6 @@ pub struct Args {
     /// Make every call as the caller. Otherwise root runs jobs as ordinary users, who do not own the assets.
     #[arg(long)]
     one_user: bool,
-    /// Have all threads of the node workload do one thing: look-up, publish, write or read.
-    #[arg(long)]
-    role: Option<allmend_bench::Role>,
-    /// Give one in a hundred of the farm workload's frames 32 MiB.
-    #[arg(long)]
-    large_frames: bool,
     /// Multiplies the numbers of jobs and files, and the size of stream's frames.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -140,8 +134,6 @@ impl Args {
             warm_up: self.warm_up,
             duration: self.duration,
             one_user: self.one_user,
-            role: self.role,
-            large_frames: self.large_frames,
             scale: self.scale,
             seed: self.seed,
             part: self.part.unwrap_or(Part { index: 0, count: 1 }),

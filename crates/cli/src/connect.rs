@@ -5,14 +5,14 @@ use std::sync::Once;
 use std::time::Duration;
 
 use allmend_format::{SECTOR_BYTES, Superblock};
-use allmend_iscsi::{Chap, DataConnections, Disk, Options, Url};
+use allmend_iscsi::{Chap, Disk, Options, Url};
 use anyhow::Context;
 
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
 pub struct DiskArgs {
     /// The disk: iscsi://HOST:PORT[/TARGET/LUN]. Give several portals as HOST:PORT,HOST:PORT. Where the
-    /// volume is mounted, any directory of it will do.
+    /// volume is mounted, its directory will do.
     #[arg(value_parser = crate::mounts::url_or_mount_point)]
     pub url: Url,
     /// A file with the disk's CHAP secret, as USER:SECRET.
@@ -54,8 +54,8 @@ impl DiskArgs {
     }
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
-    pub async fn connect_and_warn(&self, data_connections: DataConnections) -> anyhow::Result<Disk> {
-        let options = Options { on_open_disk: Some(warn_of_open_disk), data_connections, ..self.options()? };
+    pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
+        let options = Options { on_open_disk: Some(warn_of_open_disk), ..self.options()? };
         Ok(allmend_iscsi::connect(&self.url, options).await?)
     }
 

@@ -4,7 +4,7 @@ use clap::Command;
 
 const GROUPS: [(&str, &[&str]); 4] = [
     ("To try it", &["up"]),
-    ("To run a volume", &["mkfs", "mount", "status", "top", "quota", "grow"]),
+    ("To run a volume", &["mkfs", "mount", "status", "top", "grow"]),
     ("When something is wrong", &["fence", "fsck", "inspect"]),
     ("To test and package it", &["disk", "bench", "measure", "torture", "manual"]),
 ];

@@ -16,11 +16,9 @@ mod mount;
 mod mount_helper;
 mod mounts;
 mod process;
-mod quota;
 mod remount;
 mod size;
 mod status;
-mod table;
 mod top;
 mod torture;
 mod up;
@@ -57,7 +55,6 @@ enum Command {
     Measure(Box<measure::Args>),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
-    Quota(quota::Args),
     Status(status::Args),
     Top(top::Args),
     Torture(torture::Args),
@@ -77,7 +74,6 @@ impl Command {
             Command::Measure(args) => measure::run(*args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
-            Command::Quota(args) => quota::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Torture(args) => torture::run(args),

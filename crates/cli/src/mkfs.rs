@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let url = &args.disk.url;
     let plan = Plan { slots: args.slots, journal_bytes: args.journal_size };
     let superblock = allmend_env::block_on(async {
-        let disk = args.disk.connect_and_warn(Default::default()).await?;
+        let disk = args.disk.connect_and_warn().await?;
         allmend_fs::mkfs_for(&disk, plan, args.force, caller())
             .await
             .with_context(|| format!("cannot format {url}"))

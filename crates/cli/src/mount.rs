@@ -10,9 +10,8 @@ use std::time::Duration;
 use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
-use allmend_iscsi::DataConnections;
+use allmend_fuse::{Ending, Session};
 use allmend_monitor::Reporter;
-use allmend_mount::{Ending, Session};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
@@ -54,12 +53,6 @@ pub struct Args {
     /// How much free space all nodes together give back to a thin disk in a second, or 0 for none.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "1G")]
     unmap_rate: u64,
-    /// The most connections to open for large files under load, each with a thread. [default: a quarter of the cores, from 2 to 8]
-    #[arg(long, value_name = "N", env = "ALLMEND_DATA_CONNECTIONS", value_parser = clap::value_parser!(u8).range(..=64))]
-    data_connections: Option<u8>,
-    /// How many registrations the disk has room for. Data connections are used only while a quarter of those is free.
-    #[arg(long, value_name = "N", env = "ALLMEND_DISK_REGISTRATIONS", default_value_t = DataConnections::default().registrations_max)]
-    disk_registrations: usize,
     /// Serve Prometheus at http://ADDR/metrics, to anyone who can reach it.
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
@@ -88,9 +81,6 @@ pub struct Args {
     /// Give programs each file's time of birth, from Linux 6.6. A `stat` that asks for it takes longer.
     #[arg(long)]
     birth_times: bool,
-    /// Promise that only programs in this node's PID namespace use the mount, as in a container that runs systemd.
-    #[arg(long)]
-    contained: bool,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     #[arg(long, alias = "allow-suid")]
     suid: bool,
@@ -100,9 +90,6 @@ pub struct Args {
     /// For tests: use nothing that is newer than Linux 5.14.
     #[arg(long, hide = true)]
     oldest_kernel: bool,
-    /// For tests: have other threads read requests and write replies, however few there are.
-    #[arg(long, hide = true, env = "ALLMEND_ALWAYS_THREADED")]
-    always_threaded: bool,
     /// For tests: make no checkpoint until the journal is full.
     #[arg(long, hide = true)]
     put_off_checkpoints: bool,
@@ -131,7 +118,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
 fn check(dir: &Path) -> Result<()> {
-    if !allmend_mount::is_dead(dir) {
+    if !allmend_fuse::is_dead(dir) {
         check_vacant(dir)?;
     }
     match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
@@ -185,7 +172,7 @@ impl Args {
             None => None,
         };
         let join = async {
-            let disk = self.disk.connect_and_warn(self.data_connections()).await?;
+            let disk = self.disk.connect_and_warn().await?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {
@@ -201,16 +188,14 @@ impl Args {
                 return Err(error.context("cannot mount the directory that --subdir names"));
             }
         };
-        let options = allmend_mount::Options {
+        let options = allmend_fuse::Options {
             read_only: self.read_only,
             root: Some(root),
             birth_times: self.birth_times,
-            is_contained: self.contained,
             source: url.to_string(),
             suid: self.suid,
             devices: self.dev,
             oldest_kernel: self.oldest_kernel,
-            always_threaded: self.always_threaded,
         };
         let session = match Session::mount(fs.clone(), &self.dir, &options).await {
             Ok(session) => session,
@@ -244,15 +229,6 @@ impl Args {
             Ending::Stopped(reason) => bail!("{reason}; every call on {dir} fails until it is mounted again"),
         }
         Ok(())
-    }
-
-    fn data_connections(&self) -> DataConnections {
-        let by_cores = || (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 8);
-        DataConnections {
-            count_max: self.data_connections.map_or_else(by_cores, usize::from),
-            registrations_max: self.disk_registrations,
-            ..DataConnections::default()
-        }
     }
 
     fn config(&self) -> Config {

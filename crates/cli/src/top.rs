@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use allmend_env::{sleep, timeout};
-use allmend_monitor::{Collector, Screen};
+use allmend_monitor::{Observer, Screen};
 use anyhow::{Result, anyhow, ensure};
 
 use crate::connect::DiskArgs;
@@ -36,10 +36,10 @@ pub struct Args {
     /// How long to measure rates over.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "1s")]
     interval: Duration,
-    /// Print one overview as text, and exit. This is the default unless the output is a terminal.
+    /// Print one picture as text, and exit. This is the default unless the output is a terminal.
     #[arg(long)]
     once: bool,
-    /// Print one overview as JSON, with volume, trouble, capacity, nodes, gone, users, hot and waits, and exit.
+    /// Print one picture as JSON, with volume, trouble, capacity, nodes, gone, users, hot and waits, and exit.
     #[arg(long)]
     json: bool,
 }
@@ -75,16 +75,16 @@ impl Args {
         let (disk, superblock) = opened
             .unwrap_or_else(|_| Err(anyhow!("the disk does not answer")))
             .inspect_err(|_| self.show_local_nodes())?;
-        let mut collector = Collector::start(disk, superblock).await?;
+        let mut observer = Observer::start(disk, superblock).await?;
         let mut next = async || {
             sleep(self.interval).await;
-            collector.look().await
+            observer.look().await
         };
-        let mut overview = next().await;
+        let mut picture = next().await;
         if self.once || self.json || !stdout().is_terminal() {
             let text = match self.json {
-                true => serde_json::to_string_pretty(&overview)?,
-                false => allmend_monitor::as_text(&overview),
+                true => serde_json::to_string_pretty(&picture)?,
+                false => allmend_monitor::as_text(&picture),
             };
             return Ok(print(text)?);
         }
@@ -93,10 +93,10 @@ impl Args {
         // A log line would be drawn over the tables.
         let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
         loop {
-            overview = tokio::select! {
-                shown = screen.show(&overview) => return Ok(shown?),
+            picture = tokio::select! {
+                shown = screen.show(&picture) => return Ok(shown?),
                 () = &mut quit => return Ok(()),
-                overview = next() => overview,
+                picture = next() => picture,
             };
         }
     }

@@ -14,32 +14,19 @@ use allmend_torture::Options;
 #[command(after_help = "Examples:
   allmend torture
   allmend torture --faults kill,pause --duration 30s --seed 7
-  allmend torture --nodes 64 --rate 40000 --duration 1h --top-up --deep-paths
-
-  With faults of your own, on a machine that they spare, and beside each of 16 mounts of a new volume:
-  allmend torture --recorder 0.0.0.0:7270 --nodes 16 --duration 10m
-  allmend torture --agent /mnt/farm --report-to judge1:7270")]
+  allmend torture --nodes 64 --rate 40000 --duration 1h --top-up --deep-paths")]
 pub struct Args {
     #[command(flatten)]
     options: Options,
     /// Start nothing, and judge the record that an earlier run kept in DIR
     #[arg(long, value_name = "DIR")]
     recheck: Option<PathBuf>,
-    /// Make calls on whatever is mounted on DIR, as a --recorder says, until its run is over
-    #[arg(long, value_name = "DIR", requires = "report_to")]
-    agent: Option<PathBuf>,
-    /// The address of that recorder
-    #[arg(long, value_name = "HOST:PORT", requires = "agent")]
-    report_to: Option<String>,
     /// Print the verdict as JSON, with times in microseconds
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if let Some((dir, recorder)) = args.agent.zip(args.report_to) {
-        return allmend_torture::run_agent(&recorder, &dir).map(|()| ExitCode::SUCCESS);
-    }
     let (report, kept) = match &args.recheck {
         Some(dir) => (allmend_torture::recheck(dir)?, None),
         None => allmend_torture::run(&args.options)?,

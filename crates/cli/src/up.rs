@@ -101,7 +101,7 @@ impl Farm {
         self.format_if_blank(&url).await?;
         for index in 0..self.args.nodes {
             let mount = self.mount(index);
-            if !allmend_mount::is_dead(&mount) {
+            if !allmend_fuse::is_dead(&mount) {
                 fs::create_dir_all(&mount)?;
             }
             let name = format!("node{index}");
@@ -196,7 +196,7 @@ impl Farm {
             node.reap(deadline).await;
         }
         for index in 0..self.args.nodes {
-            if let Err(error) = allmend_mount::clear_dead(&self.mount(index)) {
+            if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
                 eprintln!("cannot unmount {}: {error}; try `umount -l`", self.mount(index).display());
             }
         }

@@ -27,7 +27,7 @@ impl Cost {
         }
     }
 
-    /// What `work` costs in the median of several runs. Now and then a node refills its local allocation,
+    /// What `work` costs in the median of several runs. Now and then a node refills its pool,
     /// checkpoints or looks in on a neighbour, but a cost of the work itself would show every time.
     fn of(node: &Node, mut work: impl FnMut(usize)) -> Self {
         let run = |run| {
@@ -107,7 +107,7 @@ fn the_cache_stays_within_its_bound() {
     farm.shell("mkdir 0/dir; cd 0/dir; seq 6000 | xargs touch");
     assert_eq!(farm.shell("ls -l 1/dir | grep -c ^-"), "6000\n");
     for node in [farm.node(0), farm.node(1)] {
-        let cached = || node.counter("/fs/cached_inodes") + node.counter("/fs/cached_tree_nodes");
+        let cached = || node.counter("/fs/cached_inodes") + node.counter("/fs/cached_nodes");
         wait_until("the cache to shrink", || cached() * 4096 <= 4 << 20);
     }
     farm.finish();

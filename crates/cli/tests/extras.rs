@@ -9,9 +9,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
-use common::{Farm, Setup, contents, has_linux, in_parallel, wait_until};
+use common::{Farm, Setup, contents, in_parallel, wait_until};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, OFlags};
 use rustix::io::Errno;
+
+/// Whether the kernel is at least this version of Linux.
+fn has_linux(version: [u32; 2]) -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).take(2).map(|number| number.parse::<u32>().unwrap()).ge(version)
+}
 
 fn unnamed(dir: &Path, bytes: &[u8]) -> File {
     let mut file = File::from(rustix::fs::open(dir, OFlags::TMPFILE | OFlags::RDWR, 0o640.into()).unwrap());

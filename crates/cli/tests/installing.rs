@@ -37,12 +37,14 @@ fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outc
 
 /// Runs `script` in a mount namespace of its own. There, `refused TEXT COMMAND...` expects a failure that says so.
 fn run_apart(farm: &Farm, script: &str) -> Outcome {
+    // With a process namespace of its own too, the node cannot outlive the test. But there it refuses a shared mount.
+    let shares_mounts = script.contains("--make-shared");
+    let processes: &[_] = if shares_mounts { &[] } else { &["--pid", "--kill-child", "--mount-proc"] };
     const REFUSED: &str =
         r#"refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }"#;
     let script = format!("{REFUSED}; {script}");
     let mut command = Command::new("unshare");
-    // With a process namespace of its own too, the node cannot outlive the test.
-    command.args(["--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", &script]);
+    command.arg("--mount").args(processes).args(["bash", "-ec", &script]);
     command.current_dir(farm.dir());
     farm.run_command(command)
 }
@@ -192,26 +194,17 @@ fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
 /// Under systemd mounts are shared, and many services have a namespace of their own.
 #[test]
 fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
+    const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
+    if fs::read_link("/proc/self/ns/pid").unwrap().as_os_str() != FIRST_PID_NAMESPACE {
+        return println!("a node in this PID namespace refuses a shared mount");
+    }
     with_remounts(
-        r#"mount --make-shared /mnt; refused 'PID namespace' $mount own; start $mount own --contained
+        r#"trap 'kill $node $service || true; umount -l /mnt/own' EXIT; mount --make-shared /mnt; start $mount own
         unshare --mount --propagation slave sh -c 'touch apart; exec sleep 600' & service=$!
         until [ -e apart ]; do sleep 0.05; done; crash
         mount -t tmpfs none /sbin; ln -s /mnt/allmend /sbin/mount.allmend
-        echo "${mount##* } /mnt/own allmend contained,log=/mnt/log 0 0" >fstab; mount --fstab fstab /mnt/own
+        echo "${mount##* } /mnt/own allmend log=/mnt/log 0 0" >fstab; mount --fstab fstab /mnt/own
         replaced; replaced nsenter --target $service --mount --wd"#,
-    );
-}
-
-#[test]
-fn a_container_that_was_given_the_mounts_parent_gets_the_new_mount_and_one_given_the_mount_does_not() {
-    with_remounts(
-        r#"mount --make-shared /mnt; start $mount own --contained
-        unshare --mount --propagation slave sh -ec 'mount -t tmpfs none /home; mkdir /home/parent /home/itself
-            mount --rbind /mnt /home/parent; mount --bind /mnt/own /home/itself; touch apart; exec sleep 600' & container=$!
-        until [ -e apart ]; do sleep 0.05; done; crash; start $mount own --contained; echo pixels >own/frame
-        inside() { nsenter --target $container --mount "$@"; }
-        [ $(inside cat /home/parent/own/frame) = pixels ]
-        refused 'not connected' inside cat /home/itself/frame"#,
     );
 }
 

@@ -183,23 +183,6 @@ while True:
 }
 
 #[test]
-fn a_killed_jobs_read_ahead_keeps_no_other_from_ending() {
-    let farm = Farm::new(1);
-    fs::write(farm.path(0, "file"), vec![1; 1 << 20]).unwrap();
-    let reader = start(&farm, "fd = os.open('file', os.O_RDONLY)", "os.read(fd, 1 << 20)");
-    let writer = start(&farm, "fd = os.open('file', os.O_WRONLY)", "os.write(fd, b'x'); signal.pause()");
-    farm.node(0).set_failpoints("fuse.read.begin hold");
-    reader.resume();
-    farm.node(0).wait_for_failpoint("fuse.read.begin");
-    writer.resume();
-    wait_until("the writer to wait for the page", || state_of(&writer.pid().to_string()) == "D");
-    kill(&reader, Signal::KILL);
-    kill(&writer, Signal::KILL);
-    farm.node(0).set_failpoints("");
-    farm.finish();
-}
-
-#[test]
 fn a_killed_job_neither_keeps_a_lock_nor_gets_one_late() {
     let farm = Farm::new(2);
     let open = |name| format!("import fcntl; fd = os.open('{name}', os.O_CREAT | os.O_RDWR)");

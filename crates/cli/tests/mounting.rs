@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use common::{Farm, Process, Setup, Signal, allmend, contents, has_linux, wait_until};
+use common::{Farm, Process, Setup, Signal, allmend, contents, wait_until};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
@@ -269,8 +269,10 @@ fn up_starts_even_if_only_warnings_are_logged() {
 
 #[test]
 fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
-    if !has_linux([6, 18]) {
-        return eprintln!("skipped: this kernel cannot be asked to drop inodes");
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version: Vec<u32> = release.split(['.', '-']).take(2).filter_map(|part| part.parse().ok()).collect();
+    if version < vec![6, 18] {
+        return eprintln!("skipped: Linux {} cannot be asked to drop inodes", release.trim());
     }
     let farm = Farm::with(1, Setup { mount_options: vec!["--cache-size", "16M"], ..Setup::default() });
     farm.shell(&format!("cd {} && seq 50000 | xargs mkdir", farm.node(0).root().display()));

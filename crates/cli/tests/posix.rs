@@ -132,7 +132,7 @@ fn extended_attributes_keep_their_flags_sizes_and_privacy() {
 }
 
 #[test]
-fn space_is_preallocated_and_punched_and_seeks_find_the_holes() {
+fn space_is_set_aside_and_punched_and_seeks_find_the_holes() {
     let farm = Farm::new(2);
     let here = File::create(farm.path(0, "file")).unwrap();
     let there = File::open(farm.path(1, "file")).unwrap();
@@ -165,7 +165,7 @@ fn space_is_preallocated_and_punched_and_seeks_find_the_holes() {
 }
 
 #[test]
-fn what_a_refused_preallocation_has_allocated_shows_at_once() {
+fn what_a_refused_preallocation_has_set_aside_shows_at_once() {
     let farm = Farm::with(1, Setup { size: "512M", ..Setup::default() });
     let [file, ballast] = ["file", "ballast"].map(|name| File::create(farm.path(0, name)).unwrap());
     let usage = rustix::fs::fstatvfs(&file).unwrap();

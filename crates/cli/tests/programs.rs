@@ -11,7 +11,7 @@ use common::*;
 /// A program that `cargo install` has put in the target directory.
 fn tool(name: &str) -> String {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("tools/bin").join(name);
-    assert!(path.exists(), "{name} is missing; `scripts/test real` installs it");
+    assert!(path.exists(), "{name} is missing; `scripts/test tests` installs it");
     path.display().to_string()
 }
 

@@ -124,8 +124,6 @@ fn top_and_status_take_a_mount_point_and_show_space_latency_users_and_the_dead()
         let status: Value = serde_json::from_str(&farm.must(["status", &mount, "--json"])).unwrap();
         status["capacity"]["free_bytes"] == farm.node(0).free_bytes()
     });
-    farm.must(["status", &format!("{mount}/shots")]);
-    farm.run(["status", &format!("{mount}/..")]).expect_refusal("mounted on");
     farm.run(["status", "/"]).expect_refusal("mounted on");
 
     let twin = farm.spawn_as(3, "node1", "", |_| {});

@@ -8,27 +8,27 @@ use allmend_device::Disk;
 use allmend_env::net::Listener;
 use allmend_env::{Instant, failpoint, now};
 use allmend_format::slot::NOTE_BYTES_MAX;
-use allmend_format::view::MemberState;
+use allmend_format::view::State;
 use allmend_format::{NodeId, Superblock};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::watch;
 
-use crate::detection::dark::{self, Waits};
-use crate::detection::partition;
-use crate::membership::join;
-use crate::membership::registrant::{Registrant, Running};
+use crate::dark::{self, Waits};
+use crate::duty::Duties;
 use crate::peers::Peers;
-use crate::recovery::strays;
-use crate::recovery::task::RecoveryTasks;
-use crate::{Channel, Config, Error, Gone, Replay, Result, Stats, Stopped, View};
+use crate::registrant::{Registrant, Running};
+use crate::{
+    Channel, Config, Error, Gone, Replay, Result, Standing, Stats, Stopped, Timing, View, join, partition,
+    strays,
+};
 
 /// This node's membership. Clones share it. It lasts until [`Cluster::stopped`] resolves.
 #[derive(Clone)]
-pub struct Cluster(Rc<LocalNode>);
+pub struct Cluster(Rc<Node>);
 
 /// What the tasks of one member share.
-pub(crate) struct LocalNode {
+pub(crate) struct Node {
     /// This node's key, heartbeat and copy of the view.
     pub me: Running,
     pub id: NodeId,
@@ -38,7 +38,7 @@ pub(crate) struct LocalNode {
     /// Set while this node finds itself on the smaller side of a partition. It stays a suspect until the
     /// verdict.
     pub is_isolated: Cell<bool>,
-    pub recoveries: RecoveryTasks,
+    pub duties: Duties,
     pub waits: Waits,
     /// Whom to tell before this node comes back from being void.
     pub on_void: RefCell<Vec<Box<dyn Fn()>>>,
@@ -83,7 +83,7 @@ impl Cluster {
         let others = me.views.view().members.len().saturating_sub(1);
         tracing::info!("joined as node {id} at {address}, beside {others} others");
 
-        let node = Rc::new(LocalNode {
+        let node = Rc::new(Node {
             me,
             id,
             peers,
@@ -91,12 +91,12 @@ impl Cluster {
             is_leaving: Cell::new(false),
             is_isolated: Cell::new(false),
             disk,
-            recoveries: RecoveryTasks::default(),
+            duties: Duties::default(),
             waits: Waits::default(),
             on_void: RefCell::default(),
         });
         dark::listen_for_waiters(&node);
-        node.me.spawn(node.clone(), crate::detection::watch::keep_watch);
+        node.me.spawn(node.clone(), crate::watch::keep_watch);
         node.me.spawn(node.clone(), partition::take_part_in_surveys);
         node.me.spawn(node.clone(), partition::judge_surveys);
         node.me.spawn(node.clone(), strays::collect_strays);
@@ -137,7 +137,7 @@ impl Cluster {
         Box::pin(self.0.me.unless_stopped(self.0.me.lease.valid())).await
     }
 
-    /// Has `tell` called whenever this node is about to come back from being [void](crate::Standing::Void). Its view
+    /// Has `tell` called whenever this node is about to come back from being [void](Standing::Void). Its view
     /// still shows it so, and it has had no lease since others could first see that. Whoever caches things must
     /// not skip that view.
     pub fn on_void(&self, tell: impl Fn() + 'static) {
@@ -154,8 +154,7 @@ impl Cluster {
     /// its writer's view.
     pub async fn note_of(&self, node: NodeId) -> Option<Vec<u8>> {
         let me = &self.0.me;
-        let heartbeat =
-            me.read_heartbeat_at(node.slot.0, me.superblock.heartbeat_offset(node.slot)).await.ok()??;
+        let heartbeat = me.pulse_at(node.slot.0, me.superblock.heartbeat_offset(node.slot)).await.ok()??;
         self.refresh_view(heartbeat.view).await;
         (me.views.number() >= heartbeat.view).then_some(heartbeat.note)
     }
@@ -163,10 +162,6 @@ impl Cluster {
     /// Stops this node as if it had crashed. The others fence and recover it.
     pub fn stop(&self, reason: impl ToString) {
         self.0.me.stop(Stopped::Failed(reason.to_string()));
-    }
-
-    pub(crate) fn stop_as_fenced(&self) {
-        self.0.me.stop(Stopped::Fenced);
     }
 
     /// Waits until this node is fenced, stopped or has left.
@@ -198,7 +193,7 @@ impl Cluster {
 
     /// Waits until this node has failed again and again to recover another, and says why.
     pub async fn recovery_stuck(&self) -> Error {
-        self.0.recoveries.stuck().await
+        self.0.duties.stuck().await
     }
 
     /// Reads the view from the disk, and returns its number.
@@ -223,17 +218,25 @@ impl Cluster {
         me.unless_stopped(persist).await
     }
 
+    /// Whether this node may act on a request from `node`.
+    ///
+    /// If it may, `node` has not expired as far as this node has heard, and its recovery had certainly not
+    /// ended when this call began (see [`Timing::NOTICE`]). The disk is asked only about a suspect, or if
+    /// this node's copy of the view has grown old.
+    pub async fn may_serve(&self, node: NodeId) -> Result<bool> {
+        let views = &self.0.me.views;
+        if !views.roster().trusts(node) || views.age() >= Timing::NOTICE - Timing::NOTICE_MARGIN {
+            views.refresh().await?;
+        }
+        Ok(views.view().standing(node).is_some_and(|standing| standing != Standing::Expired))
+    }
+
     /// Has the view say that this node is leaving. It is never `Active` again.
     pub async fn begin_leaving(&self) {
-        let LocalNode { me, id, is_leaving, .. } = &*self.0;
+        let Node { me, id, is_leaving, .. } = &*self.0;
         is_leaving.set(true);
         let announce = async {
-            while me
-                .views
-                .edit(|roster| roster.shift(*id, &[MemberState::Active], MemberState::Leaving))
-                .await
-                .is_err()
-            {
+            while me.views.edit(|roster| roster.shift(*id, &[State::Active], State::Leaving)).await.is_err() {
                 me.next_tick().await;
             }
         };
@@ -244,9 +247,9 @@ impl Cluster {
     /// Frees the slot and gives up the key. The caller has emptied its journal and holds no lock.
     /// If that fails the node stops, and [`Cluster::stopped`] says why.
     pub async fn leave(&self) {
-        let LocalNode { me, id, recoveries, .. } = &*self.0;
+        let Node { me, id, duties, .. } = &*self.0;
         let leave = async {
-            recoveries.close().await;
+            duties.close().await;
             join::leave(me).await
         };
         match me.unless_stopped(leave).await {
@@ -261,7 +264,7 @@ impl Cluster {
     /// is void already, and its machine is dark, it is fenced sooner.
     pub fn suspect(&self, node: NodeId) {
         match self.0.me.views.roster().state(node) {
-            Some(MemberState::Void) => drop(self.0.waits.here.borrow_mut().insert(node)),
+            Some(State::Void) => drop(self.0.waits.here.borrow_mut().insert(node)),
             _ => self.0.peers.probe(node),
         }
     }

@@ -51,6 +51,14 @@ impl Timing {
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
     pub const LEASE_MARGIN: Duration = Duration::from_millis(200);
 
+    /// For how long the view must have distrusted a node before its recovery may end. Whoever has found a
+    /// node trusted more recently than this knows, without asking the disk, that it has not been recovered
+    /// since.
+    pub const NOTICE: Duration = Duration::from_millis(180);
+
+    /// How much of the notice is not relied on, for clocks whose rates differ by up to 2%.
+    pub const NOTICE_MARGIN: Duration = Duration::from_millis(5);
+
     /// Says what is wrong with these timeouts, if they would have healthy nodes stall or be fenced.
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
@@ -72,9 +80,6 @@ impl Timing {
         self.suspect_after / 2
     }
 }
-
-// Two clocks drift apart by at most a fiftieth of what they count.
-const _: () = assert!(Timing::LEASE_MARGIN.as_micros() > Timing::LEASE.as_micros() / 50);
 
 impl Default for Timing {
     fn default() -> Self {

@@ -4,35 +4,53 @@
 //! on one sector, and whoever must stop writing loses its reservation key. The network carries
 //! messages and raises suspicion, and decides nothing.
 //!
-//! Start with `recovery`, then `recovery::fence` and `liveness::lease`, which it rests on, and
-//! `detection::watch`, which decides when it runs. `docs/recovery.md` argues why it is right.
+//! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch`, which decides
+//! when it runs. `docs/recovery.md` argues why it is right.
 
-mod admin;
+mod clock;
 mod cluster;
 mod config;
-mod detection;
+mod dark;
+mod duty;
 mod error;
-mod liveness;
-mod membership;
+mod exclusive;
+mod fence;
+mod heartbeat;
+mod join;
+mod lease;
+mod mend;
+mod mkfs;
+mod partition;
 mod peers;
 mod recovery;
+mod registrant;
 mod remap;
+mod ring;
+mod silence;
+mod slot_lock;
+mod slots;
 mod stats;
+mod status;
+mod strays;
 mod view;
+mod view_batch;
+mod view_store;
+mod void;
+mod watch;
 
-pub use admin::exclusive::Exclusive;
-pub use admin::mend::Mended;
-pub use admin::mkfs::{check_can_fence, check_nobody_beats, format_disk};
-pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};
 pub use error::{Error, Gone, Stopped};
-pub use membership::slots::damaged_slots;
+pub use exclusive::Exclusive;
+pub use fence::{Fenced, fence_by_order};
+pub use mend::Mended;
+pub use mkfs::{check_can_fence, check_nobody_beats, format_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
-pub use recovery::fence::{Fenced, fence_by_order};
 pub use remap::RemappedDisk;
+pub use slots::damaged_slots;
 pub use stats::Stats;
+pub use status::{SlotState, SlotStatus, Status, status};
 pub use view::{Member, Standing, View};
 
 type Result<T, E = Error> = std::result::Result<T, E>;

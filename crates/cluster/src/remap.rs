@@ -38,10 +38,10 @@ const SPARE_ATTEMPTS: usize = 3;
 #[derive(Clone)]
 pub struct RemappedDisk {
     disk: Disk,
-    shared: Rc<Remapper>,
+    shared: Rc<Shared>,
 }
 
-struct Remapper {
+struct Shared {
     volume: VolumeId,
     table_offset: u64,
     spares_offset: u64,
@@ -66,7 +66,7 @@ impl RemappedDisk {
     }
 
     fn new(disk: &Disk, superblock: &Superblock, cluster: Option<Cluster>) -> Self {
-        let shared = Remapper {
+        let shared = Shared {
             volume: superblock.volume,
             table_offset: superblock.remap_table_offset(),
             spares_offset: superblock.spare_area().start,
@@ -83,43 +83,22 @@ impl RemappedDisk {
         &self.disk
     }
 
-    /// See `Disk::urgent`.
+    /// See [`Disk::urgent`].
     #[must_use]
     pub fn urgent(&self) -> Self {
         Self { disk: self.disk.urgent(), shared: self.shared.clone() }
     }
 
-    /// See [`Device::for_data`](allmend_device::Device::for_data).
-    #[must_use]
-    pub fn for_data(&self) -> Self {
-        Self { disk: self.disk.for_data(), shared: self.shared.clone() }
-    }
-
-    /// See `Disk::read`.
+    /// See [`Disk::read`].
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
-        self.read_pieces(offset, len).await.inspect_err(|error| self.stop_if_fenced(error))
-    }
-
-    /// See `Disk::write`. It fails for a bad sector only if no spare can be had.
-    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
-        self.write_pieces(offset, data).await.inspect_err(|error| self.stop_if_fenced(error))
-    }
-
-    /// Until its next heartbeat, a member would otherwise take new calls only to fail them.
-    fn stop_if_fenced(&self, error: &Error) {
-        if let (Error::Fenced, Some(cluster)) = (error, &self.shared.cluster) {
-            cluster.stop_as_fenced();
-        }
-    }
-
-    async fn read_pieces(&self, offset: u64, len: usize) -> Result<Bytes> {
         let Some(pieces) = self.locate(offset, len).await? else { return self.disk.read(offset, len).await };
         let reads =
             pieces.iter().map(|piece| self.disk.read(piece.start, (piece.end - piece.start) as usize));
         Ok(try_join_all(reads).await?.concat().into())
     }
 
-    async fn write_pieces(&self, offset: u64, mut data: Bytes) -> Result<()> {
+    /// See [`Disk::write`]. It fails for a bad sector only if no spare can be had.
+    pub async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
         let Some(pieces) = self.locate(offset, data.len()).await? else {
             return self.write_piece(offset, data).await;
         };
@@ -162,7 +141,7 @@ impl RemappedDisk {
     async fn read_table(&self) -> Result<Option<(RemapTable, Sector)>> {
         let mut last = None;
         for _ in 0..READ_ATTEMPTS {
-            // This read is urgent, because all of the node's other reads and writes wait for the table.
+            // Every read and write waits for this one.
             let sector = match self.disk.urgent().read(self.shared.table_offset, SECTOR_BYTES).await {
                 Err(Error::Medium(_)) => return Ok(None),
                 bytes => bytes?.as_chunks().0[0],

@@ -48,11 +48,8 @@ pub trait Fencing {
     /// Gives up our key for good.
     async fn unregister(&self) -> Result<()>;
 
-    /// The key of each registration. A node has one for each of its paths and data connections.
+    /// The key of each registration. A node has one for each of its paths.
     async fn read_keys(&self) -> Result<Vec<u64>>;
-
-    /// The same, but a key is listed only once for each of the disk's ports, if the disk tells them apart.
-    async fn read_paths(&self) -> Result<Vec<u64>>;
 
     /// Fences whoever is registered under `victim_key`, on all its paths.
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt>;

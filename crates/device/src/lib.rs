@@ -4,12 +4,12 @@
 //! - Commands in flight together have no order, and a read that overlaps a write may see any mix.
 //! - Once a command has returned, no copy of it can still land. Dropping its future recalls nothing: then,
 //!   as when its node dies or is paused, it may land until the node has been fenced.
-//! - Readable is not durable. Before acting on what another node wrote, read it inside a [`ReadBarrier`].
+//! - Readable is not durable. Before acting on what another node wrote, read it, [flush](Device::flush), and
+//!   check that the [session](Device::session) is still the same.
 //! - The disk may stall, restart or fail over. That delays a caller, and never gives it an error.
 //!
 //! [`Device`] moves data and [`Fencing`] decides who may. The `iscsi` crate implements them.
 
-mod barrier;
 mod error;
 mod fencing;
 mod stats;
@@ -20,7 +20,6 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use barrier::ReadBarrier;
 pub use error::{Error, Result};
 pub use fencing::{Capabilities, Fencing, Preempt};
 pub use stats::{PathState, PathStatus, Stats};
@@ -72,11 +71,6 @@ pub trait Device: Fencing {
     /// The same disk, for commands that overtake all that wait. Keep them few and small.
     #[must_use]
     fn urgent(&self) -> Disk;
-
-    /// The same disk, for the contents of large files. Other commands do not wait behind these, which may take
-    /// connections of their own.
-    #[must_use]
-    fn for_data(&self) -> Disk;
 
     /// The disk's size.
     fn capacity_bytes(&self) -> u64;

@@ -27,8 +27,6 @@ pub struct Stats {
     pub failovers: u64,
     /// Times that the disk was reset, for lack of other proof that a fenced path's writes had ended.
     pub resets: u64,
-    /// The further connections that carry the contents of files just now.
-    pub data_connections: usize,
     /// The ways to the disk, as they are now.
     pub paths: Vec<PathStatus>,
 }

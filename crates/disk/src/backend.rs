@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use crate::held;
-use crate::reservations::InitiatorPort;
+use crate::reservations::Port;
 
 const DRAIN_POLL: Duration = Duration::from_millis(5);
 
@@ -18,7 +18,7 @@ pub(crate) struct Backend(Mutex<Writes>);
 #[derive(Default)]
 struct Writes {
     /// Whose they are, by their numbers.
-    pending: BTreeMap<u64, InitiatorPort>,
+    pending: BTreeMap<u64, Port>,
     next_number: u64,
 }
 
@@ -29,7 +29,7 @@ pub(crate) struct Accepted {
 }
 
 impl Backend {
-    pub fn accept(self: &Arc<Self>, port: &InitiatorPort) -> Accepted {
+    pub fn accept(self: &Arc<Self>, port: &Port) -> Accepted {
         let Writes { pending, next_number } = &mut *held(self.0.lock());
         *next_number += 1;
         pending.insert(*next_number, port.clone());
@@ -37,7 +37,7 @@ impl Backend {
     }
 
     /// Waits for the writes of the `chosen` ports that have been accepted so far.
-    pub async fn drain(&self, chosen: impl Fn(&InitiatorPort) -> bool) {
+    pub async fn drain(&self, chosen: impl Fn(&Port) -> bool) {
         let last = held(self.0.lock()).next_number;
         while held(self.0.lock()).pending.range(..=last).any(|(_, port)| chosen(port)) {
             Box::pin(allmend_env::sleep(DRAIN_POLL)).await;
@@ -45,7 +45,7 @@ impl Backend {
     }
 
     /// Loses the writes of the `chosen` ports. They never land.
-    pub fn lose(&self, chosen: impl Fn(&InitiatorPort) -> bool) {
+    pub fn lose(&self, chosen: impl Fn(&Port) -> bool) {
         held(self.0.lock()).pending.retain(|_, port| !chosen(port));
     }
 }

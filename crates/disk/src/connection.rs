@@ -24,9 +24,9 @@ use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::answers::Answers;
 use crate::controller::{self, Controller, ControllerState};
-use crate::responses::Responses;
-use crate::scsi::{Outcome, ScsiTask, TargetSession};
+use crate::scsi::{Outcome, Session, Task};
 use crate::target::Target;
 use crate::{TARGET_NAME, login};
 
@@ -49,7 +49,7 @@ pub(crate) struct Addresses {
 
 /// A command whose data is being asked for.
 struct Transfer {
-    task: ScsiTask,
+    task: Task,
     command: Header,
     data: Vec<u8>,
     burst_end: usize,
@@ -58,12 +58,12 @@ struct Transfer {
 }
 
 /// A connection that has logged in.
-struct TargetConnection {
+struct Connection {
     /// None in a discovery session.
-    session: Option<Rc<TargetSession>>,
+    session: Option<Rc<Session>>,
     target: Arc<Target>,
     addresses: Addresses,
-    responses: Responses,
+    answers: Answers,
     /// The commands whose data is still coming, by task tag.
     transfers: FxHashMap<u32, Transfer>,
     /// The commands that are being carried out.
@@ -98,18 +98,14 @@ pub(crate) async fn serve(
         Ok(Err(error)) => return complain(error),
         Err(_) => return complain(violation("it did not log in")),
     };
-    let is_stranger = |port| target.nexus(port).is_foreign_to(addresses.peer);
-    if target.faults().binds_initiators && admitted.port.clone().is_some_and(is_stranger) {
-        return complain(io::Error::other("it poses as another initiator"));
-    }
-    let begin = |port| TargetSession::begin(&target, port, addresses.peer);
+    let begin = |port| Session::begin(&target, port, addresses.peer);
     let (session, hung_up) = admitted.port.clone().map(begin).unzip();
     target.backend.drain(|port| Some(port) == admitted.port.as_ref()).await;
-    let mut connection = TargetConnection {
+    let mut connection = Connection {
         session,
         target: target.clone(),
         addresses,
-        responses: Responses::after_login(admitted.answer, admitted.limits),
+        answers: Answers::after_login(admitted.answer, admitted.limits),
         transfers: FxHashMap::default(),
         running: FuturesUnordered::new(),
         aborts: FxHashMap::default(),
@@ -129,14 +125,14 @@ pub(crate) async fn serve(
     connection.session.iter().for_each(|session| session.ended.set(true));
     if result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::InvalidData) {
         // The answer to a logout, or the reject that says what was wrong.
-        let _ = timeout(FAREWELL_TIMEOUT, connection.responses.outbox.send_all(&mut writer)).await;
+        let _ = timeout(FAREWELL_TIMEOUT, connection.answers.outbox.send_all(&mut writer)).await;
     }
     result.unwrap_or_else(complain);
     drop((reader, writer));
     connection.wind_up(inbox.take_partial()).await;
 }
 
-impl TargetConnection {
+impl Connection {
     /// Receives, carries out and answers commands, until a logout or an error.
     async fn run(
         &mut self,
@@ -151,10 +147,10 @@ impl TargetConnection {
                 if let Some(Some(finished)) = self.running.next().now_or_never() {
                     self.finish(finished)?;
                 } else if let Some(pdu) =
-                    inbox.take().inspect_err(|refused| self.responses.reject(refused.0))?
+                    inbox.take().inspect_err(|refused| self.answers.reject(refused.0))?
                 {
                     let header = pdu.header;
-                    self.receive(pdu).inspect_err(|_| self.responses.reject(header))?;
+                    self.receive(pdu).inspect_err(|_| self.answers.reject(header))?;
                 } else {
                     break;
                 }
@@ -162,7 +158,7 @@ impl TargetConnection {
             if self.logged_out {
                 return Ok(());
             }
-            let (has_room, outbox) = (self.has_room(), &mut self.responses.outbox);
+            let (has_room, outbox) = (self.has_room(), &mut self.answers.outbox);
             let (has_answers, has_work) = (!outbox.is_empty(), !self.running.is_empty());
             tokio::select! {
                 biased;
@@ -191,7 +187,7 @@ impl TargetConnection {
     }
 
     fn has_room(&self) -> bool {
-        self.responses.outbox.len() < BACKLOG_BYTES_MAX
+        self.answers.outbox.len() < BACKLOG_BYTES_MAX
     }
 
     fn outstanding(&self) -> usize {
@@ -209,7 +205,7 @@ impl TargetConnection {
             (opcode::NOP_OUT | opcode::TEXT_REQUEST | opcode::LOGOUT_REQUEST, _) => {}
             (kind, _) => return Err(violation(format!("a PDU of kind {kind:#04x} has no place here"))),
         }
-        if !self.responses.accepts(header) {
+        if !self.answers.accepts(header) {
             return Ok(());
         }
         let answer = |kind| Header::new(kind).with_task_tag(header.task_tag());
@@ -250,11 +246,11 @@ impl TargetConnection {
     }
 
     fn answer(&mut self, header: Header, data: Bytes) {
-        self.responses.open_window(self.outstanding());
-        self.responses.status(header, data);
+        self.answers.open_window(self.outstanding());
+        self.answers.status(header, data);
     }
 
-    fn take_command(&mut self, session: &Rc<TargetSession>, command: Header, data: Bytes) -> io::Result<()> {
+    fn take_command(&mut self, session: &Rc<Session>, command: Header, data: Bytes) -> io::Result<()> {
         let tag = command.task_tag();
         let wanted_bytes = if command.has(flag::WRITE) { command.expected_bytes() } else { 0 };
         if data.len() > wanted_bytes || self.aborts.contains_key(&tag) || self.transfers.contains_key(&tag) {
@@ -262,7 +258,7 @@ impl TargetConnection {
         }
         // Immediate commands stand outside the window, and so need a limit of their own.
         if self.outstanding() > QUEUE_DEPTH as usize {
-            self.responses.queue_is_full(command);
+            self.answers.queue_is_full(command);
             return Ok(());
         }
         let task = session.task(command);
@@ -284,7 +280,7 @@ impl TargetConnection {
 
     fn ask_for_data(&mut self, mut transfer: Transfer) {
         let missing = transfer.data.len()..transfer.command.expected_bytes();
-        transfer.burst_end = self.responses.ask_for_data(transfer.command, transfer.bursts, missing);
+        transfer.burst_end = self.answers.ask_for_data(transfer.command, transfer.bursts, missing);
         (transfer.bursts, transfer.data_sn) = (transfer.bursts + 1, 0);
         self.transfers.insert(transfer.command.task_tag(), transfer);
     }
@@ -308,7 +304,7 @@ impl TargetConnection {
         }
     }
 
-    fn start(&mut self, task: ScsiTask, command: Header, data: Bytes) {
+    fn start(&mut self, task: Task, command: Header, data: Bytes) {
         self.launch(command, task.execute(data));
     }
 
@@ -337,13 +333,19 @@ impl TargetConnection {
             return self
                 .answer(Header::new(opcode::TASK_RESPONSE).with_task_tag(command.task_tag()), Bytes::new());
         }
-        self.responses.open_window(self.outstanding());
-        self.responses.conclude(command, outcome);
+        self.answers.open_window(self.outstanding());
+        self.answers.conclude(command, outcome);
     }
 
     /// Carries out a task management function, and returns its response code, unless that comes later.
-    fn manage_tasks(&mut self, session: &Rc<TargetSession>, request: Header) -> Option<u8> {
-        use allmend_iscsi::wire::pdu::task_management::*;
+    fn manage_tasks(&mut self, session: &Rc<Session>, request: Header) -> Option<u8> {
+        const ABORT_TASK: u8 = 1;
+        const ABORT_TASK_SET: u8 = 2;
+        const UNIT_RESET: u8 = 5;
+        const WARM_RESET: u8 = 6;
+        const COMPLETE: u8 = 0;
+        const NO_SUCH_TASK: u8 = 1;
+        const UNSUPPORTED: u8 = 5;
         match request.flags() & !flag::FINAL {
             ABORT_TASK => {
                 let tag = request.transfer_tag();
@@ -353,13 +355,7 @@ impl TargetConnection {
                 }
             }
             ABORT_TASK_SET => self.abort_all(),
-            QUERY_TASK => {
-                let tag = request.transfer_tag();
-                if self.aborts.contains_key(&tag) || self.transfers.contains_key(&tag) {
-                    return Some(SUCCEEDED);
-                }
-            }
-            LOGICAL_UNIT_RESET | TARGET_WARM_RESET if !self.target.faults().refuses_resets => {
+            UNIT_RESET | WARM_RESET if !self.target.faults().refuses_resets => {
                 self.abort_all();
                 self.launch(request, session.clone().reset_unit());
                 return None;
@@ -383,7 +379,7 @@ impl TargetConnection {
             transfer.task.tear(&transfer.data);
         }
         if let Some(Pdu { header, data }) = partial.filter(|pdu| pdu.header.opcode() == opcode::COMMAND)
-            && self.responses.accepts(header)
+            && self.answers.accepts(header)
         {
             session.task(header).tear(&data);
         }

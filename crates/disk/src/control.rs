@@ -23,7 +23,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
-enum ControlRequest {
+enum Request {
     Stats,
     Faults {
         #[serde(default)]
@@ -61,12 +61,12 @@ impl Control {
 
     /// The counters since the disk last started.
     pub fn report(&self) -> io::Result<Report> {
-        self.call(&ControlRequest::Stats)
+        self.call(&Request::Stats)
     }
 
     /// Changes the named faults, and returns them all.
     pub fn change_faults(&self, set: Map<String, Value>) -> io::Result<Faults> {
-        self.call(&ControlRequest::Faults { set })
+        self.call(&Request::Faults { set })
     }
 
     /// Replaces all the faults.
@@ -81,10 +81,7 @@ impl Control {
 
     /// The same, but each initiator is let go earlier by some share of `spread`.
     pub fn stall_unevenly(&self, duration: Duration, spread: Duration) -> io::Result<()> {
-        self.call(&ControlRequest::Stall {
-            ms: duration.as_millis() as u64,
-            spread_ms: spread.as_millis() as u64,
-        })
+        self.call(&Request::Stall { ms: duration.as_millis() as u64, spread_ms: spread.as_millis() as u64 })
     }
 
     /// Changes what a controller does. They are counted from 0.
@@ -94,20 +91,20 @@ impl Control {
         state: ControllerState,
         lose_registrations: bool,
     ) -> io::Result<()> {
-        self.call(&ControlRequest::Controller { number, state, lose_registrations })
+        self.call(&Request::Controller { number, state, lose_registrations })
     }
 
     /// Breaks every initiator's connection.
     pub fn disconnect(&self) -> io::Result<()> {
-        self.call(&ControlRequest::Disconnect)
+        self.call(&Request::Disconnect)
     }
 
     /// Inverts one bit of the medium, for good.
     pub fn flip(&self, offset: u64, bit: u8) -> io::Result<()> {
-        self.call(&ControlRequest::Flip { offset, bit })
+        self.call(&Request::Flip { offset, bit })
     }
 
-    fn call<T: DeserializeOwned>(&self, request: &ControlRequest) -> io::Result<T> {
+    fn call<T: DeserializeOwned>(&self, request: &Request) -> io::Result<T> {
         let mut stream = at_socket(&self.dir, UnixStream::connect).map_err(|error| {
             let dir = self.dir.display();
             io::Error::new(error.kind(), format!("no disk is served from {dir} ({error}); check --dir"))
@@ -156,28 +153,28 @@ pub(crate) fn serve(target: &Weak<Target>, mut stream: &UnixStream) {
 
 fn obey(target: &Target, line: &str) -> io::Result<Value> {
     match serde_json::from_str(line)? {
-        ControlRequest::Stats => return Ok(json!(target.report())),
-        ControlRequest::Faults { set } => {
+        Request::Stats => return Ok(json!(target.report())),
+        Request::Faults { set } => {
             target.set_faults(target.faults().changed(set)?);
             return Ok(json!(target.faults()));
         }
-        ControlRequest::Stall { ms, spread_ms } => {
+        Request::Stall { ms, spread_ms } => {
             target.stall(Duration::from_millis(ms), Duration::from_millis(spread_ms))
         }
-        ControlRequest::Controller { number, .. } if number >= target.controllers.len() => {
+        Request::Controller { number, .. } if number >= target.controllers.len() => {
             return Err(io::Error::other("there is no such controller; the first --listen is number 0"));
         }
-        ControlRequest::Controller { number, state, lose_registrations } => {
+        Request::Controller { number, state, lose_registrations } => {
             target.set_controller(number, state);
             if lose_registrations {
                 target.lose_registrations(number)?;
             }
         }
-        ControlRequest::Disconnect => target.nexuses().iter().for_each(|nexus| nexus.hang_up()),
-        ControlRequest::Flip { offset, bit } if offset < target.medium.store.capacity_bytes() && bit < 8 => {
+        Request::Disconnect => target.nexuses().iter().for_each(|nexus| nexus.hang_up()),
+        Request::Flip { offset, bit } if offset < target.medium.store.capacity_bytes() && bit < 8 => {
             target.medium.flip(offset, bit)?;
         }
-        ControlRequest::Flip { .. } => {
+        Request::Flip { .. } => {
             return Err(io::Error::other("name a byte within the disk, and a bit from 0 to 7"));
         }
     }

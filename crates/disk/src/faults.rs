@@ -55,10 +55,6 @@ pub struct Faults {
     pub lost_answer_rate: f64,
     /// A command that another initiator aborts gets no answer, as is usual on arrays.
     pub silent_aborts: bool,
-    /// New logins are to a target older than RFC 7144, which cannot be asked whether it still has a command.
-    pub no_task_queries: bool,
-    /// An initiator port can log in only from the address that it first came from, so a fencer cannot pose as it.
-    pub binds_initiators: bool,
     /// A LOGICAL UNIT RESET is answered with "not supported".
     pub refuses_resets: bool,
     /// There is room for this many registrations.
@@ -114,8 +110,6 @@ impl Default for Faults {
             flip_rate: 0.0,
             lost_answer_rate: 0.0,
             silent_aborts: false,
-            no_task_queries: false,
-            binds_initiators: false,
             refuses_resets: false,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }

@@ -91,7 +91,7 @@ async fn relay(listener: Listener, disk: SocketAddr, garbles: Vec<(usize, u8)>) 
         let (mut from_node, mut to_node) = listener.accept().await.0.into_split();
         let (mut from_disk, mut to_disk) =
             net::connect(disk, None).await.expect("the disk is up").into_split();
-        let responses = async {
+        let answers = async {
             let mut buffer = [0; 1024];
             while let Ok(bytes @ 1..) = from_disk.read(&mut buffer).await {
                 while let Some((position, bits)) = garbles.next_if(|garble| garble.0 < relayed + bytes) {
@@ -104,7 +104,7 @@ async fn relay(listener: Listener, disk: SocketAddr, garbles: Vec<(usize, u8)>) 
         tokio::select! {
             biased;
             _ = tokio::io::copy(&mut from_node, &mut to_disk) => {}
-            () = responses => {}
+            () = answers => {}
         }
     }
 }

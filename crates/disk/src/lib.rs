@@ -13,6 +13,7 @@
 //! store               sparse files, or memory
 //! ```
 
+mod answers;
 mod backend;
 pub mod bench;
 mod caller;
@@ -27,7 +28,6 @@ mod login;
 mod medium;
 mod nexus;
 mod reservations;
-mod responses;
 mod scsi;
 mod server;
 #[cfg(feature = "sim")]

@@ -4,13 +4,13 @@ use std::io;
 
 use allmend_iscsi::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
 use allmend_iscsi::wire::pdu::{Header, Pdu, flag, opcode, stage};
-use allmend_iscsi::wire::text::{Keys, Limits, TASK_QUERY_LEVEL, TEXT_BYTES_MAX};
+use allmend_iscsi::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use allmend_iscsi::wire::{chap, violation};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::connection::QUEUE_DEPTH;
-use crate::reservations::InitiatorPort;
+use crate::reservations::Port;
 use crate::target::Target;
 use crate::{TARGET_NAME, controller};
 
@@ -20,7 +20,7 @@ const NAME_BYTES_MAX: usize = 223;
 /// session is over.
 pub(crate) struct Admitted {
     /// None for a discovery session.
-    pub port: Option<InitiatorPort>,
+    pub port: Option<Port>,
     pub limits: Limits,
     pub answer: Pdu,
 }
@@ -44,7 +44,7 @@ struct Login<'a> {
     controller: usize,
     authentication: Authentication,
     /// Who is logging in, known from the first request on. The inner `None` is a discovery session.
-    identity: Option<Option<InitiatorPort>>,
+    identity: Option<Option<Port>>,
     limits: Limits,
     /// Whether this end has said how large a segment it accepts.
     declared_limit: bool,
@@ -196,11 +196,6 @@ impl Login<'_> {
                 "MaxConnections" | "MaxOutstandingR2T" => answer.push(key, 1),
                 "ErrorRecoveryLevel" | "DefaultTime2Retain" => answer.push(key, 0),
                 "DefaultTime2Wait" => answer.push(key, keys.number(key).unwrap_or(0)),
-                "iSCSIProtocolLevel"
-                    if self.limits.queries_tasks && !self.target.faults().no_task_queries =>
-                {
-                    answer.push(key, TASK_QUERY_LEVEL)
-                }
                 "MaxBurstLength" => answer.push(key, self.limits.burst_bytes),
                 "FirstBurstLength" => {
                     answer.push(key, self.limits.first_burst_bytes.min(self.limits.burst_bytes))
@@ -211,7 +206,7 @@ impl Login<'_> {
     }
 }
 
-fn identify(keys: &Keys, isid: u64, controller: usize) -> Result<Option<InitiatorPort>, Refusal> {
+fn identify(keys: &Keys, isid: u64, controller: usize) -> Result<Option<Port>, Refusal> {
     const INCOMPLETE: Refusal = Refusal(0x0207, "a login that does not name both ends");
     let name = keys.get("InitiatorName").ok_or(INCOMPLETE)?;
     if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
@@ -223,5 +218,5 @@ fn identify(keys: &Keys, isid: u64, controller: usize) -> Result<Option<Initiato
     if keys.get("TargetName").ok_or(INCOMPLETE)? != TARGET_NAME {
         return Err(Refusal(0x0203, "a login to another target"));
     }
-    Ok(Some(InitiatorPort { name: name.to_owned(), isid, controller }))
+    Ok(Some(Port { name: name.to_owned(), isid, controller }))
 }

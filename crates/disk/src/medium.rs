@@ -28,7 +28,7 @@ struct Shard(RwLock<Cache>);
 
 /// Where a write goes.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Tier {
+pub(crate) enum Depth {
     /// Readable, but lost in a crash.
     Cache,
     /// Durable at the next sync.
@@ -58,21 +58,21 @@ impl Medium {
         Ok(data)
     }
 
-    pub fn write(&self, offset: u64, data: &[u8], tier: Tier) -> io::Result<()> {
+    pub fn write(&self, offset: u64, data: &[u8], depth: Depth) -> io::Result<()> {
         pieces(offset..offset + data.len() as u64, CHUNK_BYTES).try_for_each(|piece| {
             let mut cache = held(self.shard(piece.start).write());
-            self.write_locked(&mut cache, piece.start, &data[within(offset, &piece)], tier)
+            self.write_locked(&mut cache, piece.start, &data[within(offset, &piece)], depth)
         })
     }
 
     /// Replaces one sector if it holds `expected`. If not, tells where the first difference is.
-    pub fn swap(&self, offset: u64, expected: &[u8], new: &[u8], tier: Tier) -> io::Result<Option<usize>> {
+    pub fn swap(&self, offset: u64, expected: &[u8], new: &[u8], depth: Depth) -> io::Result<Option<usize>> {
         let mut cache = held(self.shard(offset).write());
         let mut present = [0; SECTOR_BYTES];
         self.read_locked(&cache, offset, &mut present)?;
         let difference = present.iter().zip(expected).position(|(present, expected)| present != expected);
         if difference.is_none() {
-            self.write_locked(&mut cache, offset, new, tier)?;
+            self.write_locked(&mut cache, offset, new, depth)?;
         }
         Ok(difference)
     }
@@ -91,7 +91,7 @@ impl Medium {
         let (start, mut sector) = (offset - offset % SECTOR, [0; SECTOR_BYTES]);
         self.read_locked(&cache, start, &mut sector)?;
         sector[(offset - start) as usize] ^= 1 << (bit % 8);
-        self.write_locked(&mut cache, start, &sector, Tier::Store)
+        self.write_locked(&mut cache, start, &sector, Depth::Store)
     }
 
     /// Makes durable all that can now be read in the range.
@@ -118,8 +118,8 @@ impl Medium {
         Ok(())
     }
 
-    fn write_locked(&self, cache: &mut Cache, offset: u64, data: &[u8], tier: Tier) -> io::Result<()> {
-        if tier == Tier::Store {
+    fn write_locked(&self, cache: &mut Cache, offset: u64, data: &[u8], depth: Depth) -> io::Result<()> {
+        if depth == Depth::Store {
             self.store.write(offset, data)?;
             cache.extract_if(offset..offset + data.len() as u64, |_, _| true).for_each(drop);
             return Ok(());
@@ -143,7 +143,7 @@ impl Medium {
                 }
                 run.extend_from_slice(&sector[..]);
             }
-            self.write_locked(cache, start, &run, Tier::Store)?;
+            self.write_locked(cache, start, &run, Depth::Store)?;
         }
         Ok(())
     }

@@ -14,12 +14,12 @@ use tokio::sync::oneshot;
 
 use crate::counters::{InitiatorReport, Tally};
 use crate::held;
-use crate::reservations::{Access, InitiatorPort};
-use crate::scsi::ScsiFailure;
+use crate::reservations::{Access, Port};
+use crate::scsi::Failure;
 
 /// The relation of one initiator port to the target (SCSI's *I_T nexus*). It outlasts the port's sessions.
 pub(crate) struct Nexus {
-    pub port: InitiatorPort,
+    pub port: Port,
     pub tally: Tally,
     /// The key that it has, or last had.
     pub key: AtomicU64,
@@ -43,13 +43,13 @@ struct Connected {
 
 /// A command's claim to go on. It lapses at the port's next login or abort.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct TaskEpoch {
+pub(crate) struct Ticket {
     session: u64,
     aborts: u64,
 }
 
 impl Nexus {
-    pub fn new(port: InitiatorPort, access: Access, key: u64) -> Nexus {
+    pub fn new(port: Port, access: Access, key: u64) -> Nexus {
         Nexus {
             port,
             tally: Tally::default(),
@@ -67,9 +67,6 @@ impl Nexus {
     pub fn begin_session(&self, peer: SocketAddr) -> (u64, oneshot::Receiver<()>) {
         let (hang_up, hung_up) = oneshot::channel();
         let mut connection = held(self.connection.lock());
-        // A fencer logs in as its victim, which does not make the port the fencer's.
-        let peer =
-            connection.as_ref().map(|last| last.peer).filter(|last| last.ip() != peer.ip()).unwrap_or(peer);
         *connection = Some(Connected { peer, hang_up: Some(hang_up) });
         let session = self.session.fetch_add(1, SeqCst) + 1;
         drop(connection);
@@ -78,41 +75,33 @@ impl Nexus {
         (session, hung_up)
     }
 
-    pub fn is_foreign_to(&self, peer: SocketAddr) -> bool {
-        held(self.connection.lock()).as_ref().is_some_and(|last| last.peer.ip() != peer.ip())
-    }
-
     pub fn hang_up(&self) {
         if let Some(connected) = &mut *held(self.connection.lock()) {
             connected.hang_up = None;
         }
     }
 
-    pub fn epoch(&self, session: u64) -> TaskEpoch {
-        TaskEpoch { session, aborts: self.aborts.load(SeqCst) }
+    pub fn ticket(&self, session: u64) -> Ticket {
+        Ticket { session, aborts: self.aborts.load(SeqCst) }
     }
 
-    /// Fails if the command that has `epoch` was aborted, or if the port lacks the `needed` access.
-    pub fn check(&self, epoch: TaskEpoch, needed: Access) -> Result<(), ScsiFailure> {
-        if epoch != self.epoch(self.session.load(SeqCst)) {
-            Err(ScsiFailure::Aborted)
+    /// Fails if the command that has `ticket` was aborted, or if the port lacks the `needed` access.
+    pub fn check(&self, ticket: Ticket, needed: Access) -> Result<(), Failure> {
+        if ticket != self.ticket(self.session.load(SeqCst)) {
+            Err(Failure::Aborted)
         } else if self.access.load(SeqCst) < needed as u8 {
-            Err(ScsiFailure::Conflict)
+            Err(Failure::Conflict)
         } else {
             Ok(())
         }
     }
 
     /// Makes a change to the medium, if the port still may.
-    pub fn land<T>(
-        &self,
-        epoch: TaskEpoch,
-        change: impl FnOnce() -> std::io::Result<T>,
-    ) -> Result<T, ScsiFailure> {
+    pub fn land<T>(&self, ticket: Ticket, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
         let _gate = held(self.gate.lock());
-        self.check(epoch, Access::Write)?;
+        self.check(ticket, Access::Write)?;
         self.tally.admitted.add(1);
-        change().map_err(|error| ScsiFailure::host(&error, Sense::WRITE_ERROR))
+        change().map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
     }
 
     /// Returns once nothing that the new access forbids can still land.

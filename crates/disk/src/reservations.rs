@@ -6,14 +6,14 @@ use allmend_iscsi::ReservationKind;
 use allmend_iscsi::wire::scsi::{Sense, action};
 use serde::{Deserialize, Serialize};
 
-use crate::scsi::ScsiFailure;
+use crate::scsi::Failure;
 
 pub(crate) const REGISTRATIONS_MAX: u32 = 4096;
 
 /// An initiator port at one controller: what a registration belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "(String, u64)", into = "(String, u64)")]
-pub(crate) struct InitiatorPort {
+pub(crate) struct Port {
     pub name: String,
     pub isid: u64,
     pub controller: usize,
@@ -22,15 +22,15 @@ pub(crate) struct InitiatorPort {
 /// In the saved record, the controller has the bits above the ISID's.
 const ISID_BITS: u32 = 48;
 
-impl From<InitiatorPort> for (String, u64) {
-    fn from(port: InitiatorPort) -> Self {
+impl From<Port> for (String, u64) {
+    fn from(port: Port) -> Self {
         (port.name, (port.controller as u64) << ISID_BITS | port.isid)
     }
 }
 
-impl From<(String, u64)> for InitiatorPort {
-    fn from((name, both): (String, u64)) -> InitiatorPort {
-        InitiatorPort { name, isid: both % (1 << ISID_BITS), controller: (both >> ISID_BITS) as usize }
+impl From<(String, u64)> for Port {
+    fn from((name, both): (String, u64)) -> Port {
+        Port { name, isid: both % (1 << ISID_BITS), controller: (both >> ISID_BITS) as usize }
     }
 }
 
@@ -43,10 +43,10 @@ pub(crate) enum Access {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PersistentReservation {
+pub(crate) struct Reservation {
     pub kind: ReservationKind,
     /// None when all registrants hold it.
-    pub holder: Option<InitiatorPort>,
+    pub holder: Option<Port>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,12 +55,12 @@ pub(crate) struct Reservations {
     pub generation: u32,
     /// Whether all this is to outlast a restart.
     pub aptpl: bool,
-    pub keys: BTreeMap<InitiatorPort, u64>,
-    pub reservation: Option<PersistentReservation>,
+    pub keys: BTreeMap<Port, u64>,
+    pub reservation: Option<Reservation>,
 }
 
 /// A PERSISTENT RESERVE OUT command.
-pub(crate) struct ReservationChange {
+pub(crate) struct Change {
     pub action: u8,
     pub kind: Option<ReservationKind>,
     pub own_key: u64,
@@ -71,13 +71,13 @@ pub(crate) struct ReservationChange {
 /// What a change does to other ports.
 #[derive(Default)]
 pub(crate) struct Effects {
-    pub preempted: Vec<InitiatorPort>,
+    pub preempted: Vec<Port>,
     /// Every other port that was registered is to be told this.
     pub notice: Option<Sense>,
 }
 
 impl Reservations {
-    pub fn access(&self, port: &InitiatorPort) -> Access {
+    pub fn access(&self, port: &Port) -> Access {
         match &self.reservation {
             None => Access::Write,
             Some(_) if self.is_holder(port) => Access::Write,
@@ -89,7 +89,7 @@ impl Reservations {
         }
     }
 
-    pub fn is_holder(&self, port: &InitiatorPort) -> bool {
+    pub fn is_holder(&self, port: &Port) -> bool {
         self.reservation.as_ref().is_some_and(|standing| match &standing.holder {
             Some(holder) => holder == port,
             None => self.keys.contains_key(port),
@@ -103,11 +103,7 @@ impl Reservations {
     }
 
     /// Carries out `port`'s command. After a failure the state must be thrown away.
-    pub fn apply(
-        &mut self,
-        port: &InitiatorPort,
-        change: &ReservationChange,
-    ) -> Result<Effects, ScsiFailure> {
+    pub fn apply(&mut self, port: &Port, change: &Change) -> Result<Effects, Failure> {
         let registered = self.keys.get(port).copied();
         let entitled = match change.action {
             action::REGISTER_AND_IGNORE => true,
@@ -115,7 +111,7 @@ impl Reservations {
             _ => registered == Some(change.own_key),
         };
         if !entitled {
-            return Err(ScsiFailure::Conflict);
+            return Err(Failure::Conflict);
         }
         if !matches!(change.action, action::RESERVE | action::RELEASE) {
             self.generation = self.generation.wrapping_add(1);
@@ -134,7 +130,7 @@ impl Reservations {
         }
     }
 
-    fn register(&mut self, port: &InitiatorPort, change: &ReservationChange) -> Result<Effects, ScsiFailure> {
+    fn register(&mut self, port: &Port, change: &Change) -> Result<Effects, Failure> {
         let mut effects = Effects::default();
         if change.other_key != 0 {
             self.keys.insert(port.clone(), change.other_key);
@@ -155,20 +151,16 @@ impl Reservations {
             .take_if(|it| it.holder.as_ref().map_or(keys.is_empty(), |port| !keys.contains_key(port)));
     }
 
-    fn reserve(&mut self, port: &InitiatorPort, kind: ReservationKind) -> Result<Effects, ScsiFailure> {
+    fn reserve(&mut self, port: &Port, kind: ReservationKind) -> Result<Effects, Failure> {
         match &self.reservation {
             None => self.hold(port, kind),
             Some(standing) if standing.kind == kind && self.is_holder(port) => {}
-            Some(_) => return Err(ScsiFailure::Conflict),
+            Some(_) => return Err(Failure::Conflict),
         }
         Ok(Effects::default())
     }
 
-    fn release(
-        &mut self,
-        port: &InitiatorPort,
-        kind: Option<ReservationKind>,
-    ) -> Result<Effects, ScsiFailure> {
+    fn release(&mut self, port: &Port, kind: Option<ReservationKind>) -> Result<Effects, Failure> {
         match self.reservation.as_ref().filter(|_| self.is_holder(port)) {
             None => Ok(Effects::default()),
             Some(standing) if Some(standing.kind) == kind => Ok(self.end_reservation()),
@@ -178,17 +170,17 @@ impl Reservations {
 
     fn preempt(
         &mut self,
-        port: &InitiatorPort,
+        port: &Port,
         key: u64,
         kind: Result<ReservationKind, Sense>,
-    ) -> Result<Effects, ScsiFailure> {
+    ) -> Result<Effects, Failure> {
         let takes_reservation = self.holder_key() == Some(key);
         if key == 0 && !takes_reservation {
             return Err(Sense::INVALID_PARAMETER.into());
         }
         // A port that takes the reservation keeps its own registration. One that does not can preempt
         // itself.
-        let is_victim = |other: &InitiatorPort, other_key: &mut u64| {
+        let is_victim = |other: &Port, other_key: &mut u64| {
             (key == 0 || *other_key == key) && !(takes_reservation && other == port)
         };
         let preempted = self.keys.extract_if(.., is_victim).map(|(victim, _)| victim).collect();
@@ -199,16 +191,15 @@ impl Reservations {
             }
             self.hold(port, kind?);
         } else if effects.preempted.is_empty() {
-            return Err(ScsiFailure::Conflict);
+            return Err(Failure::Conflict);
         } else if self.keys.is_empty() {
             self.reservation = None;
         }
         Ok(effects)
     }
 
-    fn hold(&mut self, port: &InitiatorPort, kind: ReservationKind) {
-        self.reservation =
-            Some(PersistentReservation { kind, holder: (!kind.is_held_by_all()).then(|| port.clone()) });
+    fn hold(&mut self, port: &Port, kind: ReservationKind) {
+        self.reservation = Some(Reservation { kind, holder: (!kind.is_held_by_all()).then(|| port.clone()) });
     }
 
     fn end_reservation(&mut self) -> Effects {

@@ -12,8 +12,8 @@ use allmend_iscsi::wire::scsi::action;
 use allmend_iscsi::{ReservationKind, Url};
 
 use crate::connection::{self, Addresses};
-use crate::medium::Tier;
-use crate::reservations::{InitiatorPort, ReservationChange};
+use crate::medium::Depth;
+use crate::reservations::{Change, Port};
 use crate::store::{MemoryStore, Store};
 use crate::target::Target;
 use crate::{ControllerState, Counters, Faults, Report, SECTOR, TARGET_NAME};
@@ -29,11 +29,11 @@ struct Inner {
     /// One for each controller.
     portals: Vec<SocketAddr>,
     store: Arc<MemoryStore>,
-    life: RefCell<Boot>,
+    life: RefCell<Life>,
 }
 
 /// The present process, or the next if the disk is down, and what its predecessors counted.
-struct Boot {
+struct Life {
     target: Arc<Target>,
     earlier: Counters,
     lost_sectors: u64,
@@ -50,7 +50,7 @@ impl SimDisk {
         let portals: Vec<_> = (PORT..PORT + count).map(|port| SocketAddr::new(host.ip(), port)).collect();
         let store = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
         let target = boot(host, &portals, &store, Faults::default());
-        let life = RefCell::new(Boot { target, earlier: Counters::default(), lost_sectors: 0 });
+        let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
         let disk = SimDisk(Rc::new(Inner { host, portals, store, life }));
         disk.listen();
         disk
@@ -116,11 +116,11 @@ impl SimDisk {
     /// Sends CLEAR or RELEASE from a port of its own, as an administrator might. No connection breaks.
     pub fn end_reservation(&self, action: u8) {
         let target = self.target();
-        let nexus = target.nexus(InitiatorPort { name: "administrator".to_owned(), isid: 0, controller: 0 });
+        let nexus = target.nexus(Port { name: "administrator".to_owned(), isid: 0, controller: 0 });
         let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
         for (action, own_key) in [(action::REGISTER_AND_IGNORE, 0), (action, 1)] {
-            let change = ReservationChange { action, kind, own_key, other_key: 1, aptpl: true };
-            target.change_reservations(&nexus, nexus.epoch(0), &change).expect("it is registered");
+            let change = Change { action, kind, own_key, other_key: 1, aptpl: true };
+            target.change_reservations(&nexus, nexus.ticket(0), &change).expect("it is registered");
         }
     }
 
@@ -189,7 +189,7 @@ impl SimDisk {
         let start = offset - lead as u64;
         let mut sectors = self.peek(start, (lead + data.len()).next_multiple_of(SECTOR as usize));
         sectors[lead..][..data.len()].copy_from_slice(data);
-        self.target().medium.write(start, &sectors, Tier::Store).expect("memory does not fail");
+        self.target().medium.write(start, &sectors, Depth::Store).expect("memory does not fail");
     }
 
     fn target(&self) -> Arc<Target> {

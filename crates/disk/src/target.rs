@@ -19,9 +19,9 @@ use crate::counters::{Counters, Report};
 use crate::faults::{Dice, Faults};
 use crate::held;
 use crate::medium::Medium;
-use crate::nexus::{Nexus, TaskEpoch};
-use crate::reservations::{Access, Effects, InitiatorPort, ReservationChange, Reservations};
-use crate::scsi::ScsiFailure;
+use crate::nexus::{Nexus, Ticket};
+use crate::reservations::{Access, Change, Effects, Port, Reservations};
+use crate::scsi::Failure;
 use crate::store::Store;
 
 /// Past this many, ports that are not connected are forgotten, save for their registrations.
@@ -51,7 +51,7 @@ pub(crate) struct Target {
 
 struct Ports {
     reservations: Arc<Reservations>,
-    nexuses: BTreeMap<InitiatorPort, Arc<Nexus>>,
+    nexuses: BTreeMap<Port, Arc<Nexus>>,
     /// The counters of the ports that have been forgotten.
     forgotten: Counters,
 }
@@ -92,13 +92,13 @@ impl Target {
     }
 
     /// The nexus of `port`, which is made at its first login.
-    pub fn nexus(&self, port: InitiatorPort) -> Arc<Nexus> {
+    pub fn nexus(&self, port: Port) -> Arc<Nexus> {
         let Ports { reservations, nexuses, forgotten } = &mut *held(self.ports.lock());
         if nexuses.len() >= PORTS_MAX {
             let idle = nexuses.extract_if(.., |_, nexus| Arc::strong_count(nexus) == 1);
             idle.for_each(|(_, nexus)| *forgotten += &nexus.tally.read());
         }
-        let new = |port: &InitiatorPort| {
+        let new = |port: &Port| {
             let key = reservations.keys.get(port).copied().unwrap_or(0);
             Arc::new(Nexus::new(port.clone(), reservations.access(port), key))
         };
@@ -118,11 +118,11 @@ impl Target {
     pub fn change_reservations(
         &self,
         by: &Nexus,
-        epoch: TaskEpoch,
-        change: &ReservationChange,
-    ) -> Result<Vec<InitiatorPort>, ScsiFailure> {
+        ticket: Ticket,
+        change: &Change,
+    ) -> Result<Vec<Port>, Failure> {
         let _changing = held(self.changing.lock());
-        by.check(epoch, Access::Nothing)?;
+        by.check(ticket, Access::Nothing)?;
         let old = self.reservations();
         let mut new = Reservations::clone(&old);
         let effects = new.apply(&by.port, change)?;
@@ -130,7 +130,7 @@ impl Target {
             return Err(Sense::TOO_MANY_REGISTRATIONS.into());
         }
         if old.aptpl || new.aptpl {
-            self.save(&new).map_err(|error| ScsiFailure::host(&error, Sense::WRITE_ERROR))?;
+            self.save(&new).map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))?;
         }
         let Effects { preempted, notice } = effects;
         let mut ports = held(self.ports.lock());
@@ -241,7 +241,7 @@ impl Target {
         self.stalled_until_ns.store(until.as_nanos(), SeqCst);
     }
 
-    pub fn is_stalled(&self, faults: &Faults, port: &InitiatorPort) -> bool {
+    pub fn is_stalled(&self, faults: &Faults, port: &Port) -> bool {
         let until_ns = self.stalled_until_ns.load(SeqCst);
         let sooner_ns = || FxBuildHasher.hash_one(&port.name) % (self.stall_spread_ns.load(SeqCst) + 1);
         (until_ns > 0 && allmend_env::now().as_nanos() + sooner_ns() < until_ns)
@@ -281,30 +281,30 @@ mod tests {
         let target =
             Target::new(Arc::new(MemoryStore::new(1 << 20, 0)), &[], None, Faults::default(), 0).unwrap();
         let [fencer, victim] =
-            [1, 2].map(|isid| target.nexus(InitiatorPort { name: "node".to_owned(), isid, controller: 0 }));
+            [1, 2].map(|isid| target.nexus(Port { name: "node".to_owned(), isid, controller: 0 }));
         let send = |by: &Nexus, action, own_key, other_key| {
             let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
-            let change = ReservationChange { action, kind, own_key, other_key, aptpl: true };
-            target.change_reservations(by, by.epoch(0), &change).unwrap();
+            let change = Change { action, kind, own_key, other_key, aptpl: true };
+            target.change_reservations(by, by.ticket(0), &change).unwrap();
         };
         send(&fencer, action::REGISTER, 0, 1);
         send(&fencer, action::RESERVE, 1, 0);
         send(&victim, action::REGISTER, 0, 2);
-        let (epoch, (returned, has_returned)) = (victim.epoch(0), mpsc::channel());
+        let (ticket, (returned, has_returned)) = (victim.ticket(0), mpsc::channel());
         std::thread::scope(|scope| {
             let write = || {
                 scope.spawn(|| {
                     cut_off(&|action, own_key, other_key| send(&fencer, action, own_key, other_key), &victim);
                     returned.send(()).unwrap();
                 });
-                while victim.check(epoch, Access::Write).is_ok() {
+                while victim.check(ticket, Access::Write).is_ok() {
                     std::thread::yield_now();
                 }
                 Ok(has_returned.recv_timeout(Duration::from_millis(200)))
             };
-            assert_eq!(victim.land(epoch, write), Ok(Err(RecvTimeoutError::Timeout)));
+            assert_eq!(victim.land(ticket, write), Ok(Err(RecvTimeoutError::Timeout)));
         });
-        assert_eq!(victim.land(epoch, || Ok(())), Err(ScsiFailure::Aborted));
+        assert_eq!(victim.land(ticket, || Ok(())), Err(Failure::Aborted));
     }
 
     #[test]

@@ -7,10 +7,8 @@
 mod alarm;
 pub mod critical_path;
 mod faults;
+mod lobby;
 pub mod net;
-mod pending;
-pub mod pool;
-mod senders;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod task;
@@ -19,7 +17,7 @@ mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
-pub use pending::PendingCallers;
+pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
 pub use turns::Pace;

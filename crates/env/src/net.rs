@@ -2,9 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,7 +12,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::senders;
 #[cfg(feature = "sim")]
 use crate::sim::socket;
 
@@ -138,28 +136,19 @@ pub struct Stream {
 pub struct ReadHalf(Reader);
 
 /// The sending half of a [`Stream`]. Dropping it ends the stream for the peer.
-pub struct WriteHalf {
-    writer: Writer,
-    /// A second descriptor for the socket. A write that is with another thread has a share in it.
-    duplicate: Option<Arc<OwnedFd>>,
-}
+pub struct WriteHalf(Writer);
 
 impl Stream {
     fn real(stream: TcpStream, peer: SocketAddr) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let local = stream.local_addr()?;
         let (read, write) = stream.into_split();
-        Ok(Self {
-            read: ReadHalf(Reader::Real(read)),
-            write: WriteHalf::new(Writer::Real(write)),
-            local,
-            peer,
-        })
+        Ok(Self { read: ReadHalf(Reader::Real(read)), write: WriteHalf(Writer::Real(write)), local, peer })
     }
 
     #[cfg(feature = "sim")]
     fn simulated(socket::Stream { reader, writer, local, peer }: socket::Stream) -> Self {
-        let (read, write) = (ReadHalf(Reader::Simulated(reader)), WriteHalf::new(Writer::Simulated(writer)));
+        let (read, write) = (ReadHalf(Reader::Simulated(reader)), WriteHalf(Writer::Simulated(writer)));
         Self { read, write, local, peer }
     }
 
@@ -167,7 +156,7 @@ impl Stream {
     /// `limit`. That holds while this process is paused, and after it has closed the socket. The simulator is
     /// less kind, and goes on trying.
     pub fn give_up_after(&self, limit: std::time::Duration) -> io::Result<()> {
-        match &self.write.writer {
+        match &self.write.0 {
             Writer::Real(writer) => {
                 Ok(rustix::net::sockopt::set_tcp_user_timeout(writer.as_ref(), limit.as_millis() as u32)?)
             }
@@ -181,34 +170,6 @@ impl Stream {
         self.local
     }
 
-    /// Has a thread of its own `serve` the connection. It can spawn no task. In the
-    /// simulator that is one more task of this process.
-    pub fn serve_on_thread(
-        self,
-        name: &str,
-        serve: impl AsyncFnOnce(Self) + Send + 'static,
-    ) -> io::Result<()> {
-        if crate::is_simulated() {
-            crate::spawn(serve(self));
-            return Ok(());
-        }
-        #[allow(irrefutable_let_patterns, reason = "only without the simulator")]
-        let (Reader::Real(read), Writer::Real(write)) = (self.read.0, self.write.writer) else {
-            unreachable!("only the simulator has other sockets")
-        };
-        let socket = read.reunite(write).expect("they are its halves").into_std()?;
-        let (runtime, peer) =
-            (tokio::runtime::Builder::new_current_thread().enable_all().build()?, self.peer);
-        let run = move || {
-            runtime.block_on(async {
-                if let Ok(stream) = TcpStream::from_std(socket).and_then(|stream| Self::real(stream, peer)) {
-                    serve(stream).await;
-                }
-            });
-        };
-        std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
-    }
-
     /// Splits it, so that one task can read while another writes.
     pub fn into_split(self) -> (ReadHalf, WriteHalf) {
         (self.read, self.write)
@@ -216,28 +177,9 @@ impl Stream {
 }
 
 impl WriteHalf {
-    fn new(writer: Writer) -> Self {
-        Self { writer, duplicate: None }
-    }
-
-    /// Has another thread write the start of `bytes`, if this one is busy with such writes. The future says how many
-    /// were written, and nothing else may be written before it has.
-    pub fn offload(&mut self, bytes: &[u8]) -> Option<impl Future<Output = usize> + use<>> {
-        let stream: &TcpStream = match &self.writer {
-            Writer::Real(writer) => senders::is_busy().then(|| writer.as_ref())?,
-            #[cfg(feature = "sim")]
-            Writer::Simulated(_) => return None,
-        };
-        if self.duplicate.is_none() {
-            self.duplicate = stream.as_fd().try_clone_to_owned().ok().map(Arc::new);
-        }
-        Some(senders::write(self.duplicate.clone()?, bytes.to_vec()))
-    }
-
     /// Whether the peer's *machine* has acknowledged all that was written. Its process may not have read it.
     pub fn is_delivered(&self) -> bool {
-        match &self.writer {
-            _ if self.duplicate.as_ref().is_some_and(|socket| Arc::strong_count(socket) > 1) => false,
+        match &self.0 {
             Writer::Real(writer) => unacknowledged_bytes(writer.as_ref()) == Some(0),
             #[cfg(feature = "sim")]
             Writer::Simulated(writer) => writer.is_delivered(),
@@ -263,7 +205,7 @@ impl AsyncRead for ReadHalf {
 
 impl AsyncWrite for WriteHalf {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Polled<usize> {
-        either!(Writer, &mut self.writer, writer => Pin::new(writer).poll_write(cx, bytes))
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -271,7 +213,7 @@ impl AsyncWrite for WriteHalf {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Polled<usize> {
-        either!(Writer, &mut self.writer, writer => Pin::new(writer).poll_write_vectored(cx, parts))
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_write_vectored(cx, parts))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -283,7 +225,7 @@ impl AsyncWrite for WriteHalf {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled<()> {
-        either!(Writer, &mut self.writer, writer => Pin::new(writer).poll_shutdown(cx))
+        either!(Writer, &mut self.0, writer => Pin::new(writer).poll_shutdown(cx))
     }
 }
 
@@ -345,32 +287,6 @@ mod tests {
                 }
             };
             timeout(Duration::from_secs(10), delivered).await.unwrap();
-        });
-    }
-
-    #[test]
-    fn an_offloaded_write_says_how_much_a_full_socket_has_taken() {
-        block_on(async {
-            let listener = Listener::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
-            let (_reader, mut writer) = connect(listener.local_addr(), None).await.unwrap().into_split();
-            let (mut peer, _) = listener.accept().await;
-            let mut sent = Vec::new();
-            for number in (0..u8::MAX).cycle() {
-                let bytes = [number; 50_001];
-                let offload = std::iter::repeat_with(|| {
-                    while !senders::is_busy() {}
-                    writer.offload(&bytes)
-                });
-                let written = offload.flatten().next().unwrap().await;
-                sent.extend_from_slice(&bytes[..written]);
-                if written == 0 {
-                    break;
-                }
-            }
-            drop(writer);
-            let mut received = Vec::new();
-            peer.read_to_end(&mut received).await.unwrap();
-            assert!(!sent.is_empty() && received == sent);
         });
     }
 

@@ -10,9 +10,7 @@ use bytes::Bytes;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{
-    BLOCK_BYTES, BlockAddr, BlockOwner, SEAL_BYTES, Seal, SealKey, VolumeId, inode, node, slot_list,
-};
+use crate::{BLOCK_BYTES, BlockAddr, Owner, SEAL_BYTES, Seal, SealKey, VolumeId, inode, ledger, node};
 
 const MAGIC: [u8; 4] = *b"AlMb";
 
@@ -29,7 +27,7 @@ struct Header {
     reserved: [u8; 2],
     volume: VolumeId,
     addr: U64,
-    owner: BlockOwner,
+    owner: Owner,
     version: U64,
 }
 
@@ -39,17 +37,15 @@ pub enum BlockKind {
     /// A file's attributes and the root of its tree.
     Inode = 1,
     /// Any other node of a file's tree.
-    TreeNode = 2,
+    Node = 2,
     /// What is left of a deleted inode, so that an old id finds nothing.
     Tombstone = 3,
     /// The header of an allocation group.
     Group = 4,
     /// One of a group's bitmaps.
     Bitmap = 5,
-    /// A page of a slot list.
-    SlotList = 6,
-    /// A page of a slot's quota counters.
-    Counters = 7,
+    /// A page of a slot's ledger.
+    Ledger = 6,
 }
 
 /// Why bytes from the disk were not accepted.
@@ -75,7 +71,7 @@ pub struct Block(Rc<[u8; BLOCK_BYTES]>);
 
 impl Block {
     /// A block of version 0 with a body of zeros, which is an empty one of every kind.
-    pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: BlockOwner) -> Self {
+    pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: Owner) -> Self {
         let mut block = Self(Rc::new([0; BLOCK_BYTES]));
         *block.header_mut() = Header {
             seal: Seal::default(),
@@ -108,9 +104,9 @@ impl Block {
         block.header_mut().seal = Seal::default();
         match block.kind().ok_or(Damage::Malformed("its kind is unknown"))? {
             BlockKind::Inode => inode::verify(&block)?,
-            BlockKind::TreeNode => node::verify(block.node())?,
-            BlockKind::SlotList => slot_list::verify(&block)?,
-            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap | BlockKind::Counters => {}
+            BlockKind::Node => node::verify(block.node())?,
+            BlockKind::Ledger => ledger::verify(&block)?,
+            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap => {}
         }
         Ok(block)
     }
@@ -154,13 +150,11 @@ impl Block {
     pub fn kind(&self) -> Option<BlockKind> {
         use BlockKind::*;
         let kind = self.header().kind.get();
-        [Inode, TreeNode, Tombstone, Group, Bitmap, SlotList, Counters]
-            .into_iter()
-            .find(|known| *known as u16 == kind)
+        [Inode, Node, Tombstone, Group, Bitmap, Ledger].into_iter().find(|known| *known as u16 == kind)
     }
 
     /// Whether this is a block of `kind` under the lock of `owner`.
-    pub fn is(&self, kind: BlockKind, owner: impl Into<BlockOwner>) -> bool {
+    pub fn is(&self, kind: BlockKind, owner: impl Into<Owner>) -> bool {
         self.header().kind.get() == kind as u16 && self.owner() == owner.into()
     }
 
@@ -170,7 +164,7 @@ impl Block {
     }
 
     /// Whose lock covers the block.
-    pub fn owner(&self) -> BlockOwner {
+    pub fn owner(&self) -> Owner {
         self.header().owner
     }
 

@@ -24,20 +24,8 @@ pub struct Features {
 }
 
 impl Features {
-    /// Some directory has had a [quota](crate::quota). A program that changed files without counting would spoil it.
-    pub const QUOTAS: Self = Self { compatible: U64::ZERO, read_only: U64::new(1), incompatible: U64::ZERO };
-
-    /// Files may have [unconfirmed](crate::unconfirmed) contents, which a program that took them for empty would lose.
-    pub const UNCONFIRMED_CONTENTS: Self = Self { read_only: U64::new(2), ..Self::QUOTAS };
-
-    /// Those that `mkfs` sets.
-    pub const OF_NEW_VOLUME: Self = Self::UNCONFIRMED_CONTENTS;
-
     /// Those that this program knows.
-    pub const KNOWN: Self = Self {
-        read_only: U64::new(Self::QUOTAS.read_only.get() | Self::UNCONFIRMED_CONTENTS.read_only.get()),
-        ..Self::QUOTAS
-    };
+    pub const KNOWN: Self = Self { compatible: U64::ZERO, read_only: U64::ZERO, incompatible: U64::ZERO };
 
     /// Fails unless this program can make sense of a volume that has these features.
     pub fn check_readable(self) -> Result<(), SuperblockError> {
@@ -59,15 +47,6 @@ impl Features {
     /// Whether all of `other` are among these.
     pub fn contains(self, other: Self) -> bool {
         other.without(self) == Self::default()
-    }
-
-    /// These and the `other` ones.
-    pub fn with(self, other: Self) -> Self {
-        Self {
-            compatible: self.compatible | other.compatible,
-            read_only: self.read_only | other.read_only,
-            incompatible: self.incompatible | other.incompatible,
-        }
     }
 
     fn without(self, other: Self) -> Self {

@@ -1,11 +1,11 @@
 //! Where everything lies on a volume. It all follows from the superblock.
 //!
 //! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
-//! sectors of all slots; the master record of each lock partition; the table of bad sectors, and their spares;
-//! the first page of each slot list; the group
-//! headers; the root inode; each slot's journal and further slot-list pages; the groups; and, last, a copy
+//! sectors of all slots; the keepers of each lock partition; the table of bad sectors, and their spares;
+//! the first page of each ledger; the group
+//! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
 //! of the superblock. What is scanned together lies together, so that one read covers it. The tables of
-//! slot-list pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
+//! ledger pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
 
 use std::ops::Range;
 
@@ -19,10 +19,10 @@ const SECTOR_TABLE_BLOCKS: u64 = (SLOTS_MAX as usize * SECTOR_BYTES / BLOCK_BYTE
 const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
 const HEARTBEATS: u64 = CONTROLS + SECTOR_TABLE_BLOCKS;
 const JOURNAL_HEADS: u64 = HEARTBEATS + SECTOR_TABLE_BLOCKS;
-const MASTER_RECORDS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
-const REMAP_TABLE: u64 = MASTER_RECORDS + SECTOR_TABLE_BLOCKS;
+const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
+const REMAP_TABLE: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
 const SPARES: u64 = REMAP_TABLE + 1;
-const SLOT_LIST_HEADS: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
+const LEDGER_HEADS: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
 
 impl Superblock {
     /// Where the copy of the superblock is.
@@ -71,8 +71,8 @@ impl Superblock {
     }
 
     /// Where the sector is that says who last kept `partition` of the lock table.
-    pub fn master_record_offset(&self, partition: u16) -> u64 {
-        BlockAddr(MASTER_RECORDS).offset() + u64::from(partition) * SECTOR_BYTES as u64
+    pub fn keepers_offset(&self, partition: u16) -> u64 {
+        BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64
     }
 
     /// Where the table of bad sectors is.
@@ -82,7 +82,7 @@ impl Superblock {
 
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
-        BlockAddr(SPARES).offset()..BlockAddr(SLOT_LIST_HEADS).offset()
+        BlockAddr(SPARES).offset()..BlockAddr(LEDGER_HEADS).offset()
     }
 
     /// The bytes that hold the journal of `slot`: its ring, and in the last sector a copy of its head.
@@ -91,10 +91,10 @@ impl Superblock {
         start.offset()..(start + self.journal_blocks.into()).offset()
     }
 
-    /// Where the list of `slot` has its page number `page`.
-    pub fn slot_list_page(&self, slot: Slot, page: u32) -> BlockAddr {
+    /// Where the ledger of `slot` has its page number `page`.
+    pub fn ledger_page(&self, slot: Slot, page: u32) -> BlockAddr {
         match page {
-            0 => BlockAddr(SLOT_LIST_HEADS + u64::from(slot.0)),
+            0 => BlockAddr(LEDGER_HEADS + u64::from(slot.0)),
             _ => self.slot_start(slot) + u64::from(self.journal_blocks + page - 1),
         }
     }
@@ -106,7 +106,7 @@ impl Superblock {
 
     /// Where the header of `group` is.
     pub fn group_header(&self, group: GroupId) -> BlockAddr {
-        BlockAddr(SLOT_LIST_HEADS + u64::from(self.slots_max) + u64::from(group.0))
+        BlockAddr(LEDGER_HEADS + u64::from(self.slots_max) + u64::from(group.0))
     }
 
     /// How many bitmaps each group has.
@@ -159,7 +159,7 @@ impl Superblock {
     /// The first block past so many slots and so many groups. They follow the root inode, and each kind
     /// lies in its own order, however the two are interleaved.
     fn after(&self, slots: u16, groups: u32) -> BlockAddr {
-        let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.slot_list_pages) - 1;
+        let slot_blocks = u64::from(self.journal_blocks) + u64::from(self.ledger_pages) - 1;
         self.root().block()
             + 1
             + u64::from(slots) * slot_blocks

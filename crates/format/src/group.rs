@@ -1,6 +1,6 @@
 //! Allocation groups: a header, and bitmaps that are first written when first used.
 //!
-//! A set bit means that the block has left the group, for a file or for a slot's local allocation. A bitmap
+//! A set bit means that the block has left the group, for a file or for a slot's pool. A bitmap
 //! that the header counts as wholly free is never read, so it need never have been written.
 
 use std::ops::Range;

@@ -87,8 +87,8 @@ mod tests {
     fn places(volume: &Superblock) -> (Vec<Extent>, Vec<Extent>) {
         let block = |offset| BlockAddr(offset / BLOCK_BYTES as u64);
         let slots = volume.all_slots().flat_map(|slot| {
-            let (journal, page) = (volume.journal_area(slot), |page| volume.slot_list_page(slot, page));
-            let pages = Extent::between(page(1), page(volume.slot_list_pages - 1) + 1);
+            let (journal, page) = (volume.journal_area(slot), |page| volume.ledger_page(slot, page));
+            let pages = Extent::between(page(1), page(volume.ledger_pages - 1) + 1);
             [page(0).into(), Extent::between(block(journal.start), block(journal.end)), pages]
         });
         let groups = volume.all_groups().flat_map(|group| {

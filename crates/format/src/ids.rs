@@ -70,7 +70,7 @@ impl From<BlockAddr> for Extent {
     }
 }
 
-/// The number of a slot: a journal, a list of free space and orphans, and the sectors that say who uses them.
+/// The number of a slot: a journal, a ledger and the sectors that say who uses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot(pub u16);
 
@@ -195,17 +195,17 @@ impl fmt::Debug for FileId {
 
 impl Serialize for FileId {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        BlockOwner::from(*self).0.serialize(serializer)
+        Owner::from(*self).0.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for FileId {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        <[u8; 16]>::deserialize(deserializer).map(|bytes| BlockOwner(bytes).as_file())
+        <[u8; 16]>::deserialize(deserializer).map(|bytes| Owner(bytes).as_file())
     }
 }
 
-/// The file, group or slot list whose lock covers a block. No block is ever under two.
+/// The file, group or ledger whose lock covers a block. No block is ever under two.
 #[derive(
     Clone,
     Copy,
@@ -222,10 +222,10 @@ impl<'de> Deserialize<'de> for FileId {
     Unaligned,
 )]
 #[repr(transparent)]
-pub struct BlockOwner(pub [u8; 16]);
+pub struct Owner(pub [u8; 16]);
 
-impl BlockOwner {
-    /// The owner for a group or a slot list. It has the form of a file's id with its inode at block 0, which
+impl Owner {
+    /// The owner for a group or a ledger. It has the form of a file's id with its inode at block 0, which
     /// no file has.
     fn special(class: u8, number: u32) -> Self {
         Self((u128::from(class) << 96 | u128::from(number) << 64).to_le_bytes())
@@ -237,19 +237,19 @@ impl BlockOwner {
     }
 }
 
-impl From<FileId> for BlockOwner {
+impl From<FileId> for Owner {
     fn from(file: FileId) -> Self {
         Self(zerocopy::transmute!(file))
     }
 }
 
-impl From<GroupId> for BlockOwner {
+impl From<GroupId> for Owner {
     fn from(group: GroupId) -> Self {
         Self::special(1, group.0)
     }
 }
 
-impl From<Slot> for BlockOwner {
+impl From<Slot> for Owner {
     fn from(slot: Slot) -> Self {
         Self::special(2, slot.0.into())
     }

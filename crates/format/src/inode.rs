@@ -5,8 +5,6 @@ use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{view, view_mut};
-use crate::quota::Label;
-use crate::unconfirmed::Unconfirmed;
 use crate::{Block, Damage, FileId, node};
 
 /// The largest size of a file.
@@ -56,15 +54,8 @@ pub struct Inode {
     pub partner: FileId,
     /// The key of that fallback, in the file's inode.
     pub fallback_key: U64,
-    /// The quota that the file is charged to.
-    pub quota: Label,
-    /// For the top of a quota's tree, that quota.
-    pub inner_quota: Label,
-    pub(crate) quota_file: FileId,
-    /// A regular file's first contents, until a transaction has said whether they landed.
-    pub unconfirmed: Unconfirmed,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 60],
+    spare: [u8; 104],
 }
 
 // A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
@@ -77,11 +68,11 @@ pub enum Flag {
     Inline = 1,
     /// It has been given a hole. Without this flag, written blocks cover its whole size.
     Sparse = 2,
-    /// It was shortened and blocks past its size are still mapped, with old contents. A slot list
+    /// It was shortened and blocks past its size are still mapped, with old contents. A ledger
     /// lists it, and it is trimmed before it grows again.
     Trimming = 4,
     /// Its links count a name that another node was asked to make or to remove, and that may or may
-    /// not exist. A slot list has it, and the directory has the answer.
+    /// not exist. A ledger lists it, and the directory has the answer.
     PreparedLink = 8,
     /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
     Deleting = 16,
@@ -90,8 +81,6 @@ pub enum Flag {
     Moving = 32,
     /// The directory has had an owner, so other nodes may remember its permissions and its name.
     Described = 64,
-    /// A quota is being added or removed, and some of the directory's entries may not have its new label yet.
-    Relabelling = 128,
 }
 
 impl Inode {

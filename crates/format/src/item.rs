@@ -3,7 +3,7 @@
 //! | keys | a file | an inline file or a symbolic link | a directory |
 //! |---|---|---|---|
 //! | [`CONTENT`] | mappings, by last block | chunks, by number | entries, by hash of name |
-//! | [`COMPLETIONS`] | | | completion records, by slot and tag |
+//! | [`RECEIPTS`] | | | receipts, by slot and lane |
 //! | [`XATTRS`] | extended attributes, by hash of name | the same | the same |
 
 use std::ops::RangeInclusive;
@@ -19,8 +19,8 @@ use crate::{BlockAddr, Damage, Extent, FileId, Slot, Superblock};
 /// The keys of a file's contents.
 pub const CONTENT: RangeInclusive<u64> = 0..=(1 << 62) - 1;
 
-/// The keys of a directory's completion records.
-pub const COMPLETIONS: RangeInclusive<u64> = 1 << 62..=(1 << 63) - 1;
+/// The keys of a directory's receipts.
+pub const RECEIPTS: RangeInclusive<u64> = 1 << 62..=(1 << 63) - 1;
 
 /// The keys of extended attributes.
 pub const XATTRS: RangeInclusive<u64> = 1 << 63..=u64::MAX;
@@ -44,7 +44,7 @@ pub struct Mapping {
     pub index: u64,
     /// Where the blocks are. At most `u32::MAX` of them.
     pub extent: Extent,
-    /// False for an unwritten extent, which `fallocate` made and which reads as zeros.
+    /// False for space that was only set aside, which reads as zeros.
     pub written: bool,
 }
 
@@ -57,9 +57,6 @@ struct RawMapping {
 }
 
 impl Mapping {
-    /// The length of the item's value.
-    pub const VALUE_BYTES: usize = size_of::<RawMapping>();
-
     /// The number within the file of the first block past the mapping.
     pub fn end(self) -> u64 {
         self.index + self.extent.blocks
@@ -80,7 +77,7 @@ impl Mapping {
     }
 
     /// The item's value.
-    pub fn encode(self) -> [u8; Self::VALUE_BYTES] {
+    pub fn encode(self) -> [u8; size_of::<RawMapping>()] {
         let blocks = u32::try_from(self.extent.blocks).expect("no extent is larger than a group");
         let (start, written) = (self.extent.start.0.into(), self.written.into());
         zerocopy::transmute!(RawMapping { start, blocks: blocks.into(), written })
@@ -148,7 +145,7 @@ impl<'a> DirEntry<'a> {
 
 /// What a directory's owner did for another node's call, in case that node never gets the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Completion {
+pub struct Receipt {
     /// The generation of the node that asked.
     pub generation: u32,
     /// That node's number for the call.
@@ -161,7 +158,7 @@ pub struct Completion {
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-struct RawCompletion {
+struct RawReceipt {
     generation: U32,
     serial: U64,
     moved: FileId,
@@ -169,17 +166,17 @@ struct RawCompletion {
     other: FileId,
 }
 
-impl Completion {
-    /// The key for the calls that the nodes of `slot` make in `tag`.
-    pub fn key(slot: Slot, tag: u32) -> u64 {
-        COMPLETIONS.start() | u64::from(slot.0) << 32 | u64::from(tag)
+impl Receipt {
+    /// The key for the calls that the nodes of `slot` make in `lane`.
+    pub fn key(slot: Slot, lane: u32) -> u64 {
+        RECEIPTS.start() | u64::from(slot.0) << 32 | u64::from(lane)
     }
 
     /// The item's value.
-    pub fn encode(self) -> [u8; size_of::<RawCompletion>()] {
+    pub fn encode(self) -> [u8; size_of::<RawReceipt>()] {
         let Self { generation, serial, moved, other } = self;
         let other = other.unwrap_or(moved);
-        zerocopy::transmute!(RawCompletion {
+        zerocopy::transmute!(RawReceipt {
             generation: generation.into(),
             serial: serial.into(),
             moved,
@@ -189,8 +186,8 @@ impl Completion {
 
     /// Reads an item's value.
     pub fn decode(value: &[u8]) -> Result<Self, Damage> {
-        let RawCompletion { generation, serial, moved, other } = RawCompletion::read_from_bytes(value)
-            .map_err(|_| Damage::Malformed("it holds an impossible completion record"))?;
+        let RawReceipt { generation, serial, moved, other } = RawReceipt::read_from_bytes(value)
+            .map_err(|_| Damage::Malformed("it holds an impossible receipt"))?;
         let other = (other != moved).then_some(other);
         Ok(Self { generation: generation.get(), serial: serial.get(), moved, other })
     }

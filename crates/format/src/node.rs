@@ -72,9 +72,9 @@ pub const fn item_bytes(value_bytes: usize) -> usize {
 
 /// A node, to read.
 #[derive(Clone, Copy)]
-pub struct TreeNode<'a>(&'a [u8]);
+pub struct Node<'a>(&'a [u8]);
 
-impl<'a> TreeNode<'a> {
+impl<'a> Node<'a> {
     /// How far above the leaves the node is.
     pub fn level(self) -> u8 {
         self.header().level
@@ -142,9 +142,9 @@ impl<'a> TreeNode<'a> {
 }
 
 /// A node, to change.
-pub struct TreeNodeMut<'a>(&'a mut [u8]);
+pub struct NodeMut<'a>(&'a mut [u8]);
 
-impl TreeNodeMut<'_> {
+impl NodeMut<'_> {
     /// Empties the node and puts it at `level`.
     pub fn reset(&mut self, level: u8) {
         self.0.fill(0);
@@ -153,13 +153,13 @@ impl TreeNodeMut<'_> {
 
     /// Adds an item after all others.
     pub fn push(&mut self, key: u64, value: &[u8]) {
-        self.insert(TreeNode(self.0).len(), key, value);
+        self.insert(Node(self.0).len(), key, value);
     }
 
     /// Makes `key` and `value` item number `index`. There must be room.
     pub fn insert(&mut self, index: usize, key: u64, value: &[u8]) {
-        let (bytes, count) = (item_bytes(value.len()), TreeNode(self.0).len());
-        assert!(value.len() <= VALUE_BYTES_MAX && bytes <= TreeNode(self.0).free_bytes());
+        let (bytes, count) = (item_bytes(value.len()), Node(self.0).len());
+        assert!(value.len() <= VALUE_BYTES_MAX && bytes <= Node(self.0).free_bytes());
         if offset_at(count) + bytes + usize::from(self.header().heap_bytes.get()) > self.0.len() {
             self.close_gaps();
         }
@@ -178,7 +178,7 @@ impl TreeNodeMut<'_> {
 
     /// Takes out item number `index`.
     pub fn remove(&mut self, index: usize) {
-        let node = TreeNode(self.0);
+        let node = Node(self.0);
         let (count, at) = (node.len(), usize::from(node.offsets()[index].get()));
         let bytes = item_bytes(node.item(index).1.len());
         self.0[at..][..bytes - size_of::<U16>()].fill(0);
@@ -195,15 +195,15 @@ impl TreeNodeMut<'_> {
 
     /// The value of item number `index`, to change in place.
     pub fn value_mut(&mut self, index: usize) -> &mut [u8] {
-        let node = TreeNode(self.0);
+        let node = Node(self.0);
         let (at, bytes) = (usize::from(node.offsets()[index].get()), node.item(index).1.len());
         &mut self.0[at + size_of::<ItemHeader>()..][..bytes]
     }
 
     fn close_gaps(&mut self) {
         let old = self.0.to_vec();
-        self.reset(TreeNode(&old).level());
-        TreeNode(&old).items(0).for_each(|(key, value)| self.push(key, value));
+        self.reset(Node(&old).level());
+        Node(&old).items(0).for_each(|(key, value)| self.push(key, value));
     }
 
     fn header(&mut self) -> &mut Header {
@@ -218,14 +218,14 @@ fn offset_at(index: usize) -> usize {
 
 impl Block {
     /// The tree node in this block, which is a root if the block is an inode.
-    pub fn node(&self) -> TreeNode<'_> {
-        TreeNode(&self.body()[self.node_start()..])
+    pub fn node(&self) -> Node<'_> {
+        Node(&self.body()[self.node_start()..])
     }
 
     /// The tree node in this block, to change.
-    pub fn node_mut(&mut self) -> TreeNodeMut<'_> {
+    pub fn node_mut(&mut self) -> NodeMut<'_> {
         let start = self.node_start();
-        TreeNodeMut(&mut self.body_mut()[start..])
+        NodeMut(&mut self.body_mut()[start..])
     }
 
     /// The unused bytes of the block, between its node's offsets and its node's items.
@@ -240,7 +240,7 @@ impl Block {
     }
 }
 
-pub(crate) fn verify(node: TreeNode<'_>) -> Result<(), Damage> {
+pub(crate) fn verify(node: Node<'_>) -> Result<(), Damage> {
     let malformed = Damage::Malformed("its tree node is inconsistent");
     let heap_start = node.0.len().checked_sub(node.header().heap_bytes.get().into()).ok_or(malformed)?;
     if offset_at(node.len()) > heap_start || node.level() > LEVEL_MAX || (node.level() > 0 && node.is_empty())
@@ -271,12 +271,12 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{BlockOwner, VolumeId};
+    use crate::{Owner, VolumeId};
 
     proptest! {
         #[test]
         fn a_node_holds_what_a_map_would(changes in proptest::collection::vec((0..40u64, 0..400usize), 0..300)) {
-            let mut block = Block::new(BlockKind::TreeNode, VolumeId([0; 16]), BlockAddr(1), BlockOwner([0; 16]));
+            let mut block = Block::new(BlockKind::Node, VolumeId([0; 16]), BlockAddr(1), Owner([0; 16]));
             let mut model = BTreeMap::new();
             for (key, bytes) in changes {
                 match block.node().search(key) {

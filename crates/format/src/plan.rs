@@ -57,11 +57,11 @@ impl Superblock {
             secret: std::array::from_fn(|_| random() as u8),
             name_key: std::array::from_fn(|_| random() as u8),
             seal_key: SealKey(std::array::from_fn(|_| random() as u8)),
-            features: Features::OF_NEW_VOLUME,
+            features: Features::KNOWN,
             blocks: disk_bytes / BLOCK_BYTES as u64,
             slots,
             journal_blocks,
-            slot_list_pages: (journal_blocks / 32).clamp(48, 1024),
+            ledger_pages: (journal_blocks / 32).clamp(48, 1024),
             groups: 0,
             group_blocks: 0,
             // Every mount reads this many control sectors, so the room is not free.

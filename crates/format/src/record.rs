@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 pub use crate::delta::Delta;
 use crate::delta::{self, DELTA_BYTES_MAX};
 use crate::{
-    Block, BlockAddr, BlockKind, BlockOwner, NodeId, SECTOR_BYTES, Seal, SealKey, Slot, VolumeId, checksum,
+    Block, BlockAddr, BlockKind, NodeId, Owner, SECTOR_BYTES, Seal, SealKey, Slot, VolumeId, checksum,
 };
 
 const HEAD_MAGIC: [u8; 4] = *b"AlJh";
@@ -22,7 +22,7 @@ const POSITION_MAX: u64 = 1 << 62;
 const IMAGE: u8 = 1;
 const DELTA: u8 = 2;
 const FORGET: u8 = 3;
-const REVOKE: u8 = 4;
+const RELEASE: u8 = 4;
 
 /// The longest commit, header and padding included.
 pub const COMMIT_BYTES_MAX: usize = 1 << 20;
@@ -32,8 +32,8 @@ pub const COMMIT_OVERHEAD_BYTES: usize = size_of::<RawCommit>() + SECTOR_BYTES;
 pub const BLOCK_RECORD_BYTES_MAX: usize = 1 + 8 + 16 + 2 + DELTA_BYTES_MAX;
 /// The length of a [`Record::Forget`].
 pub const FORGET_BYTES: usize = 1 + 8;
-/// The length of a [`Record::Revoke`].
-pub const REVOKE_BYTES: usize = 1 + 16 + 8;
+/// The length of a [`Record::Release`].
+pub const RELEASE_BYTES: usize = 1 + 16 + 8;
 
 /// Says whose journal something belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -171,21 +171,21 @@ impl CommitHeader {
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Record<'a> {
     /// The whole of a block, whatever its home holds: `delta` applied to [`blank`].
-    Image { addr: BlockAddr, owner: BlockOwner, delta: Delta<'a> },
+    Image { addr: BlockAddr, owner: Owner, delta: Delta<'a> },
     /// A change to a block since its last record, which is in the commit that `previous` names.
-    Delta { addr: BlockAddr, previous: CommitId, delta: Delta<'a> },
+    Delta { addr: BlockAddr, previous: Link, delta: Delta<'a> },
     /// The block was freed. Its earlier records are void.
     Forget { addr: BlockAddr },
     /// The blocks of `owner` are home and given away. Its images at positions below `before` are void,
     /// with their deltas.
-    Revoke { owner: BlockOwner, before: u64 },
+    Release { owner: Owner, before: u64 },
 }
 
 /// Tells a commit from all others in the ring. With it a salvage knows whether a chain has lost a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitId(u32);
+pub struct Link(u32);
 
-impl CommitId {
+impl Link {
     /// Names the commit at `position`.
     pub fn to(position: u64) -> Self {
         Self((position / SECTOR_BYTES as u64) as u32)
@@ -193,7 +193,7 @@ impl CommitId {
 }
 
 /// What a [`Record::Image`] starts from: zeros under a header, which need then not be logged.
-pub fn blank(volume: VolumeId, addr: BlockAddr, owner: BlockOwner) -> Block {
+pub fn blank(volume: VolumeId, addr: BlockAddr, owner: Owner) -> Block {
     Block::new(BlockKind::Inode, volume, addr, owner)
 }
 
@@ -228,16 +228,16 @@ impl<'a> Records<'a> {
         Some(match tag {
             IMAGE => Record::Image {
                 addr: BlockAddr(self.number()?),
-                owner: BlockOwner(self.take()?),
+                owner: Owner(self.take()?),
                 delta: self.delta()?,
             },
             DELTA => Record::Delta {
                 addr: BlockAddr(self.number()?),
-                previous: CommitId(u32::from_le_bytes(self.take()?)),
+                previous: Link(u32::from_le_bytes(self.take()?)),
                 delta: self.delta()?,
             },
             FORGET => Record::Forget { addr: BlockAddr(self.number()?) },
-            REVOKE => Record::Revoke { owner: BlockOwner(self.take()?), before: self.number()? },
+            RELEASE => Record::Release { owner: Owner(self.take()?), before: self.number()? },
             _ => return None,
         })
     }
@@ -274,7 +274,7 @@ impl CommitBuilder {
     }
 
     /// Adds a [`Record::Delta`] to `old`, which was last logged in the commit `previous`.
-    pub fn delta(&mut self, old: &Block, previous: CommitId, new: &Block) {
+    pub fn delta(&mut self, old: &Block, previous: Link, new: &Block) {
         self.begin(DELTA, new.addr());
         self.bytes.extend_from_slice(&previous.0.to_le_bytes());
         self.difference(old, new);
@@ -285,9 +285,9 @@ impl CommitBuilder {
         self.begin(FORGET, addr);
     }
 
-    /// Adds a [`Record::Revoke`].
-    pub fn revoke(&mut self, owner: BlockOwner, before: u64) {
-        self.bytes.push(REVOKE);
+    /// Adds a [`Record::Release`].
+    pub fn release(&mut self, owner: Owner, before: u64) {
+        self.bytes.push(RELEASE);
         self.bytes.extend_from_slice(&owner.0);
         self.bytes.extend_from_slice(&before.to_le_bytes());
     }
@@ -339,16 +339,16 @@ mod tests {
 
     #[test]
     fn a_commit_counts_only_whole_and_in_its_own_place() {
-        let (stamp, owner) = (Stamp::new(VOLUME, NODE, 9), BlockOwner([3; 16]));
+        let (stamp, owner) = (Stamp::new(VOLUME, NODE, 9), Owner([3; 16]));
         let mut builder = CommitBuilder::new(stamp);
         builder.forget(BlockAddr(40));
-        builder.revoke(owner, 513);
+        builder.release(owner, 513);
         let commit = builder.finish(KEY, 1024, 512);
-        let expected = vec![Record::Forget { addr: BlockAddr(40) }, Record::Revoke { owner, before: 513 }];
+        let expected = vec![Record::Forget { addr: BlockAddr(40) }, Record::Release { owner, before: 513 }];
         assert_eq!(records(&commit, stamp, 1024), Some(expected));
         assert_eq!(records(&commit, stamp, 1024 + (4 << 20)), None);
         assert_eq!(records(&commit, Stamp::new(VOLUME, NODE, 10), 1024), None);
-        for bit in 0..(size_of::<RawCommit>() + FORGET_BYTES + REVOKE_BYTES) * 8 {
+        for bit in 0..(size_of::<RawCommit>() + FORGET_BYTES + RELEASE_BYTES) * 8 {
             let mut damaged = commit.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(records(&damaged, stamp, 1024), None);

@@ -1,4 +1,4 @@
-//! The envelope of the sectors that nodes coordinate through: slots, the view and the master records.
+//! The envelope of the sectors that nodes coordinate through: slots, the view and the keepers.
 //!
 //! A sector says what it is, whose it is and where it belongs, and ends in a checksum, so a
 //! misplaced one, one left by an earlier volume and one read during a write are all refused.

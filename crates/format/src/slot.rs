@@ -50,7 +50,7 @@ pub struct Tenant {
     /// Its key is gone and its last write has landed or never will.
     pub fenced: bool,
     /// The slot lock: who is replaying its journal. Only ever taken once it is fenced.
-    pub recoverer: Option<KeyHolder>,
+    pub recoverer: Option<Writer>,
     /// Who has set out to fence it.
     pub fencers: Fencers,
 }
@@ -69,7 +69,7 @@ pub enum Fencers {
 
 /// Someone who may write to the volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyHolder {
+pub struct Writer {
     /// What lets it write.
     pub key: ReservationKey,
     /// Its incarnation, unless it has no slot: `fsck`, or a mount that has yet to claim one.
@@ -100,17 +100,6 @@ pub struct Recovery {
 }
 
 impl Control {
-    /// Whether one compare-and-write may turn this sector into `next`. The generation rises by one exactly when
-    /// the slot is freed, a tenant is never replaced in place, and a fence is never taken back.
-    pub fn may_become(&self, next: &Self) -> bool {
-        let keeps_generation = next.generation == self.generation;
-        match (&self.tenant, &next.tenant) {
-            (Some(_), None) => next.generation == self.generation.wrapping_add(1),
-            (Some(old), Some(new)) => keeps_generation && new.key == old.key && new.fenced >= old.fenced,
-            (None, _) => keeps_generation,
-        }
-    }
-
     /// The incarnation that has `slot`, whose sector this is, or that will have it next.
     pub fn node_in(&self, slot: Slot) -> NodeId {
         NodeId { slot, generation: self.generation }
@@ -220,7 +209,7 @@ mod tests {
                 address: "[fe80::1]:65535".parse().unwrap(),
                 protocols: Protocols { oldest: u16::MAX, newest: u16::MAX },
                 fenced: true,
-                recoverer: Some(KeyHolder { key, node: Some(node) }),
+                recoverer: Some(Writer { key, node: Some(node) }),
             }),
             recoveries: u32::MAX,
             last_recovery: Some(Recovery {

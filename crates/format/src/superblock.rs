@@ -34,7 +34,7 @@ struct Raw {
     blocks: U64,
     slots: U16,
     journal_blocks: U32,
-    slot_list_pages: U32,
+    ledger_pages: U32,
     groups: U32,
     group_blocks: U32,
     partitions: U16,
@@ -81,12 +81,12 @@ pub struct Superblock {
     pub features: Features,
     /// The size of the volume.
     pub blocks: u64,
-    /// How many slots have a journal and a slot list.
+    /// How many slots have a journal and a ledger.
     pub slots: u16,
     /// The size of each journal.
     pub journal_blocks: u32,
-    /// The most pages that a slot list can have.
-    pub slot_list_pages: u32,
+    /// The most pages that a ledger can have.
+    pub ledger_pages: u32,
     /// How many allocation groups there are.
     pub groups: u32,
     /// The size of each group, its bitmaps included.
@@ -151,7 +151,7 @@ impl Superblock {
             blocks: raw.blocks.get(),
             slots: raw.slots.get(),
             journal_blocks: raw.journal_blocks.get(),
-            slot_list_pages: raw.slot_list_pages.get(),
+            ledger_pages: raw.ledger_pages.get(),
             groups: raw.groups.get(),
             group_blocks: raw.group_blocks.get(),
             slots_max: raw.slots_max.get(),
@@ -185,7 +185,7 @@ impl Superblock {
             blocks: self.blocks.into(),
             slots: self.slots.into(),
             journal_blocks: self.journal_blocks.into(),
-            slot_list_pages: self.slot_list_pages.into(),
+            ledger_pages: self.ledger_pages.into(),
             groups: self.groups.into(),
             group_blocks: self.group_blocks.into(),
             partitions: self.partitions.into(),
@@ -216,7 +216,7 @@ impl Superblock {
                 .is_sorted_by(|a, b| a.first_slot < b.first_slot && a.groups_before <= b.groups_before)
             && self.annexes.iter().all(|it| it.first_slot < self.slots && it.groups_before <= self.groups)
             && (1024..=1 << 20).contains(&self.journal_blocks)
-            && (2..=1024).contains(&self.slot_list_pages)
+            && (2..=1024).contains(&self.ledger_pages)
             && (2..=BITMAP_BLOCKS * BITMAPS_MAX as u64).contains(&self.group_blocks.into())
             && self.blocks <= BLOCKS_MAX
             && self.end().0 < self.blocks

@@ -5,7 +5,7 @@
 //! the head is the only way to change the view. When it is full, the pages are first brought up
 //! to date, which changes nothing that a reader sees, and then the head starts afresh.
 //!
-//! The rest of the area holds the *slotless heartbeats*, of those who write to the volume without having a slot.
+//! The rest of the area is the lobby, where those who have no slot write their heartbeats.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,53 +18,32 @@ pub const CHANGES_MAX: usize = 48;
 /// How many slots one page describes.
 pub const PAGE_SLOTS: usize = 64;
 
-const SLOTLESS_START: u64 = 32;
-const SLOTLESS_SECTORS: u64 = 224;
+const LOBBY_START: u64 = 32;
+const LOBBY_SECTORS: u64 = 224;
 
 /// What the view says of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RosterEntry {
+pub struct Entry {
     /// Every incarnation of an earlier generation is gone.
     pub generation: u32,
     /// How the incarnation of this generation stands.
-    pub state: MemberState,
+    pub state: State,
 }
 
-impl RosterEntry {
+impl Entry {
     /// Whether `control`, which was read later than this entry, disagrees with it.
     ///
     /// The view follows the control sector: it lists a node only once that has claimed the slot, and drops
     /// it only once the slot is free. So a disagreement means that a write was lost.
     pub fn contradicts(self, control: &Control) -> bool {
-        let lacks_its_tenant = self.state != MemberState::Absent && control.tenant.is_none();
+        let lacks_its_tenant = self.state != State::Absent && control.tenant.is_none();
         self.generation > control.generation || (self.generation == control.generation && lacks_its_tenant)
-    }
-
-    /// Whether a later view may have `next` in this entry's place. An incarnation is admitted once, is void only
-    /// after it was a suspect, and never returns from an eviction, from its expiry or from being gone.
-    pub fn may_become(self, next: Self) -> bool {
-        use MemberState::*;
-        if next.generation != self.generation {
-            return next.generation > self.generation;
-        }
-        match (self.state, next.state) {
-            (from, to) if from == to => true,
-            (Absent, to) => to == Active,
-            // There is no later generation by which to say that it is gone.
-            (_, Absent) => self.generation == u32::MAX,
-            (Expired, _) => false,
-            (Evicted, to) => to == Expired,
-            (from, Void) => from == Suspect,
-            (from, Suspect) => from.is_trusted(),
-            (from, Active) => from.is_suspected(),
-            (_, Leaving | Evicted | Expired) => true,
-        }
     }
 }
 
 /// How an incarnation stands in the view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MemberState {
+pub enum State {
     /// It has not joined, and may not exist.
     #[default]
     Absent,
@@ -82,7 +61,7 @@ pub enum MemberState {
     Void,
 }
 
-impl MemberState {
+impl State {
     /// The states of a member whose fate is still open.
     pub const EVICTABLE: [Self; 4] = [Self::Active, Self::Leaving, Self::Suspect, Self::Void];
 
@@ -111,7 +90,7 @@ pub struct Head {
     /// Every page is at least as new as this view.
     pub folded: u64,
     /// The slots that have changed since view `folded`. They override the pages.
-    pub changes: Vec<(Slot, RosterEntry)>,
+    pub changes: Vec<(Slot, Entry)>,
 }
 
 impl InSector for Head {
@@ -131,7 +110,7 @@ pub struct Page {
     /// That view's number.
     pub number: u64,
     /// The entries, by slot. The last page may have fewer.
-    pub entries: Vec<RosterEntry>,
+    pub entries: Vec<Entry>,
 }
 
 impl InSector for Page {
@@ -148,14 +127,14 @@ pub struct Roster {
     /// The head that defines it.
     pub head: Head,
     /// The entries, by slot.
-    pub entries: Vec<RosterEntry>,
+    pub entries: Vec<Entry>,
 }
 
 impl Roster {
     /// The view of a new volume.
     pub fn empty(superblock: &Superblock, sentinel: ReservationKey) -> Self {
         let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes: vec![] };
-        Self { head, entries: vec![RosterEntry::default(); superblock.slots_max.into()] }
+        Self { head, entries: vec![Entry::default(); superblock.slots_max.into()] }
     }
 
     /// How many sectors the head and the pages take.
@@ -193,17 +172,17 @@ impl Roster {
 
     /// The pages as they are once brought up to this view.
     pub fn pages(&self, superblock: &Superblock) -> Vec<Sector> {
-        let page = |(index, entries): (u16, &[RosterEntry])| {
+        let page = |(index, entries): (u16, &[Entry])| {
             Page { number: self.head.number, entries: entries.to_vec() }.encode(superblock.volume, index)
         };
         (0..).zip(self.entries.chunks(PAGE_SLOTS)).map(page).collect()
     }
 
     /// How `node` stands: `None` once it is gone, and `Absent` while it has yet to join.
-    pub fn state(&self, node: NodeId) -> Option<MemberState> {
+    pub fn state(&self, node: NodeId) -> Option<State> {
         let entry = self.entries.get(usize::from(node.slot.0))?;
         match entry.generation.cmp(&node.generation) {
-            std::cmp::Ordering::Less => Some(MemberState::Absent),
+            std::cmp::Ordering::Less => Some(State::Absent),
             std::cmp::Ordering::Equal => Some(entry.state),
             std::cmp::Ordering::Greater => None,
         }
@@ -211,17 +190,17 @@ impl Roster {
 
     /// Whether `node` is a member that is taken to be alive.
     pub fn trusts(&self, node: NodeId) -> bool {
-        self.state(node).is_some_and(MemberState::is_trusted)
+        self.state(node).is_some_and(State::is_trusted)
     }
 
     /// Whether `node` is expired or gone. That never changes back.
     pub fn is_over(&self, node: NodeId) -> bool {
-        matches!(self.state(node), None | Some(MemberState::Expired))
+        matches!(self.state(node), None | Some(State::Expired))
     }
 
     /// Moves `node` to the state `to`, if it stands in one of the states `from`.
-    pub fn shift(&mut self, node: NodeId, from: &[MemberState], to: MemberState) {
-        if self.state(node).is_some_and(|state| state != MemberState::Absent && from.contains(&state)) {
+    pub fn shift(&mut self, node: NodeId, from: &[State], to: State) {
+        if self.state(node).is_some_and(|state| state != State::Absent && from.contains(&state)) {
             self.entries[usize::from(node.slot.0)].state = to;
         }
     }
@@ -229,37 +208,37 @@ impl Roster {
     /// Makes `node` a member, unless it has been one or somebody has the volume to itself. This also drops an
     /// earlier incarnation, which is over since `node` found the slot free.
     pub fn admit(&mut self, node: NodeId) {
-        if self.head.exclusive.is_none() && self.state(node) == Some(MemberState::Absent) {
+        if self.head.exclusive.is_none() && self.state(node) == Some(State::Absent) {
             self.entries[usize::from(node.slot.0)] =
-                RosterEntry { generation: node.generation, state: MemberState::Active };
+                Entry { generation: node.generation, state: State::Active };
         }
     }
 
     /// Makes `node` a suspect, if it is trusted.
     pub fn distrust(&mut self, node: NodeId) {
-        self.shift(node, &[MemberState::Active, MemberState::Leaving], MemberState::Suspect);
+        self.shift(node, &[State::Active, State::Leaving], State::Suspect);
     }
 
     /// Marks `node` as gone, whether or not it ever joined.
     pub fn remove(&mut self, node: NodeId) {
         if self.state(node).is_some() {
             let generation = node.generation.saturating_add(1);
-            self.entries[usize::from(node.slot.0)] = RosterEntry { generation, state: MemberState::Absent };
+            self.entries[usize::from(node.slot.0)] = Entry { generation, state: State::Absent };
         }
     }
 
     /// Every member, in the order of slots.
-    pub fn members(&self) -> impl Iterator<Item = (NodeId, MemberState)> {
-        let present = (0..).zip(&self.entries).filter(|(_, entry)| entry.state != MemberState::Absent);
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, State)> {
+        let present = (0..).zip(&self.entries).filter(|(_, entry)| entry.state != State::Absent);
         present.map(|(slot, entry)| (NodeId { slot: Slot(slot), generation: entry.generation }, entry.state))
     }
 }
 
-/// The number and the offset of the slotless sector where `key` beats. Several keys may share one.
-pub fn slotless_heartbeat_sector(superblock: &Superblock, key: ReservationKey) -> (u16, u64) {
-    let index = key.0 % SLOTLESS_SECTORS;
+/// The number and the offset of the lobby sector where `key` beats. Several keys may share one.
+pub fn lobby_sector(superblock: &Superblock, key: ReservationKey) -> (u16, u64) {
+    let index = key.0 % LOBBY_SECTORS;
     // Numbered past the slots, whose heartbeats have the same form.
-    (SLOTS_MAX + index as u16, superblock.view_area().start + (SLOTLESS_START + index) * SECTOR_BYTES as u64)
+    (SLOTS_MAX + index as u16, superblock.view_area().start + (LOBBY_START + index) * SECTOR_BYTES as u64)
 }
 
 #[cfg(test)]
@@ -276,9 +255,9 @@ mod tests {
     }
 
     #[test]
-    fn the_largest_view_fits_and_stays_clear_of_the_slotless_heartbeats() {
+    fn the_largest_view_fits_and_stays_clear_of_the_lobby() {
         let (superblock, key) = (superblock(), ReservationKey(u64::MAX));
-        let entry = RosterEntry { generation: u32::MAX, state: MemberState::Expired };
+        let entry = Entry { generation: u32::MAX, state: State::Expired };
         let number = u64::MAX - 1;
         let changes = vec![(Slot(SLOTS_MAX - 1), entry); CHANGES_MAX];
         let head = Head {
@@ -291,8 +270,8 @@ mod tests {
         };
         let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
         assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));
-        assert!(Roster::sectors(&superblock) as u64 <= SLOTLESS_START);
-        let (_, last) = slotless_heartbeat_sector(&superblock, ReservationKey(SLOTLESS_SECTORS - 1));
+        assert!(Roster::sectors(&superblock) as u64 <= LOBBY_START);
+        let (_, last) = lobby_sector(&superblock, ReservationKey(LOBBY_SECTORS - 1));
         assert_eq!(last + SECTOR_BYTES as u64, superblock.view_area().end);
     }
 

@@ -1,28 +1,59 @@
 //! Reading and setting a file's attributes.
 
+use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::inode::PERMISSION_BITS;
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
-use crate::inode::{Edit, now};
-use crate::{Attr, Caller, Capability, Error, Fs, Permissions, Result, Root, SetAttr, WRITE};
+use crate::inode::{Provisional, Shared, now, told_attr};
+use crate::names::{Consulted, Question};
+use crate::txn::Edit;
+use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
+
+/// Asks a directory's owner for the directory's attributes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stat;
+
+impl Question for Stat {
+    const CHANNEL: Channel = peers::STAT;
+    /// The inode's fields.
+    type Answer = bytes::Bytes;
+
+    async fn answer(&self, _: &Fs, dir: &Shared) -> Result<Self::Answer> {
+        Ok(bytes::Bytes::copy_from_slice(dir.fields().as_bytes()))
+    }
+}
 
 impl Fs {
     /// The attributes of `file`.
     pub async fn getattr(&self, file: FileId) -> Result<Attr> {
-        self.directories.stat(file).await.map(|(attr, _)| attr)
+        self.stat(file).await.map(|(attr, _)| attr)
     }
 
-    /// [`Fs::getattr`] of a regular file, with the lock that [`Fs::read_to_modify`] takes.
-    pub async fn getattr_to_modify(&self, file: FileId) -> Result<Attr> {
-        Ok(self.inodes.attr(&*self.inodes.exclusive_contents(file).await?))
+    /// The attributes of `file`, and its lock unless they came from a directory's owner.
+    pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
+        if let Some(locked) = self.shared_at_once(file) {
+            return Ok((self.attr(&locked), Some(locked)));
+        }
+        Box::pin(self.provisionally(async |provisional| self.stat_slowly(provisional, file).await)).await
     }
 
-    /// Runs `work` on the size of a regular file, which does not change meanwhile. Returns its attributes too.
-    pub async fn with_size<T>(&self, file: FileId, work: impl AsyncFn(u64) -> T) -> Result<(Attr, T)> {
-        let locked = self.inodes.shared(file).await?;
-        let done = work(locked.size()).await;
-        drop(locked);
-        Ok((self.getattr(file).await?, done))
+    async fn stat_slowly(
+        &self,
+        provisional: &Provisional<'_>,
+        file: FileId,
+    ) -> Result<(Attr, Option<Shared>)> {
+        let locked = match self.consult(provisional, file, &Stat).await? {
+            Consulted::Here(locked) => locked,
+            Consulted::There(bytes) => match told_attr(file, &bytes) {
+                Some(attr) => return Ok((attr, None)),
+                None => Box::pin(self.shared(file)).await?,
+            },
+        };
+        // A directory that is busy with other nodes' changes is not kept locked while they become durable.
+        let is_busy = !self.journal.is_durable(locked.rests_on.get());
+        Ok((self.attr(&locked), (!is_busy).then_some(locked)))
     }
 
     /// Changes the attributes of `file`, and returns them.
@@ -32,35 +63,37 @@ impl Fs {
 
     /// [`Fs::setattr`], for `caller`.
     pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
-        self.data
-            .with_growth(file, async |space| {
-                let (locked, _access) = match change {
-                    SetAttr { size: Some(_), .. } => (self.data.growable(file).await?, None),
-                    SetAttr { permissions: None, uid: None, gid: None, .. } => {
-                        (self.inodes.exclusive(file).await?, None)
-                    }
-                    _ => self.directories.exclusive_access(file).await?,
-                };
-                let change = change.as_allowed(&locked.permissions(&self.volume).await?, caller)?;
-                // A later write-back would stamp its own time over the one set here.
-                self.data.write_back(&locked).await?;
-                if change.permissions.is_some() {
-                    locked.acl.take();
+        let set = self.with_space(async |space| {
+            let (locked, _access) = match change {
+                SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
+                SetAttr { permissions: None, uid: None, gid: None, .. } => {
+                    (self.exclusive(file).await?, None)
                 }
-                if let Some(size) = change.size {
-                    Box::pin(
-                        self.data
-                            .resize(&locked, size, space, async |edit| edit.set_attributes(change).await),
-                    )
+                _ => self.exclusive_access(file).await?,
+            };
+            let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
+            let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
+            // A later write-back would stamp its own time over the one set here.
+            self.write_back(&locked).await?;
+            if change.permissions.is_some() {
+                locked.acl.take();
+            }
+            if let Some(size) = change.size {
+                Box::pin(self.resize(&locked, size, space, async |edit| edit.set_attributes(change).await))
                     .await?;
-                } else {
-                    let mut edit = self.inodes.edit(&locked, space);
-                    edit.set_attributes(change).await?;
-                    self.inodes.commit([edit]).await?;
-                }
-                Ok(self.inodes.attr(&locked))
-            })
-            .await
+            } else {
+                let mut edit = Edit::new(self, &locked, space);
+                edit.set_attributes(change).await?;
+                self.commit([edit]).await?;
+            }
+            Ok((self.attr(&locked), growth))
+        });
+        let (attr, growth) = set.await?;
+        if growth.is_empty() {
+            return Ok(attr);
+        }
+        growth.announce(self).await?;
+        self.getattr(file).await
     }
 }
 

@@ -1,7 +1,6 @@
 //! Why a call, a mount or a format fails.
 
-use allmend_format::quota::{Amount, QuotaId};
-use allmend_format::{BlockAddr, Damage, NodeId, PlanError, SuperblockError};
+use allmend_format::{BlockAddr, Damage, PlanError, SuperblockError};
 
 /// What a call on the file system returns.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -46,43 +45,18 @@ pub enum Error {
     Interrupted,
     #[error("the volume is full")]
     NoSpace,
-    #[error("the quota is used up")]
-    OverQuota,
-    /// The call asks the other nodes for more and starts again, so no caller sees this.
-    #[error("this node's allowance is used up")]
-    NoAllowance { quota: QuotaId, need: Amount },
-    #[error("the two places have different quotas")]
-    OtherQuota,
-    #[error("the directory has no quota")]
-    NoQuota,
-    #[error("another quota is being added or removed")]
-    QuotaBusy,
-    #[error("the volume has as many quotas as it can")]
-    TooManyQuotas,
-    #[error("not every node could be told")]
-    NotPublished,
     /// A transaction was refused, and its call makes room and starts again. No caller sees this.
-    #[error("the slot list is too full")]
-    SlotListFull(NoRoomFor),
+    #[error("the ledger is too full")]
+    Crowded(Lack),
     /// A shared lock was lost with the lease while a call read under it. The call starts again, so no caller
     /// sees this.
     #[error("this node's lease was declared void")]
     LeaseVoid,
-    /// Another node took a directory while the call waited for its other locks. The call starts again, so no caller
-    /// sees this.
-    #[error("a directory has gone to another node")]
-    Contended,
-    /// The call lets go of the file, waits for that node and starts again. No caller sees this.
-    #[error("a node that has the file open is silent")]
-    SilentOpener(NodeId),
-    /// See [`KernelCache::grow`](crate::KernelCache::grow). The cache's owner makes the call again.
-    #[error("the kernel cannot follow a change of size yet")]
-    KernelBusy,
     /// The file was deleted since its id was learned. Looking its name up again settles it.
     #[error("the file no longer exists")]
     Stale,
-    /// See [`Caller::doomed`](crate::Caller::doomed) and [`IfExists::Open`](crate::IfExists::Open).
-    #[error("the name stands for something else by now")]
+    /// See [`Caller::may_remove`](crate::Caller::may_remove).
+    #[error("the name stands for another directory by now")]
     Displaced,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,
@@ -94,9 +68,9 @@ pub enum Error {
     Stopped,
 }
 
-/// What a node's slot list had no room for.
+/// What a node's ledger had no room for.
 #[derive(Clone, Copy, Debug)]
-pub enum NoRoomFor {
+pub enum Lack {
     /// The entries of a transaction as it was made.
     Cells,
     /// One more orphan.
@@ -122,19 +96,14 @@ impl Error {
             Self::TooManyLinks => libc::EMLINK,
             Self::TooLarge => libc::EFBIG,
             Self::PastEnd => libc::ENXIO,
-            Self::NoAttribute | Self::NoQuota => libc::ENODATA,
-            Self::NoSpace | Self::SlotListFull(_) => libc::ENOSPC,
+            Self::NoAttribute => libc::ENODATA,
+            Self::NoSpace | Self::Crowded(_) => libc::ENOSPC,
             Self::TooManyAttributes => libc::E2BIG,
             // Programs such as `mv` then copy instead.
-            Self::TooDeep | Self::OtherQuota => libc::EXDEV,
-            Self::OverQuota | Self::NoAllowance { .. } => libc::EDQUOT,
-            Self::QuotaBusy => libc::EBUSY,
-            Self::TooManyQuotas => libc::ERANGE,
-            Self::NotPublished => libc::EAGAIN,
+            Self::TooDeep => libc::EXDEV,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
-            Self::SilentOpener(_) | Self::KernelBusy => libc::EAGAIN,
-            Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
+            Self::Stale | Self::Displaced | Self::LeaseVoid => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
         }
     }

@@ -12,7 +12,7 @@
 use allmend_cluster::{SlotState, Visit};
 use allmend_device::Disk;
 use allmend_env::{failpoint, timeout};
-use allmend_format::{Features, GroupId, GrowthError, Slot, Superblock};
+use allmend_format::{GroupId, GrowthError, Slot, Superblock};
 use allmend_locks::Mode;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -27,7 +27,7 @@ const CONNECT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// What a node tells the visitor that had it grow the volume.
 #[derive(Serialize, Deserialize)]
-enum GrowOutcome {
+enum Outcome {
     Done,
     Refused(GrowthError),
     Failed(String),
@@ -36,26 +36,25 @@ enum GrowOutcome {
 impl Fs {
     /// Gives the volume `slots` in all, and whatever else there is of the disk for files.
     pub async fn grow(&self, slots: Option<u16>) -> Result<(), VolumeError> {
-        let _turn = self.volume.background_turn().ok_or(Error::Stopped)?;
+        let _turn = self.background_turn().ok_or(Error::Stopped)?;
         tokio::select! {
             biased;
             grown = self.grow_alone(slots) => grown,
-            _ = self.volume.cluster.stopped() => Err(Error::Stopped.into()),
+            _ = self.cluster.stopped() => Err(Error::Stopped.into()),
         }
     }
 
     /// Does the growing, under the lock that keeps other growers out.
     async fn grow_alone(&self, slots: Option<u16>) -> Result<(), VolumeError> {
-        let _guard =
-            self.volume.locks.lock(Lock::Growth.key(), Mode::Exclusive).await.map_err(Error::from)?;
-        self.volume.superblock.refresh(self.volume.disk.raw()).await?;
-        self.volume.disk.raw().refresh_capacity().await?;
-        let old: &Superblock = &self.volume.superblock;
-        let new = old.laid_out(self.volume.disk.raw().capacity_bytes(), slots)?;
+        let _guard = self.locks.lock(Lock::Growth.key(), Mode::Exclusive).await.map_err(Error::from)?;
+        self.superblock.refresh(self.disk.raw()).await?;
+        self.disk.raw().refresh_capacity().await?;
+        let old: &Superblock = &self.superblock;
+        let new = old.laid_out(self.disk.raw().capacity_bytes(), slots)?;
 
         failpoint("fs.grow.before_format").await;
-        format_tables(self.volume.disk.raw(), &new, Slot(old.slots), GroupId(old.groups)).await?;
-        allmend_journal::format_slots(self.volume.disk.raw(), &new, old.slots..new.slots).await?;
+        format_tables(self.disk.raw(), &new, Slot(old.slots), GroupId(old.groups)).await?;
+        allmend_journal::format_slots(self.disk.raw(), &new, old.slots..new.slots).await?;
         failpoint("fs.grow.before_layout").await;
         self.publish(&new).await?;
         failpoint("fs.grow.before_opening").await;
@@ -65,32 +64,14 @@ impl Fs {
         Ok(())
     }
 
-    /// Sets `features` in the superblock, and returns once every member knows of them.
-    pub(crate) async fn add_features(&self, features: Features) -> Result<(), Error> {
-        let _guard = self.volume.locks.lock(Lock::Growth.key(), Mode::Exclusive).await?;
-        let add = async {
-            self.volume.superblock.refresh(self.volume.disk.raw()).await?;
-            let mut new = Superblock::clone(&self.volume.superblock);
-            new.features = new.features.with(features);
-            self.publish(&new).await
-        };
-        tokio::select! {
-            biased;
-            added = add => added.inspect_err(|error| tracing::warn!("adding a feature: {error}")).or(Err(Error::NotPublished)),
-            _ = self.volume.cluster.stopped() => Err(Error::Stopped),
-        }
-    }
-
     /// Writes `superblock`, and returns once every member has read it or has been fenced.
     async fn publish(&self, superblock: &Superblock) -> Result<(), VolumeError> {
-        write_superblock(self.volume.disk.raw(), superblock).await?;
+        write_superblock(self.disk.raw(), superblock).await?;
         failpoint("fs.grow.before_telling").await;
-        self.volume.cluster.refresh_view(self.volume.cluster.read_view_number().await?).await;
-        let view = self.volume.cluster.view();
+        self.cluster.refresh_view(self.cluster.read_view_number().await?).await;
+        let view = self.cluster.view();
         let told = view.members.iter().map(async |member| {
-            let Ok(answer) = self.volume.cluster.call(member.node, GROWN, encode(&())).await else {
-                return Ok(());
-            };
+            let Ok(answer) = self.cluster.call(member.node, GROWN, encode(&())).await else { return Ok(()) };
             let read: Result<(), &str> = postcard::from_bytes(&answer).unwrap_or(Err("it is unmounting"));
             read.map_err(|why| VolumeError::Unfinished(format!("node {} cannot follow: {why}", member.node)))
         });
@@ -101,22 +82,22 @@ impl Fs {
     pub(crate) fn serve_growth(&self) {
         self.serve(GROWN, async |fs, _, (): ()| {
             failpoint("fs.grow.before_learning").await;
-            match fs.volume.superblock.refresh(fs.volume.disk.raw()).await {
+            match fs.superblock.refresh(fs.disk.raw()).await {
                 // The grower will hear that this node has gone.
                 Err(VolumeError::Disk(allmend_device::Error::Fenced)) => std::future::pending().await,
                 read => read.map_err(|error| error.to_string()),
             }
         });
         let fs = self.this.clone();
-        self.volume.cluster.serve_visitors(GROW, move |question| {
+        self.cluster.serve_visitors(GROW, move |question| {
             let asked = fs.upgrade().zip(postcard::from_bytes(&question).ok());
             async move {
                 let Some((fs, slots)) = asked else { return bytes::Bytes::new() };
                 encode(&match fs.grow(slots).await {
-                    Ok(()) => GrowOutcome::Done,
-                    Err(VolumeError::Growth(error)) => GrowOutcome::Refused(error),
-                    Err(VolumeError::Unfinished(why)) => GrowOutcome::Failed(why),
-                    Err(error) => GrowOutcome::Failed(error.to_string()),
+                    Ok(()) => Outcome::Done,
+                    Err(VolumeError::Growth(error)) => Outcome::Refused(error),
+                    Err(VolumeError::Unfinished(why)) => Outcome::Failed(why),
+                    Err(error) => Outcome::Failed(error.to_string()),
                 })
             }
             .boxed_local()
@@ -139,9 +120,9 @@ pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, Volum
         tracing::info!("node {node} ({}) is growing the volume", slot.name);
         let answer = visit.ask(GROW, &encode(&slots)).await;
         return match answer.ok().and_then(|answer| postcard::from_bytes(&answer).ok()) {
-            Some(GrowOutcome::Done) => Ok(true),
-            Some(GrowOutcome::Refused(error)) => Err(error.into()),
-            Some(GrowOutcome::Failed(why)) => Err(VolumeError::Unfinished(why)),
+            Some(Outcome::Done) => Ok(true),
+            Some(Outcome::Refused(error)) => Err(error.into()),
+            Some(Outcome::Failed(why)) => Err(VolumeError::Unfinished(why)),
             None => Err(VolumeError::Unfinished(format!("node {node} has gone"))),
         };
     }

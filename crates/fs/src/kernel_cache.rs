@@ -10,10 +10,9 @@ pub trait KernelCache {
     /// the attributes and the contents; of a directory, those are its names.
     fn recall(&self, file: FileId, recall: Recall) -> LocalBoxFuture<'static, ()>;
 
-    /// This node or another has locked `file`, and is about to extend it to `size`. Returns false if the cache cannot follow
-    /// before one of its reads has been answered. The call then fails with [`Error::KernelBusy`](crate::Error).
-    fn grow(&self, _file: FileId, _size: u64, _is_here: bool) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { true })
+    /// Another node has extended `file`, which is open here, to `size`.
+    fn extended(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
     }
 
     /// Whether programs may be storing to pages of `file`, which the file system does not see.

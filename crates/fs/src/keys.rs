@@ -4,12 +4,12 @@
 //! which is the order of [`Lock`]'s variants. Files come before directories, so that the lock that
 //! many nodes want is taken last and held for the shortest time.
 //!
-//! Space is outside this order. A call draws on its node's local allocation, which needs no lock; if that is
+//! Space is outside this order. A call draws on its node's pool, which needs no lock; if that is
 //! short it drops every lock before it looks for more (see `space::shortage`).
 
 use std::fmt;
 
-use allmend_format::{BlockAddr, BlockOwner, FileId, GroupId, Slot};
+use allmend_format::{BlockAddr, FileId, GroupId, Owner, Slot};
 use allmend_locks::Key;
 
 /// What a cluster lock covers.
@@ -19,9 +19,9 @@ pub enum Lock {
     Access(BlockAddr),
     /// A file's inode, tree and data.
     File(FileId),
-    /// A slot's list of free space and orphans. A mounted node holds its own throughout.
-    SlotList(Slot),
-    /// The turn to lead a round that reclaims every node's spare space (see `space::reclaim`).
+    /// A slot's ledger. A mounted node holds its own throughout.
+    Ledger(Slot),
+    /// The turn to lead a round that calls in every node's spare space (see `space::call_in`).
     Shortage,
     /// A group's header and bitmaps.
     Group(GroupId),
@@ -31,8 +31,6 @@ pub enum Lock {
     Growth,
     /// The turn to give space back to a thin disk (see `space::unmap`). Its holder waits for no other lock.
     Unmapping,
-    /// The turn to relabel a quota's tree (see `quota::relabel`). Nobody waits for it.
-    Relabelling,
 }
 
 impl fmt::Display for Lock {
@@ -42,9 +40,8 @@ impl fmt::Display for Lock {
             Self::Advisory(inode) => write!(f, "the advisory locks of inode {inode}"),
             Self::File(dir) if dir.is_directory() => write!(f, "directory inode {dir}"),
             Self::File(file) => write!(f, "file inode {file}"),
-            Self::SlotList(slot) => write!(f, "the list of slot {slot}"),
+            Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Growth => write!(f, "growing the volume"),
-            Self::Relabelling => write!(f, "counting the files of a quota"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
@@ -54,17 +51,12 @@ impl fmt::Display for Lock {
 
 impl Lock {
     /// The blocks that the lock covers, if it covers any.
-    pub(crate) fn owner(self) -> Option<BlockOwner> {
+    pub(crate) fn owner(self) -> Option<Owner> {
         match self {
             Self::File(file) => Some(file.into()),
-            Self::SlotList(slot) => Some(slot.into()),
+            Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
-            Self::Access(_)
-            | Self::Growth
-            | Self::Shortage
-            | Self::Advisory(_)
-            | Self::Unmapping
-            | Self::Relabelling => None,
+            Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
         }
     }
 
@@ -77,13 +69,12 @@ impl Lock {
         Some(match key.space {
             1 => Self::Access(BlockAddr(key.id)),
             2 | 3 => Self::File(file),
-            4 => Self::SlotList(Slot(key.id as u16)),
+            4 => Self::Ledger(Slot(key.id as u16)),
             5 => Self::Shortage,
             6 => Self::Group(GroupId(key.id as u32)),
             7 => Self::Advisory(BlockAddr(key.id)),
             8 => Self::Growth,
             9 => Self::Unmapping,
-            10 => Self::Relabelling,
             _ => return None,
         })
     }
@@ -101,13 +92,12 @@ impl Lock {
             Self::Access(inode) => plain(1, inode.0),
             Self::File(dir) if dir.is_directory() => born(3, dir),
             Self::File(file) => born(2, file),
-            Self::SlotList(slot) => plain(4, slot.0.into()),
+            Self::Ledger(slot) => plain(4, slot.0.into()),
             Self::Shortage => plain(5, 0),
             Self::Group(group) => plain(6, group.0.into()),
             Self::Advisory(inode) => plain(7, inode.0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
-            Self::Relabelling => plain(10, 0),
         }
     }
 }

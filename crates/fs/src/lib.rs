@@ -1,9 +1,9 @@
 //! The file system: one node's view of a volume, as plain `async` calls.
 //!
 //! Every call takes the cluster locks of the inodes that it touches ([`keys`](Lock)), changes them
-//! in one transaction (`inode::txn`) and leaves the locks cached. When another node wants one, `handoff`
+//! in one transaction (`txn`) and leaves the locks cached. When another node wants one, `handoff`
 //! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
-//! which leaves two things to do here: adopting its slot list, and resolving the links that it had prepared.
+//! which leaves two things to do here: adopting its ledger, and resolving the links that it had prepared.
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!
@@ -14,10 +14,9 @@
 mod acl;
 mod advisory;
 mod attr;
-mod contents;
 mod data;
 mod error;
-mod export;
+mod geometry;
 mod grow;
 mod handoff;
 mod inode;
@@ -27,32 +26,34 @@ mod keys;
 mod mkfs;
 mod mount;
 mod names;
-mod namespace;
 mod occupant;
 mod peers;
 mod permissions;
-mod quota;
 mod silent;
 mod space;
 mod stats;
-mod sweep;
+mod store;
+mod tree;
+mod txn;
 mod types;
-mod volume;
 mod xattr;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::Cluster;
+use allmend_cluster::{Cluster, RemappedDisk};
+use allmend_format::{Block, BlockAddr};
+use allmend_journal::Journal;
 use allmend_locks::Locks;
+use hashlink::LruCache;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-pub use advisory::{AdvisoryLock, LOCKS_PER_USER_MAX, Locker};
+pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
-pub use data::{Handle, Streaming};
-pub use error::{Error, NoRoomFor, Result, VolumeError};
-pub use export::FileHandles;
+pub use data::{Growth, Handle};
+pub use error::{Error, Lack, Result, VolumeError};
 pub use grow::order_growth;
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
@@ -60,7 +61,6 @@ pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
 pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
-pub use quota::{LimitChange, NewLimit, QuotaReport, Statfs};
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};
@@ -69,42 +69,58 @@ pub use types::*;
 /// A mounted volume.
 pub struct Fs {
     this: Weak<Fs>,
-    volume: Rc<volume::Volume>,
-    quotas: Rc<quota::Quotas>,
-    allocator: Rc<space::Allocator>,
-    inodes: Rc<inode::InodeCache>,
-    /// The background tasks, which an unmount ends.
-    tasks: RefCell<Vec<allmend_env::Task<()>>>,
+    superblock: geometry::Geometry,
+    disk: RemappedDisk,
+    cluster: Cluster,
+    journal: Journal,
+    locks: Locks,
+    kernel: RefCell<Option<Rc<dyn KernelCache>>>,
+    life: mount::Life,
 
-    data: Rc<data::FileData>,
-    directories: Rc<names::Directories>,
+    /// The files whose locks are here, and that have been used since.
+    inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
+    /// The cache of B+tree nodes.
+    nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
+
+    open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
+    buffered: data::Buffered,
+    prefetched: data::Prefetched,
+    directories: names::Directories,
     advisory: advisory::Advisory,
+    /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
+    serials: [Cell<u32>; 2],
+
+    ledger: RefCell<space::Ledger>,
+    pool: Rc<space::Pool>,
+    orphans: space::Orphans,
+    census: space::Census,
+
+    counters: stats::Counters,
 }
 
 impl Fs {
     /// The root directory.
     pub fn root(&self) -> FileId {
-        self.volume.superblock.root()
+        self.superblock.root()
     }
 
     /// This node's membership.
     pub fn cluster(&self) -> &Cluster {
-        &self.volume.cluster
+        &self.cluster
     }
 
     /// This node's locks. [`Lock::from_key`] says what a key stands for.
     pub fn locks(&self) -> &Locks {
-        &self.volume.locks
+        &self.locks
     }
 
     /// Has `kernel` forget what a lock covers, before the lock is given up.
     pub fn set_kernel_cache(&self, kernel: Rc<dyn KernelCache>) {
-        self.inodes.set_kernel_cache(Some(kernel));
+        self.kernel.replace(Some(kernel));
     }
 
-    /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted file's
-    /// blocks when they have been freed.
-    pub async fn statfs(&self) -> Result<Usage> {
-        self.allocator.usage().await
+    /// An owning reference, for a task that outlives the call which starts it.
+    fn strong(&self) -> Rc<Self> {
+        self.this.upgrade().expect("a call is running on it")
     }
 }

@@ -55,8 +55,7 @@ pub async fn mkfs_for(
     Ok(superblock)
 }
 
-/// Writes an empty slot list for each slot from `slot` on, and an empty header for each group from `group`
-/// on.
+/// Writes an empty ledger for each slot from `slot` on, and an empty header for each group from `group` on.
 pub(crate) async fn format_tables(
     disk: &Disk,
     superblock: &Superblock,
@@ -68,7 +67,7 @@ pub(crate) async fn format_tables(
     write_run(
         disk,
         superblock.seal_key,
-        slots.map(|slot| empty(BlockKind::SlotList, superblock.slot_list_page(slot, 0), slot.into())),
+        slots.map(|slot| empty(BlockKind::Ledger, superblock.ledger_page(slot, 0), slot.into())),
     )
     .await?;
     let groups = superblock.all_groups().skip(group.0 as usize);

@@ -1,24 +1,22 @@
 //! A node's life: joining the cluster, the work it does in the background, and leaving.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::{Cluster, RemappedDisk, Replay, Stopped};
 use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
-use allmend_format::{BLOCK_BYTES, Superblock};
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
 use allmend_journal::{Journal, Replayed};
-use allmend_locks::Locks;
+use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
+use hashlink::LruCache;
+use rustc_hash::FxBuildHasher;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
-use crate::data::{FileData, Streaming};
-use crate::inode::InodeCache;
-use crate::names::Directories;
-use crate::quota::Quotas;
-use crate::space::{Allocator, Unmapping};
-use crate::volume::{Volume, read_durable};
-use crate::xattr::GetXattr;
-use crate::{Error, Fs, Result, VolumeError, read_superblock};
+use crate::space::{Ledger, Pool, Unmapping};
+use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 const INODE_BYTES: usize = BLOCK_BYTES + 1024;
@@ -34,8 +32,6 @@ pub struct Config {
     pub cache_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
-    /// How far streams are written behind and read ahead.
-    pub streaming: Streaming,
 }
 
 impl Default for Config {
@@ -45,9 +41,20 @@ impl Default for Config {
             journal: Default::default(),
             cache_bytes: 512 << 20,
             unmapping: Default::default(),
-            streaming: Default::default(),
         }
     }
+}
+
+/// What an unmount has to end.
+#[derive(Default)]
+pub(crate) struct Life {
+    /// The background tasks.
+    tasks: RefCell<Vec<Task<()>>>,
+    /// The lock on this node's own ledger, which it holds while it is mounted.
+    ledger_guard: RefCell<Option<Guard>>,
+    /// Read-locked by background work while it runs.
+    turns: RwLock<()>,
+    leaving: Cell<bool>,
 }
 
 impl Fs {
@@ -59,25 +66,23 @@ impl Fs {
         let replay = replayer(disk.clone(), mounted.clone());
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
-        let superblock = read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
+        let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
-        let fs = Rc::new_cyclic(|this| {
-            Self::new(this, superblock, disk, cluster, journal, config.cache_bytes, config.streaming)
-        });
+        let fs =
+            Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
-        let watchdog =
-            env::spawn(async move { watched.volume.cluster.stop(watched.volume.journal.failed().await) });
-        fs.tasks.borrow_mut().push(watchdog);
+        let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
+        fs.life.tasks.borrow_mut().push(watchdog);
         let started = tokio::select! {
             biased;
             started = fs.start(config.unmapping) => started,
             // A dead node's journal cannot be replayed, so its locks will never come back. To wait for them
             // would also keep out `fsck`, which could repair the journal.
-            error = fs.volume.cluster.recovery_stuck() => {
-                fs.volume.cluster.stop(&error);
+            error = fs.cluster.recovery_stuck() => {
+                fs.cluster.stop(&error);
                 return Err(error.into());
             }
         };
@@ -95,56 +100,77 @@ impl Fs {
         cluster: Cluster,
         journal: Journal,
         cache_bytes: usize,
-        streaming: Streaming,
     ) -> Self {
+        let slot = cluster.me().slot;
+        // All pools together hold a small part of the volume, and each slot starts in groups of its own.
+        let pool_blocks =
+            (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
+        let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
-        let locks = Locks::start(cluster.clone(), locks, this.clone());
-        let volume = Rc::new(Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 4));
-        let quotas = Quotas::new(volume.clone(), this.clone());
-        let allocator = Rc::new(Allocator::new(volume.clone(), quotas.clone(), this.clone()));
-        let inodes = InodeCache::new(volume.clone(), allocator.clone(), this.clone());
-        let data = FileData::new(volume.clone(), allocator.clone(), inodes.clone(), streaming);
         Self {
             this: this.clone(),
-            directories: Directories::new(volume.clone(), allocator.clone(), inodes.clone(), data.clone()),
-            volume,
-            quotas,
-            allocator,
-            inodes,
-            tasks: RefCell::default(),
-            data,
+            locks: Locks::start(cluster.clone(), locks, this.clone()),
+            kernel: RefCell::default(),
+            life: Life::default(),
+            inodes: RefCell::default(),
+            nodes: RefCell::new(LruCache::with_hasher(
+                (cache_bytes / 4 / BLOCK_BYTES).max(16),
+                FxBuildHasher,
+            )),
+
+            open_files: RefCell::default(),
+            buffered: Default::default(),
+            prefetched: Default::default(),
+            directories: Default::default(),
             advisory: Default::default(),
+            serials: [0, 1].map(Cell::new),
+            ledger: RefCell::new(Ledger::unread(&superblock, slot)),
+            pool: Pool::new(pool_blocks, home_group),
+            orphans: Default::default(),
+            census: Default::default(),
+            counters: Default::default(),
+            superblock: superblock.into(),
+            disk,
+            cluster,
+            journal,
         }
     }
 
-    /// Reads this slot's list, and starts to answer other nodes and to work in the background.
+    /// Reads this slot's ledger, and starts to answer other nodes and to work in the background.
     async fn start(self: &Rc<Self>, unmapping: Unmapping) -> Result<()> {
         self.serve_growth();
-        self.serve_handles();
-        self.directories.serve();
-        self.directories.serve_query::<GetXattr>();
+        self.serve_totals();
+        self.serve_directories();
         self.serve_advisory_locks();
-        self.data.serve_extensions();
-        self.open_quotas().await?;
-        let allocator_tasks = self.allocator.start(unmapping).await?;
-        self.tasks.borrow_mut().extend(allocator_tasks);
-        self.tasks
-            .borrow_mut()
-            .extend([env::spawn(self.data.clone().write_back_old()), env::spawn(self.clone().tend_quotas())]);
+        self.serve_extensions();
+        let guard = self.locks.lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
+        self.life.ledger_guard.replace(Some(guard));
+        self.open_ledger().await?;
+        self.serve_call_ins();
+        self.life.tasks.borrow_mut().extend([
+            env::spawn(self.clone().tend_pool()),
+            env::spawn(self.clone().feed_waiters()),
+            env::spawn(self.clone().lead_call_ins()),
+            env::spawn(self.clone().sweep_orphans()),
+            env::spawn(self.clone().adopt_ledgers()),
+            env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().catch_up_on_extensions()),
+            env::spawn(self.clone().unmap_free_space(unmapping)),
+        ]);
         Ok(())
     }
 
     /// Leaves cleanly, with nothing to replay. No call may be running or made afterwards.
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
-            self.volume.begin_leaving();
+            self.life.leaving.set(true);
             let synced = self.sync().await;
-            self.volume.background_ended().await;
-            self.allocator.sweep_last().await;
+            drop(self.life.turns.write().await);
+            self.sweep_last().await;
             failpoint("fs.unmount.before_leave").await;
             self.leave().await.and(synced)
         };
-        let has_failed = self.volume.cluster.stopped().map(|why| why != Stopped::Left);
+        let has_failed = self.cluster.stopped().map(|why| why != Stopped::Left);
         tokio::select! {
             biased;
             unmounted = unmount => unmounted,
@@ -154,18 +180,24 @@ impl Fs {
 
     /// Gives up the locks, empties the journal and frees the slot.
     async fn leave(&self) -> Result<()> {
-        self.allocator.unlock_slot_list();
-        self.inodes.set_kernel_cache(None);
-        self.volume.locks.leave().await;
-        self.tasks.take().iter().for_each(Task::abort);
-        self.volume.journal.close().await.inspect_err(|error| self.volume.cluster.stop(error))?;
-        self.volume.cluster.leave().await;
+        self.life.ledger_guard.take();
+        self.kernel.take();
+        self.locks.leave().await;
+        self.life.tasks.take().iter().for_each(Task::abort);
+        self.journal.close().await.inspect_err(|error| self.cluster.stop(error))?;
+        self.cluster.leave().await;
         Ok(())
     }
 
     /// Waits until this node is no longer a member. Every call fails from then on.
     pub async fn stopped(&self) -> Stopped {
-        self.volume.cluster.stopped().await
+        self.cluster.stopped().await
+    }
+
+    /// Permission for a piece of background work, which an unmount waits for. `None` once the node is going.
+    pub(crate) fn background_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        let is_going = self.life.leaving.get() || self.cluster.why_stopped().is_some();
+        if is_going { None } else { self.life.turns.try_read().ok() }
     }
 }
 
@@ -197,7 +229,7 @@ async fn superblock_for_replay(disk: &Disk, mounted: &Weak<Fs>) -> Result<Superb
     match (read_superblock(disk).await, mounted.upgrade()) {
         (Err(error), Some(fs)) if !matches!(error, VolumeError::Disk(allmend_device::Error::Fenced)) => {
             tracing::error!("replaying by the superblock in memory, since the disk's is of no use: {error}");
-            Ok(Superblock::clone(&fs.volume.superblock))
+            Ok(Superblock::clone(&fs.superblock))
         }
         (read, _) => read,
     }

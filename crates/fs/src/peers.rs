@@ -5,13 +5,14 @@ use std::rc::Rc;
 
 use allmend_cluster::Channel;
 use allmend_format::NodeId;
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Fs;
 
 /// Free what you can. What space have you, and what do you want?
-pub const RECLAIM: Channel = Channel(16);
+pub const CALL_IN: Channel = Channel(16);
 
 /// How much have you used?
 pub const TOTALS: Channel = Channel(17);
@@ -41,12 +42,9 @@ pub const UPDATE: Channel = Channel(24);
 pub const FORWARD: Channel = Channel(25);
 
 /// For a directory's owner: did this call happen?
-pub const COMPLETION: Channel = Channel(26);
+pub const RECEIPT: Channel = Channel(26);
 
-/// From a directory's owner: this call of yours is past its deadline. Do you still want it?
-pub const RENEW: Channel = Channel(27);
-
-/// This file is about to grow to this size. Do you still have it open?
+/// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 
 /// Which of your advisory locks is in the way of this one?
@@ -61,26 +59,38 @@ pub const GROWN: Channel = Channel(40);
 /// From a visitor: grow the volume.
 pub const GROW: Channel = Channel(41);
 
-/// This is your share of the space that was reclaimed.
+/// This is your share of the space that was called in.
 pub const RATION: Channel = Channel(42);
 
-/// What do you use of these quotas, and how much more may you take?
-pub const QUOTA_POLL: Channel = Channel(50);
-
-/// Read the quota file again.
-pub const QUOTAS_CHANGED: Channel = Channel(51);
-
-/// Which inode does your journal have for this block?
-pub const JOURNALED_INODE: Channel = Channel(60);
-
 impl Fs {
+    /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
+    pub(crate) async fn ask<A: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
+        let answer = self.cluster.call(node, channel, encode(question)).await.ok()?;
+        postcard::from_bytes(&answer).ok()
+    }
+
     /// Has `answer` answer every question on `channel`.
     pub(crate) fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
         &self,
         channel: Channel,
         answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
     ) {
-        self.volume.serve(self.this.clone(), channel, answer);
+        let fs = self.this.clone();
+        self.cluster.serve(channel, move |from, question| {
+            let asked = fs.upgrade().zip(postcard::from_bytes(&question).ok());
+            async move {
+                match asked {
+                    Some((fs, question)) => encode(&answer(fs, from, question).await),
+                    None => bytes::Bytes::new(),
+                }
+            }
+            .boxed_local()
+        });
     }
 }
 

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::acl::{self, Acl};
-use crate::inode::{Inode, Shared, Tree};
-use crate::volume::Volume;
-use crate::{Error, Result};
+use crate::inode::{Inode, Shared};
+use crate::tree::Tree;
+use crate::{Error, Fs, Result};
 
 /// The right to read a file or to list a directory.
 pub const READ: u32 = 4;
@@ -32,17 +32,10 @@ pub trait Caller {
     /// Whether it surely has `capability` over a file of this owner and group.
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool;
 
-    /// The directories of which a kernel marks one dead if this removal or rename succeeds. The call fails with
-    /// [`Error::Displaced`] unless that one surely goes.
-    fn doomed(&self) -> &[FileId] {
-        &[]
-    }
-}
-
-impl dyn Caller + '_ {
-    /// Whether the call may succeed with `victim` as the file that loses its name.
-    pub(crate) fn may_remove(&self, victim: Option<FileId>) -> bool {
-        self.doomed().iter().all(|doomed| Some(*doomed) == victim)
+    /// Whether the call may remove or replace the directory `victim`, or else rename onto a name that is free. A
+    /// kernel marks as dead the directory that it has looked up, so that one must be the one to go.
+    fn may_remove(&self, _victim: Option<FileId>) -> bool {
+        true
     }
 }
 
@@ -228,9 +221,9 @@ impl Inode {
 
 impl Shared {
     /// The file's permissions, which hold for as long as it stays locked.
-    pub async fn permissions(&self, volume: &Volume) -> Result<Permissions> {
+    pub async fn permissions(&self, fs: &Fs) -> Result<Permissions> {
         if self.acl.borrow().is_none() {
-            let acl = Box::pin(Tree::of(volume, self).xattr(acl::ACCESS)).await?;
+            let acl = Box::pin(Tree::of(fs, self).xattr(acl::ACCESS)).await?;
             self.acl.replace(Some(acl.map(Bytes::from)));
         }
         Ok(self.known_permissions().expect("the ACL has just been read"))

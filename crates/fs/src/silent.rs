@@ -3,12 +3,13 @@
 //! A node that is silent for longer than its lease loses its shared locks, and finds that out when it wakes.
 //! Three things follow. A call that was reading under such a *void* lock starts again. Nobody changes the
 //! contents of a file until its void readers have dropped their pages, since a mapping heeds no timeout. And
-//! a node holds exclusively only what it is changing, because that does wait for the fence. What others will want next it
-//! lets go of sooner still: see `inode::brief` and `names::owner::ownership`.
+//! a node holds exclusively only what it is changing, because that does wait for the fence.
 
 use allmend_env::reached;
+use allmend_format::FileId;
 use allmend_locks::WhenIdle;
 
+use crate::inode::Exclusive;
 use crate::{Error, Fs, Lock, Result};
 
 /// Runs `read` until it ends with its locks intact. It must take them itself, and change nothing.
@@ -22,18 +23,37 @@ pub(crate) async fn restart_if_void<T>(mut read: impl AsyncFnMut() -> Result<T>)
 }
 
 impl Fs {
+    /// Fails if this node has lost the lock of `file` with its lease. The lease must be valid now.
+    pub(crate) fn expect_not_void(&self, file: FileId) -> Result<()> {
+        if self.locks.is_void(Lock::File(file).key()) { Err(Error::LeaseVoid) } else { Ok(()) }
+    }
+
+    /// Locks `file` for a change of its bytes or its size. While it waits for a void reader, it holds nothing.
+    pub(crate) async fn exclusive_contents(&self, file: FileId) -> Result<Exclusive> {
+        loop {
+            let locked = self.exclusive(file).await?;
+            if !locked.guard().has_void_readers() {
+                return Ok(locked);
+            }
+            drop(locked);
+            reached("a writer waited for a void reader's pages");
+            Box::pin(self.locks.outlast_void_readers(Lock::File(file).key())).await?;
+        }
+    }
+
     /// What to do with `lock`, if nobody has taken it exclusively for a while.
     pub(crate) fn wish_for_idle(&self, lock: Lock) -> WhenIdle {
         let file = match lock {
             Lock::File(file) => file,
             Lock::Access(_) | Lock::Advisory(_) => return WhenIdle::GiveBack,
-            // Nobody waits for a dead node's groups, and its slot list needs the replay in any case.
+            // Nobody waits for a dead node's groups, and its ledger needs the replay in any case.
             _ => return WhenIdle::Keep,
         };
-        let inode = self.inodes.get(file);
-        if self.inodes.is_in_use(file) {
+        let inode = self.inodes.borrow().get(&file).cloned();
+        let is_mapped = self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file));
+        if is_mapped || self.ledger.borrow().lists(file) {
             WhenIdle::InUse
-        } else if self.volume.journal.holds(file.into()) || inode.is_some_and(|inode| inode.has_buffered()) {
+        } else if self.journal.holds(file.into()) || inode.is_some_and(|inode| inode.has_unwritten()) {
             // After the next checkpoint it costs no write.
             WhenIdle::NotYet
         } else {

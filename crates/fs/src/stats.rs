@@ -5,22 +5,17 @@ use std::cell::Cell;
 use serde::Serialize;
 
 use crate::Fs;
-use crate::space::Holdings;
 
 #[derive(Clone, Default, Serialize)]
 pub(crate) struct Counters {
     pub transactions: Cell<u64>,
-    /// Transactions that moved space between the local allocation and a group.
-    pub transfers: Cell<u64>,
+    /// Transactions that moved space between the pool and a group.
+    pub trades: Cell<u64>,
     /// What this node has told a thin disk that it may have back.
     pub unmapped_bytes: Cell<u64>,
-    /// Times that the groups had too little for the calls here, and reclaim rounds that this node led.
-    pub reclaims: Cell<u64>,
-    pub reclaim_rounds: Cell<u64>,
-    /// Times that this node asked the others what they use of a quota.
-    pub quota_polls: Cell<u64>,
-    /// Calls that failed because a quota was used up.
-    pub quota_refusals: Cell<u64>,
+    /// Times that the groups had too little for the calls here, and rounds of calling in that this node led.
+    pub call_ins: Cell<u64>,
+    pub call_in_rounds: Cell<u64>,
     /// Times that this node became a directory's owner, and what it did for others as one.
     pub ownerships: Cell<u64>,
     pub questions_answered: Cell<u64>,
@@ -49,31 +44,28 @@ pub struct FsStats {
     #[serde(flatten)]
     counters: Counters,
     cached_inodes: usize,
-    cached_tree_nodes: usize,
+    cached_nodes: usize,
     open_files: usize,
     buffered_blocks: u64,
-    #[serde(flatten)]
-    allocator: Holdings,
+    pool_blocks: u64,
+    pool_extents: usize,
+    orphans: usize,
 }
 
 impl Fs {
     /// The counters of every layer.
     pub fn stats(&self) -> Stats {
         let fs = FsStats {
-            counters: self.volume.counters.clone(),
-            cached_inodes: self.inodes.len(),
-            cached_tree_nodes: self.volume.cached_tree_nodes(),
-            open_files: self.data.open_files(),
-            buffered_blocks: self.data.buffered_blocks(),
-            allocator: self.allocator.holdings(),
+            counters: self.counters.clone(),
+            cached_inodes: self.inodes.borrow().len(),
+            cached_nodes: self.nodes.borrow().len(),
+            open_files: self.open_files.borrow().len(),
+            buffered_blocks: self.buffered.blocks.get(),
+            pool_blocks: self.pool.spare_blocks(),
+            pool_extents: self.pool.fragments(),
+            orphans: self.ledger.borrow().orphans(),
         };
-        let (locks, journal) = (self.volume.locks.stats(), self.volume.journal.stats());
-        Stats {
-            fs,
-            locks,
-            journal,
-            cluster: self.volume.cluster.stats(),
-            disk: self.volume.disk.raw().stats(),
-        }
+        let (locks, journal) = (self.locks.stats(), self.journal.stats());
+        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk: self.disk.raw().stats() }
     }
 }

@@ -35,7 +35,7 @@ pub struct Attr {
 
 /// What a name stands for.
 #[derive(Clone, Copy, Debug)]
-pub struct LookupEntry {
+pub struct Entry {
     /// The file.
     pub file: FileId,
     /// Its kind, which never changes.
@@ -50,7 +50,7 @@ pub struct LookupEntry {
 #[derive(Clone, Copy, Debug)]
 pub enum Lookup {
     /// The name exists.
-    Found(LookupEntry),
+    Found(Entry),
     /// It does not.
     Absent {
         /// How long that may be repeated.
@@ -72,7 +72,7 @@ pub struct Listed<'a> {
 }
 
 /// A file to be made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct NewFile<'a> {
     /// What sort of file.
     pub kind: FileKind,
@@ -92,7 +92,7 @@ pub struct NewFile<'a> {
 
 impl NewFile<'_> {
     /// A file of `kind` that belongs to root.
-    pub const fn of(kind: FileKind, permissions: u32) -> Self {
+    pub fn of(kind: FileKind, permissions: u32) -> Self {
         Self { kind, permissions, umask: 0, uid: 0, gid: 0, device: 0, target: b"" }
     }
 }
@@ -102,8 +102,8 @@ impl NewFile<'_> {
 pub enum IfExists {
     /// Fails, as `O_EXCL` does.
     Fail,
-    /// Opens the file. For a symbolic link or a special file the error is `Displaced`, which has the kernel look the
-    /// name up again, and follow or open that by itself.
+    /// Opens the file. If it is not a regular one the error is `Stale`, which has the kernel look the name up
+    /// again, and follow a link.
     Open {
         /// The rights that the caller needs to it.
         rights: u32,
@@ -163,7 +163,7 @@ pub enum WriteAt {
 /// What [`Fs::allocate`](crate::Fs::allocate) does to a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Allocate {
-    /// Preallocates it, as unwritten extents.
+    /// Sets space aside for it.
     Reserve {
         /// Whether the size stays as it is, even if the range goes past it.
         keep_size: bool,

@@ -6,14 +6,18 @@ use std::ops::{ControlFlow, RangeInclusive};
 use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS, xattr_keys};
-use allmend_format::quota::Amount;
+
 use serde::{Deserialize, Serialize};
 
-use crate::inode::{Edit, InodeCache, Shared, Tree, now};
-use crate::names::DirQuery;
+use crate::inode::{Exclusive, Shared, now};
+use crate::names::Question;
 use crate::silent::restart_if_void;
-use crate::volume::Volume;
+use crate::space::Reservation;
+use crate::tree::Tree;
+use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
+
+const CAPABILITIES: &[u8] = b"security.capability";
 
 /// Linux passes on no longer a list of names than this (`XATTR_LIST_MAX`).
 const LIST_BYTES_MAX: usize = 64 << 10;
@@ -26,12 +30,12 @@ pub(crate) struct GetXattr<'a> {
     name: Cow<'a, [u8]>,
 }
 
-impl DirQuery for GetXattr<'_> {
+impl Question for GetXattr<'_> {
     const CHANNEL: Channel = peers::XATTR;
     type Answer = (Option<Vec<u8>>, Permissions);
 
-    async fn answer(&self, volume: &Volume, _: &InodeCache, file: &Shared) -> Result<Self::Answer> {
-        Ok((Tree::of(volume, file).xattr(&self.name).await?, file.permissions(volume).await?))
+    async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
+        Ok((Tree::of(fs, file).xattr(&self.name).await?, file.permissions(fs).await?))
     }
 }
 
@@ -47,7 +51,7 @@ impl Fs {
             return self.permissions(file).await?.acl.map(Vec::from).ok_or(Error::NoAttribute);
         }
         let question = GetXattr { name: name.into() };
-        let ((value, permissions), _) = self.directories.answer(file, &question).await?;
+        let ((value, permissions), _) = self.answer(file, &question).await?;
         if name.starts_with(USER_PREFIX) {
             permissions.check(caller, READ)?;
         }
@@ -60,7 +64,7 @@ impl Fs {
     }
 
     async fn listxattr_once(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
-        let locked = self.inodes.shared(file).await?;
+        let locked = self.shared(file).await?;
         let (mut names, mut bytes) = (Vec::new(), 0);
         let collect = |key: u64, name: &[u8]| {
             if key.is_multiple_of(XATTR_PLACE_KEYS) {
@@ -69,7 +73,7 @@ impl Fs {
             }
             Ok(if bytes > LIST_BYTES_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         };
-        match Tree::of(&self.volume, &locked).scan(XATTRS, collect).await? {
+        match Tree::of(self, &locked).scan(XATTRS, collect).await? {
             Some(()) => Err(Error::TooManyAttributes),
             None => Ok(names),
         }
@@ -126,6 +130,18 @@ impl Fs {
         .await
     }
 
+    /// A program that is written to loses its capabilities, whoever the writer is.
+    pub(crate) async fn drop_capabilities(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
+        if Tree::of(self, locked).xattr_place(CAPABILITIES).await?.is_some() {
+            self.write_back(locked).await?;
+            let mut edit = Edit::new(self, locked, space);
+            edit.remove_xattr(CAPABILITIES).await?;
+            self.commit([edit]).await?;
+        }
+        locked.lacks_capabilities.set(true);
+        Ok(())
+    }
+
     async fn change_xattr(
         &self,
         file: FileId,
@@ -133,31 +149,28 @@ impl Fs {
         caller: &dyn Caller,
         change: impl AsyncFn(&mut Edit<'_>, &Permissions) -> Result<()>,
     ) -> Result<()> {
-        self.allocator
-            .with_space(async |space| {
-                let (locked, _access) = self.directories.exclusive_access(file).await?;
-                let old = locked.permissions(&self.volume).await?;
-                let is_sticky_directory = file.is_directory() && old.is_sticky();
-                if matches!(name, acl::ACCESS | acl::DEFAULT)
-                    || name.starts_with(USER_PREFIX) && is_sticky_directory
-                {
-                    old.check_owner(caller)?;
-                }
-                if name.starts_with(USER_PREFIX) {
-                    old.check(caller, WRITE)?;
-                }
-                // A buffer's reservation is made for the tree as it was.
-                self.data.write_back(&locked).await?;
-                let mut edit = self.inodes.edit(&locked, space);
-                locked.lacks_capabilities.set(false);
-                locked.acl.take();
-                change(&mut edit, &old).await?;
-                let gained = edit.fields().blocks.get().saturating_sub(locked.fields().blocks.get());
-                edit.charge(Amount::of_blocks(gained))?;
-                edit.fields().changed = now();
-                self.inodes.commit([edit]).await.map(drop)
-            })
-            .await
+        self.with_space(async |space| {
+            let (locked, _access) = self.exclusive_access(file).await?;
+            let old = locked.permissions(self).await?;
+            let is_sticky_directory = file.is_directory() && old.is_sticky();
+            if matches!(name, acl::ACCESS | acl::DEFAULT)
+                || name.starts_with(USER_PREFIX) && is_sticky_directory
+            {
+                old.check_owner(caller)?;
+            }
+            if name.starts_with(USER_PREFIX) {
+                old.check(caller, WRITE)?;
+            }
+            // A buffer's reservation is made for the tree as it was.
+            self.write_back(&locked).await?;
+            let mut edit = Edit::new(self, &locked, space);
+            locked.lacks_capabilities.set(false);
+            locked.acl.take();
+            change(&mut edit, &old).await?;
+            edit.fields().changed = now();
+            self.commit([edit]).await.map(drop)
+        })
+        .await
     }
 }
 
@@ -167,8 +180,8 @@ impl Tree<'_> {
         self.chunks(place + 1..=last_key(place)).await.map(Some)
     }
 
-    pub async fn xattr_place(&self, name: &[u8]) -> Result<Option<u64>> {
-        let places = self.xattr_places(xattr_keys(name, &self.volume.superblock)).await?;
+    async fn xattr_place(&self, name: &[u8]) -> Result<Option<u64>> {
+        let places = self.xattr_places(xattr_keys(name, &self.fs.superblock)).await?;
         Ok(places.into_iter().find(|(_, found)| found == name).map(|(place, _)| place))
     }
 
@@ -187,7 +200,7 @@ impl Tree<'_> {
 impl Edit<'_> {
     /// Adds an attribute that the file does not have.
     pub async fn insert_xattr(&mut self, name: &[u8], value: &[u8]) -> Result<()> {
-        let keys = xattr_keys(name, &self.tree.volume.superblock);
+        let keys = xattr_keys(name, &self.tree.fs.superblock);
         let taken = self.tree.xattr_places(keys.clone()).await?;
         let mut places = keys.step_by(XATTR_PLACE_KEYS as usize);
         let place = places.find(|place| taken.iter().all(|(key, _)| key != place)).ok_or(Error::TooLarge)?;

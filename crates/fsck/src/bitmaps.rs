@@ -1,4 +1,4 @@
-//! The groups' account of which blocks are taken, checked against the claims.
+//! The groups' account of which blocks are taken, held against the claims.
 //!
 //! Only bitmaps that the header counts as used, or under which something is claimed, are read. The
 //! untouched part of a volume therefore costs its group headers and nothing more.
@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::claims::{gaps, within};
 use crate::finding::Findings;
-use crate::volume::{Fetched, RUN_BLOCKS_MAX, ReadFault, Volume, expect};
+use crate::volume::{Fault, Fetched, RUN_BLOCKS_MAX, Volume, expect};
 use crate::{Problem, Result, Subject};
 
 /// How many groups are read side by side. Each may take up to 8 MiB.
@@ -63,7 +63,7 @@ pub(crate) struct Comparison {
     pub unexplained: Vec<Extent>,
 }
 
-/// Checks all groups against `claimed`, which is a union of claims.
+/// Holds all groups against `claimed`, which is a union of claims.
 pub(crate) async fn compare(volume: &Volume, claimed: &[Extent]) -> Result<Comparison> {
     let mut comparison = Comparison::default();
     let visit = async |group| {
@@ -101,7 +101,7 @@ impl Comparison {
                     }
                 }
                 // Never written, as far as anyone can tell.
-                Err(ReadFault::Damaged(Damage::Magic | Damage::Misplaced))
+                Err(Fault::Damaged(Damage::Magic | Damage::Misplaced))
                     if counted(*index).unwrap_or(0) == 0 =>
                 {
                     within(claimed, space).for_each(|extent| self.marked_free(extent));
@@ -132,11 +132,7 @@ impl Comparison {
         }
         for leaked in gaps(claimed, space).flat_map(|gap| runs(gap, true)) {
             set += leaked.blocks;
-            self.findings.note(
-                Problem::Leaked,
-                Subject::Blocks(leaked),
-                "taken, and in no file or local allocation",
-            );
+            self.findings.note(Problem::Leaked, Subject::Blocks(leaked), "taken, and in no file or pool");
             self.unexplained.push(leaked);
         }
         set
@@ -146,7 +142,7 @@ impl Comparison {
         self.findings.note(
             Problem::MarkedFree,
             Subject::Blocks(extent),
-            "in a file or a local allocation, and marked free",
+            "in a file or a pool, and marked free",
         );
     }
 }

@@ -1,19 +1,19 @@
-//! Which files and local allocations claim which blocks, and where two of them claim the same.
+//! Which files and pools claim which blocks, and where two of them claim the same.
 //!
 //! Claims are extents in a sorted list, not bits in a map, so a terabyte file costs a few bytes.
 
 use allmend_format::{BlockAddr, Extent, Slot};
 
-use crate::inode_map::{FileNumber, InodeMap};
+use crate::census::{Census, FileNumber};
 use crate::{Problem, Subject};
 
-/// Who claims blocks. Of two, the lower has the better claim.
+/// Who claims blocks. Of two rivals, the lower has the better claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Claimant {
     /// An inode or a tree node. The block names its owner, so this claim is proven.
     Metadata(FileNumber),
     Data(FileNumber),
-    LocalAlloc(Slot),
+    Pool(Slot),
 }
 
 /// Blocks within one group, and whose they are. Packed, since there are tens of millions.
@@ -41,7 +41,7 @@ impl Claim {
 
 /// Blocks that a file maps and has to give up.
 #[derive(Clone, Copy)]
-pub(crate) struct MultiplyClaimed {
+pub(crate) struct Contested {
     pub file: FileNumber,
     pub extent: Extent,
     /// Whether the rival is a file's data too. The bytes may then be either's, so both keep a copy.
@@ -77,7 +77,7 @@ pub(crate) fn gaps(union: &[Extent], bounds: Extent) -> impl Iterator<Item = Ext
         .filter(|gap| gap.blocks > 0)
 }
 
-impl InodeMap {
+impl Census {
     /// Sorts the claims, and returns the blocks that they cover.
     pub fn claimed(&mut self) -> Vec<Extent> {
         self.claims.sort_unstable_by_key(|claim| claim.start);
@@ -85,9 +85,9 @@ impl InodeMap {
     }
 
     /// Notes the blocks that the sorted claims cover twice, and returns those that files must give up.
-    pub fn find_multiply_claimed(&mut self) -> Vec<MultiplyClaimed> {
-        let mut multiply_claimed = Vec::new();
-        let Some(mut furthest) = self.claims.first().copied() else { return multiply_claimed };
+    pub fn settle_rivals(&mut self) -> Vec<Contested> {
+        let mut contested = Vec::new();
+        let Some(mut furthest) = self.claims.first().copied() else { return contested };
         for claim in self.claims[1..].iter().copied() {
             let extent = claim.extent().intersect(furthest.extent());
             if extent.blocks > 0 {
@@ -96,23 +96,23 @@ impl InodeMap {
                 self.findings.note(Problem::OwnedTwice, Subject::Blocks(extent), detail);
                 if let Claimant::Data(file) = loser {
                     let worth_copying = matches!(winner, Claimant::Data(_));
-                    multiply_claimed.push(MultiplyClaimed { file, extent, worth_copying });
-                    self.damaged.insert(file);
+                    contested.push(Contested { file, extent, worth_copying });
+                    self.flawed.insert(file);
                 }
             }
             if claim.extent().end() > furthest.extent().end() {
                 furthest = claim;
             }
         }
-        multiply_claimed.sort_unstable_by_key(|lost| (lost.file, lost.extent));
-        multiply_claimed
+        contested.sort_unstable_by_key(|lost| (lost.file, lost.extent));
+        contested
     }
 
     fn describe(&self, claimant: Claimant) -> String {
         match claimant {
             Claimant::Metadata(file) => format!("the metadata of inode {}", self[file].id),
             Claimant::Data(file) => format!("the data of inode {}", self[file].id),
-            Claimant::LocalAlloc(slot) => format!("the local allocation of slot {slot}"),
+            Claimant::Pool(slot) => format!("the pool of slot {slot}"),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What one file's items must be, checked without looking at any other file.
+//! What one file's items must be, judged without looking at any other file.
 //!
 //! The check and the repair both pass a file through here, so that what the repair keeps is exactly
 //! what the check accepts. It relies on items arriving in rising order of keys.
@@ -7,7 +7,7 @@ use std::fmt;
 
 use allmend_format::inode::{FileKind, Flag, Inode};
 use allmend_format::item::{
-    CHUNK_BYTES, COMPLETIONS, CONTENT, Completion, DirEntry, Mapping, NAME_BYTES_MAX, XATTR_BYTES_MAX,
+    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, XATTR_BYTES_MAX,
     XATTR_PLACE_KEYS, XATTRS, xattr_keys,
 };
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
@@ -19,11 +19,11 @@ use crate::tree::Visitor;
 /// What an item turned out to be.
 pub(crate) enum Item<'a> {
     /// A node of the tree, which is no item but belongs to the file as they do.
-    TreeNode(BlockAddr),
+    Node(BlockAddr),
     Mapping(Mapping),
     /// An entry, and its key unless it needs another key or another name.
     Entry(DirEntry<'a>, Option<u64>),
-    /// A chunk of inline bytes, a part of an extended attribute, or a completion record.
+    /// A chunk of inline bytes, a part of an extended attribute, or a receipt.
     Bytes(u64, &'a [u8]),
 }
 
@@ -89,7 +89,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         }
     }
 
-    /// Checks the inode against its items, and returns all that is wrong with the file.
+    /// Holds the inode against its items, and returns all that is wrong with the file.
     pub fn finish(mut self) -> Findings {
         let inode = self.block.inode();
         let (size, blocks, counted) = (inode.size.get(), inode.blocks.get(), self.blocks);
@@ -102,9 +102,6 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
             || (inode.has(Flag::PreparedLink) && !self.could_have_a_name_in(inode.parent))
         {
             self.flaw(Problem::BadItem, format_args!("it has a flag that does not suit it"));
-        }
-        if let Err(damage) = self.block.unconfirmed_mapping(self.superblock) {
-            self.flaw(Problem::BadItem, format_args!("{damage}"));
         }
         if self.block.version() > VERSION_MAX || inode.content_version.get() > self.block.version() {
             self.flaw(Problem::TreeVersion, format_args!("its version is impossible"));
@@ -120,7 +117,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
     }
 
     /// Whether this file could have a prepared link in `directory`. That may be long gone, so only its id
-    /// is checked.
+    /// is judged.
     fn could_have_a_name_in(&self, directory: FileId) -> bool {
         let is_an_id = directory.creator().is_some() || directory == FileId::offline(directory.block());
         let has_a_place = directory == self.superblock.root()
@@ -217,14 +214,14 @@ pub(crate) const VERSION_MAX: u64 = 1 << 62;
 impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
     fn node(&mut self, addr: BlockAddr) {
         self.blocks += 1;
-        (self.keep)(Item::TreeNode(addr));
+        (self.keep)(Item::Node(addr));
     }
 
     fn item(&mut self, key: u64, value: &[u8]) {
         let item = match self.layout {
             _ if XATTRS.contains(&key) => self.xattr(key, value),
-            Layout::Entries if COMPLETIONS.contains(&key) => {
-                Completion::decode(value).ok().map(|_| Item::Bytes(key, value))
+            Layout::Entries if RECEIPTS.contains(&key) => {
+                Receipt::decode(value).ok().map(|_| Item::Bytes(key, value))
             }
             _ if !CONTENT.contains(&key) => None,
             Layout::Mappings => self.mapping(key, value),

@@ -51,26 +51,20 @@ pub enum Problem {
     DirectoryLoop,
     /// A file has links and no name.
     Unreachable,
-    /// A file waits to be deleted or trimmed, and no slot list has it.
+    /// A file waits to be deleted or trimmed, and no ledger lists it.
     UnlistedOrphan,
-    /// A slot list contradicts itself or lists space that cannot be.
-    SlotList,
-    /// The slot lists' totals are not the volume's use.
+    /// A ledger contradicts itself or lists space that cannot be.
+    Ledger,
+    /// The ledgers' totals are not the volume's use.
     Totals,
-    /// Blocks belong to two files or local allocations.
+    /// Blocks belong to two files or pools.
     OwnedTwice,
-    /// Blocks belong to a file or a local allocation, and a bitmap offers them to others.
+    /// Blocks belong to a file or a pool, and a bitmap offers them to others.
     MarkedFree,
     /// Blocks have left their group and belong to nothing.
     Leaked,
     /// A group's header miscounts its bitmaps.
     GroupCount,
-    /// The file that records the quotas is missing, or makes no sense.
-    QuotaFile,
-    /// An inode names a quota that does not exist.
-    QuotaLabel,
-    /// A quota's counters are not what its files own.
-    QuotaCount,
 }
 
 /// What a finding is about.

@@ -9,10 +9,9 @@ use std::io::{self, Write};
 use allmend_device::Disk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
-use allmend_format::item::{COMPLETIONS, CONTENT, Completion, DirEntry, Mapping, XATTR_PLACE_KEYS};
-use allmend_format::quota::{Amount, PAGE_QUOTAS, QuotaId};
+use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, XATTR_PLACE_KEYS};
+use allmend_format::ledger::Entry;
 use allmend_format::record::Record;
-use allmend_format::slot_list::SlotListEntry;
 use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
 };
@@ -63,13 +62,10 @@ pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result
 }
 
 fn geometry(superblock: &Superblock, out: &mut dyn Write) -> io::Result<()> {
-    let Superblock { volume, blocks, slots, journal_blocks, slot_list_pages, groups, group_blocks, .. } =
+    let Superblock { volume, blocks, slots, journal_blocks, ledger_pages, groups, group_blocks, .. } =
         superblock;
     writeln!(out, "volume {volume}: {blocks} blocks of {BLOCK_BYTES} bytes")?;
-    writeln!(
-        out,
-        "{slots} slots, with journals of {journal_blocks} blocks and slot lists of {slot_list_pages}"
-    )?;
+    writeln!(out, "{slots} slots, with journals of {journal_blocks} blocks and ledgers of {ledger_pages}")?;
     writeln!(
         out,
         "{groups} groups of {group_blocks} blocks, from block {}",
@@ -82,7 +78,7 @@ fn geometry(superblock: &Superblock, out: &mut dyn Write) -> io::Result<()> {
         out,
         "features: compatible {compatible:#x}, read-only {read_only:#x}, incompatible {incompatible:#x}"
     )?;
-    writeln!(out, "slot lists from block {}", superblock.slot_list_page(Slot(0), 0))?;
+    writeln!(out, "ledgers from block {}", superblock.ledger_page(Slot(0), 0))?;
     writeln!(out, "group headers from block {}", superblock.group_header(GroupId(0)))?;
     writeln!(out, "root inode {}", superblock.root())
 }
@@ -138,7 +134,6 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
         Flag::Deleting,
         Flag::Moving,
         Flag::Described,
-        Flag::Relabelling,
     ]
     .into_iter()
     .filter(|flag| inode.has(*flag))
@@ -153,27 +148,11 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
         inode.links
     )?;
     writeln!(out, "size {}, blocks {}, device {}", inode.size, inode.blocks, inode.device)?;
-    if inode.unconfirmed.is_pending() {
-        writeln!(
-            out,
-            "{} bytes are unconfirmed: they count if they match their checksum",
-            inode.unconfirmed.size
-        )?;
-    }
     if inode.losses != 0 {
         writeln!(out, "failed write-backs {}, reported {}", inode.losses, inode.reported_losses)?;
     }
     if Layout::of(inode) == Layout::Entries {
         writeln!(out, "parent {:?}", inode.parent)?;
-    }
-    if let Some(id) = inode.quota.get() {
-        writeln!(out, "charged to quota {id}")?;
-    }
-    if let Some(id) = inode.inner_quota.get() {
-        writeln!(out, "top of quota {id}")?;
-    }
-    if let Some(file) = inode.quota_file() {
-        writeln!(out, "quota file {file:?}")?;
     }
     let time = |time: Time| format!("{}.{:09}", time.seconds(), time.nanos());
     let [born, accessed, modified, changed] =
@@ -198,7 +177,7 @@ impl Listing<'_> {
 
     fn describe(&self, key: u64, value: &[u8]) -> Option<String> {
         Some(match self.layout {
-            _ if COMPLETIONS.contains(&key) => format!("{:?}", Completion::decode(value).ok()?),
+            _ if RECEIPTS.contains(&key) => format!("{:?}", Receipt::decode(value).ok()?),
             _ if !CONTENT.contains(&key) && key.is_multiple_of(XATTR_PLACE_KEYS) => {
                 format!("extended attribute \"{}\"", value.escape_ascii())
             }
@@ -209,7 +188,7 @@ impl Listing<'_> {
             }
             Layout::Mappings => {
                 let Mapping { index, extent, written } = Mapping::decode(key, value, self.superblock).ok()?;
-                let state = if written { "written" } else { "unwritten" };
+                let state = if written { "written" } else { "set aside" };
                 format!("from its block {index}: {}, {state}", Subject::Blocks(extent))
             }
             Layout::Chunks => {
@@ -265,7 +244,7 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
     writeln!(out, "block {addr}: {kind:?}, version {}", block.version())?;
     match kind {
         BlockKind::Inode => attributes(&block, out).and_then(|()| node(&block, out)),
-        BlockKind::TreeNode => {
+        BlockKind::Node => {
             writeln!(out, "of inode {:?}", block.owner().as_file()).and_then(|()| node(&block, out))
         }
         BlockKind::Tombstone => writeln!(out, "of inode {:?}", block.owner().as_file()),
@@ -273,13 +252,7 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
             .try_for_each(|(index, taken)| writeln!(out, "  bitmap {index}: {taken} taken")),
         BlockKind::Bitmap => (block.bit_runs(0..BITMAP_BLOCKS, true))
             .try_for_each(|run| writeln!(out, "  bits {}-{} taken", run.start, run.end - 1)),
-        BlockKind::SlotList => slot_list(&block, out),
-        // The page does not say which of its slot's pages it is.
-        BlockKind::Counters => (QuotaId::all().take(PAGE_QUOTAS).map(|id| (id, block.counter(id))))
-            .filter(|(_, amount)| *amount != Amount::ZERO)
-            .try_for_each(|(id, it)| {
-                writeln!(out, "  counter {id}: {} blocks, {} files", it.blocks, it.files)
-            }),
+        BlockKind::Ledger => ledger(&block, out),
     }
 }
 
@@ -297,13 +270,13 @@ fn node(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     })
 }
 
-fn slot_list(block: &Block, out: &mut dyn Write) -> io::Result<()> {
-    let (summary, cells) = (block.slot_list().summary, &block.slot_list().cells);
+fn ledger(block: &Block, out: &mut dyn Write) -> io::Result<()> {
+    let (summary, cells) = (block.ledger().summary, &block.ledger().cells);
     writeln!(out, "used blocks {}, files {}", summary.used_blocks, summary.files)?;
     writeln!(out, "further pages {}, entries {}", summary.further_pages, summary.entries)?;
     cells.iter().filter_map(|cell| cell.get()).try_for_each(|entry| match entry {
-        SlotListEntry::Space(extent) => writeln!(out, "  local allocation: {}", Subject::Blocks(extent)),
-        SlotListEntry::Orphan(file) => writeln!(out, "  orphan: inode {file:?}"),
+        Entry::Space(extent) => writeln!(out, "  pool: {}", Subject::Blocks(extent)),
+        Entry::Orphan(file) => writeln!(out, "  orphan: inode {file:?}"),
     })
 }
 
@@ -326,9 +299,9 @@ async fn journal(volume: &Volume, slot: Slot, out: &mut dyn Write) -> Result<()>
             Record::Image { addr, .. } => format!("image of block {addr}"),
             Record::Delta { addr, .. } => format!("change to block {addr}"),
             Record::Forget { addr } => format!("block {addr} freed"),
-            Record::Revoke { owner, before } => match owner.as_file() {
+            Record::Release { owner, before } => match owner.as_file() {
                 file if file.block().0 != 0 => format!("inode {file:?} given away, as of {before}"),
-                _ => format!("a group or slot list given away, as of {before}"),
+                _ => format!("a group or ledger given away, as of {before}"),
             },
         };
         if outcome.is_ok() {

@@ -1,29 +1,28 @@
 //! Checks and repairs a volume that nobody has mounted.
 //!
 //! It shares no code with `allmend-fs`, so a mistake there is not repeated here. It empties the journals
-//! (`journals`) and takes a `scan`: the `slot_lists`, an `inode_map` of all files and their `contents`, the
-//! `namespace`, the `quotas`, and everyone's `claims` against the `bitmaps`. A `repair` works from the scan. Whatever
+//! (`journals`) and takes a `survey`: the `ledgers`, a `census` of all files and their `contents`, the
+//! `namespace`, and everyone's `claims` against the `bitmaps`. A `repair` works from the survey. Whatever
 //! the disk holds, none of this panics or goes on for ever, and its memory is in proportion to the metadata
 //! that is really there.
 
 mod bad_sectors;
 mod bitmaps;
+mod census;
 mod claims;
 mod contents;
 mod exclusive;
 mod finding;
-mod inode_map;
 mod inspect;
 mod journals;
+mod ledgers;
 mod namespace;
 mod paths;
-mod quotas;
 mod repair;
 mod report;
 mod salvage;
-mod scan;
-mod slot_lists;
 mod superblock;
+mod survey;
 mod tree;
 mod volume;
 
@@ -34,7 +33,7 @@ use allmend_format::{BlockAddr, SuperblockError};
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
 pub use report::{Report, Usage};
-use scan::Scan;
+use survey::Survey;
 use volume::Volume;
 
 /// The result of a check.
@@ -59,7 +58,7 @@ pub enum Error {
     #[error("the volume has grown since the disk had that size; give a later one with --old-size, or none")]
     OutdatedCopy,
     #[error(
-        "the superblock found at that size does not fit the volume's first slot list, so it may be a file's data; give another with --old-size, or none"
+        "the superblock found at that size does not fit the volume's first ledger, so it may be a file's data; give another with --old-size, or none"
     )]
     UnprovenCopy,
     #[error("the volume has {needed} blocks and the disk only {blocks}; give the disk its size back")]
@@ -123,12 +122,12 @@ impl Options {
 ///
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
-    let superblock::FoundSuperblock { superblock, damaged, doubtful } =
+    let superblock::Found { superblock, spoilt, doubtful } =
         superblock::find(disk, options.old_disk_bytes).await?;
     // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.
     superblock.features.check_writable()?;
     let mut report = Report::default();
-    if let Some(addr) = damaged {
+    if let Some(addr) = spoilt {
         let detail = "it should hold the superblock, as the block at the disk's other end does";
         report.found.note(Problem::Superblock, Subject::Blocks(addr.into()), detail);
     }
@@ -144,7 +143,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;
         superblock::check_unchanged(disk, &superblock).await?;
-        if let Some(addr) = damaged.filter(|_| options.repair) {
+        if let Some(addr) = spoilt.filter(|_| options.repair) {
             disk.write(addr.offset(), superblock.encode()).await?;
         }
         if !bad_sectors::check_table(disk, &superblock, options.repair, &mut report).await? {
@@ -165,18 +164,18 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     Ok(report)
 }
 
-/// Scans the files, repairs them if asked to, and fills in `report`.
+/// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
     if options.repair {
         repair::restore_torn(volume).await?;
     }
-    let mut scan = Scan::take(volume, options).await?;
-    report.found.absorb(paths::findings_with_paths(volume, &scan).await?);
+    let mut survey = Survey::take(volume, options).await?;
+    report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
-        scan = repair::run(volume, scan, options).await?;
-        report.remaining = Some(paths::findings_with_paths(volume, &scan).await?);
+        survey = repair::run(volume, survey, options).await?;
+        report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
     }
-    report.usage = scan.usage;
+    report.usage = survey.usage;
     report.walked = true;
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The names, checked against the inodes: links, parents, loops and what nothing leads to.
+//! The names, held against the inodes: links, parents, loops and what nothing leads to.
 //!
 //! Of all names of directories, a forest is kept. A name is refused if its directory has one already
 //! or if it would close a loop, and names that agree with the directory's own idea of its parent are
@@ -10,8 +10,8 @@ use allmend_format::Damage;
 use allmend_format::inode::FileKind;
 
 use crate::Problem;
-use crate::inode_map::{Dirent, FileNumber, InodeMap, hash_in};
-use crate::volume::ReadFault;
+use crate::census::{Census, FileNumber, Name, hash_in};
+use crate::volume::Fault;
 
 /// What the names say that each file should be.
 pub(crate) struct Namespace {
@@ -19,43 +19,39 @@ pub(crate) struct Namespace {
     links: Vec<u32>,
     /// For each file, some directory that names it. For a directory, the one that is accepted as its
     /// parent.
-    parents: Vec<Option<FileNumber>>,
+    holders: Vec<Option<FileNumber>>,
     /// The files without a name that are not meant to be deleted.
     pub lost: Vec<FileNumber>,
 }
 
 impl Namespace {
-    /// Checks all names and link counts of a finished inode map, and notes in it what is wrong.
-    pub fn check(inodes: &mut InodeMap) -> Self {
+    /// Judges all names and link counts of a finished census, and notes in it what is wrong.
+    pub fn judge(census: &mut Census) -> Self {
         let mut namespace =
-            Self { links: vec![0; inodes.len()], parents: vec![None; inodes.len()], lost: Vec::new() };
-        if let Some(&fault) = inodes.missing.get(&FileNumber::ROOT) {
-            inodes.note_damage(
-                FileNumber::ROOT,
-                Problem::BadBlock,
-                format_args!("the root directory: {fault}"),
-            );
+            Self { links: vec![0; census.len()], holders: vec![None; census.len()], lost: Vec::new() };
+        if let Some(&fault) = census.missing.get(&FileNumber::ROOT) {
+            census.blame(FileNumber::ROOT, Problem::BadBlock, format_args!("the root directory: {fault}"));
         }
-        resolve_prepared_links(inodes);
+        resolve_prepared_links(census);
         let mut of_directories = Vec::new();
-        for name in std::mem::take(&mut inodes.names) {
-            match check_name(inodes, name) {
+        for name in std::mem::take(&mut census.names) {
+            match check_name(census, name) {
                 Some(FileKind::Directory) => of_directories.push(name),
                 Some(_) => {
-                    namespace.parents[name.file.index()] = Some(name.directory);
+                    namespace.holders[name.file.index()] = Some(name.directory);
                     namespace.add_links(name.file, 1);
                 }
                 None if name.file != FileNumber::ROOT => {
-                    namespace.parents[name.file.index()] = Some(name.directory);
+                    namespace.holders[name.file.index()] = Some(name.directory);
                 }
                 None => {}
             }
             // A directory with entries is not waiting to be deleted, whatever it says.
             namespace.links[name.directory.index()] = namespace.links[name.directory.index()].max(2);
         }
-        namespace.grow_forest(inodes, of_directories);
-        for number in (0..inodes.len() as u32).map(FileNumber) {
-            namespace.check_file(inodes, number);
+        namespace.grow_forest(census, of_directories);
+        for number in (0..census.len() as u32).map(FileNumber) {
+            namespace.check_file(census, number);
         }
         namespace
     }
@@ -66,13 +62,13 @@ impl Namespace {
     }
 
     /// A directory that names `file`.
-    pub fn parent(&self, file: FileNumber) -> Option<FileNumber> {
-        self.parents[file.index()]
+    pub fn holder(&self, file: FileNumber) -> Option<FileNumber> {
+        self.holders[file.index()]
     }
 
     /// `file`, the directory that holds it, and so on upwards.
     pub fn ancestry(&self, file: FileNumber) -> impl Iterator<Item = FileNumber> {
-        std::iter::successors(Some(file), |file| self.parent(*file))
+        std::iter::successors(Some(file), |file| self.holder(*file))
     }
 
     fn add_links(&mut self, file: FileNumber, links: u32) {
@@ -80,98 +76,91 @@ impl Namespace {
     }
 
     /// Accepts or refuses each of `names`, which are the names of directories.
-    fn grow_forest(&mut self, inodes: &mut InodeMap, mut names: Vec<Dirent>) {
-        names.sort_by_key(|name| inodes.parents[&name.file] != inodes[name.directory].id);
-        let mut tops = DisjointSets((0..inodes.len() as u32).collect());
-        for Dirent { directory, file, .. } in names {
-            let unnamed = file != FileNumber::ROOT && self.parent(file).is_none();
-            let child = inodes[file].id;
+    fn grow_forest(&mut self, census: &mut Census, mut names: Vec<Name>) {
+        names.sort_by_key(|name| census.parents[&name.file] != census[name.directory].id);
+        let mut tops = Tops((0..census.len() as u32).collect());
+        for Name { directory, file, .. } in names {
+            let unnamed = file != FileNumber::ROOT && self.holder(file).is_none();
+            let child = census[file].id;
             if unnamed && tops.hang(file, directory) {
-                self.parents[file.index()] = Some(directory);
+                self.holders[file.index()] = Some(directory);
                 self.add_links(directory, 1);
             } else if self.ancestry(directory).any(|above| above == file) {
                 let detail = format_args!("it names directory {child}, within which it lies");
-                inodes.note_damage(directory, Problem::DirectoryLoop, detail);
+                census.blame(directory, Problem::DirectoryLoop, detail);
             } else {
                 let detail = format_args!("it gives directory {child} a second name");
-                inodes.note_damage(directory, Problem::DirectoryNamedTwice, detail);
+                census.blame(directory, Problem::DirectoryNamedTwice, detail);
             }
         }
     }
 
-    /// Checks one file's link count, parent and listing against what the names say.
-    fn check_file(&mut self, inodes: &mut InodeMap, number: FileNumber) {
-        let file = &inodes[number];
+    /// Holds one file's link count, parent and listing against what the names say.
+    fn check_file(&mut self, census: &mut Census, number: FileNumber) {
+        let file = &census[number];
         let (Some(kind), links, trimming, listed) = (file.kind, file.links, file.trimming, file.listed)
         else {
             return;
         };
-        let parent = if number == FileNumber::ROOT { Some(number) } else { self.parent(number) };
-        let Some(parent) = parent else {
-            if inodes.is_quota_file(number) {
-                return;
-            }
+        let holder = if number == FileNumber::ROOT { Some(number) } else { self.holder(number) };
+        let Some(holder) = holder else {
             if links > 0 || self.links(number) > 0 {
-                inodes.findings.note(Problem::Unreachable, inodes[number].id, "no directory names it");
+                census.findings.note(Problem::Unreachable, census[number].id, "no directory names it");
                 self.lost.push(number);
             } else if !listed {
-                let detail = "it is unlinked, and no slot list has it for deletion";
-                inodes.findings.note(Problem::UnlistedOrphan, inodes[number].id, detail);
+                let detail = "it is unlinked, and no ledger lists it for deletion";
+                census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
             }
             return;
         };
         if kind == FileKind::Directory {
             self.links[number.index()] = self.links(number).max(2);
-            let (recorded, actual) = (inodes.parents[&number], inodes[parent].id);
-            if recorded != actual {
-                inodes.note_damage(
-                    number,
-                    Problem::Parent,
-                    format_args!("it is in {actual:?}, not in {recorded:?}"),
-                );
+            let (parent, holder) = (census.parents[&number], census[holder].id);
+            if parent != holder {
+                census.blame(number, Problem::Parent, format_args!("it is in {holder:?}, not in {parent:?}"));
             }
         }
         let proper = self.links(number);
         if links != proper {
-            inodes.note_damage(
+            census.blame(
                 number,
                 Problem::LinkCount,
                 format_args!("it counts {links} links and has {proper}"),
             );
         }
         if trimming && !listed {
-            let detail = "it is being trimmed, and no slot list has it";
-            inodes.findings.note(Problem::UnlistedOrphan, inodes[number].id, detail);
+            let detail = "it is being trimmed, and no ledger lists it";
+            census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
         }
     }
 }
 
 /// The kind of the file that `name` leads to, if it leads to one.
-fn check_name(inodes: &mut InodeMap, name: Dirent) -> Option<FileKind> {
-    let (id, kind, stated) = (inodes[name.file].id, inodes[name.file].kind, name.kind);
-    match (kind, inodes.missing.get(&name.file).copied()) {
+fn check_name(census: &mut Census, name: Name) -> Option<FileKind> {
+    let (id, kind, stated) = (census[name.file].id, census[name.file].kind, name.kind);
+    match (kind, census.missing.get(&name.file).copied()) {
         (Some(kind), _) if kind == stated => {}
         (Some(kind), _) => {
             let detail = format_args!("it names inode {id} as {stated:?}, which is {kind:?}");
-            inodes.note_damage(name.directory, Problem::NameKind, detail);
+            census.blame(name.directory, Problem::NameKind, detail);
         }
-        (None, None | Some(ReadFault::Damaged(Damage::Misplaced))) => {
+        (None, None | Some(Fault::Damaged(Damage::Misplaced))) => {
             let detail = format_args!("it names inode {id:?}, which does not exist");
-            inodes.note_damage(name.directory, Problem::DanglingName, detail);
+            census.blame(name.directory, Problem::DanglingName, detail);
         }
         (None, Some(fault)) => {
-            inodes.damaged.insert(name.directory);
-            let detail = format_args!("{fault}; directory {} names it", inodes[name.directory].id);
-            inodes.findings.note(Problem::BadBlock, id, detail.to_string());
+            census.flawed.insert(name.directory);
+            let detail = format_args!("{fault}; directory {} names it", census[name.directory].id);
+            census.findings.note(Problem::BadBlock, id, detail.to_string());
         }
     }
     kind
 }
 
 /// For each directory, one that lies above it or itself: a union-find over the forest.
-struct DisjointSets(Vec<u32>);
+struct Tops(Vec<u32>);
 
-impl DisjointSets {
+impl Tops {
     /// Hangs the tree whose top is `top` below `directory`, unless that is part of it.
     fn hang(&mut self, top: FileNumber, directory: FileNumber) -> bool {
         let mut at = directory.index();
@@ -186,52 +175,48 @@ impl DisjointSets {
 
 /// A file's links count its prepared link. Takes that link off where the name does not exist, as the
 /// next mount to touch the file would.
-fn resolve_prepared_links(inodes: &mut InodeMap) {
-    let mut prepared: BTreeMap<_, _> = std::mem::take(&mut inodes.prepared).into_iter().collect();
+fn resolve_prepared_links(census: &mut Census) {
+    let mut prepared: BTreeMap<_, _> = std::mem::take(&mut census.prepared).into_iter().collect();
     for number in prepared.keys().copied() {
-        if !inodes[number].listed {
-            let detail = "it has a prepared link, and no slot list has it";
-            inodes.findings.note(Problem::UnlistedOrphan, inodes[number].id, detail);
+        if !census[number].listed {
+            let detail = "it has a prepared link, and no ledger lists it";
+            census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
         }
     }
     let prepared_files: Vec<_> = prepared.keys().copied().collect();
-    for name in &inodes.names {
-        if prepared.get(&name.file) == Some(&(inodes[name.directory].id, name.hash)) {
+    for name in &census.names {
+        if prepared.get(&name.file) == Some(&(census[name.directory].id, name.hash)) {
             prepared.remove(&name.file);
         }
     }
-    resolve_moves(inodes, &prepared_files, |file| !prepared.contains_key(&file));
+    resolve_moves(census, &prepared_files, |file| !prepared.contains_key(&file));
     for number in prepared.into_keys() {
-        let file = &mut inodes[number];
+        let file = &mut census[number];
         file.links = if file.kind == Some(FileKind::Directory) { 0 } else { file.links.saturating_sub(1) };
     }
 }
 
 /// A moving file's links count its fallback too. Takes that name away where the prepared one `exists`.
-fn resolve_moves(inodes: &mut InodeMap, prepared: &[FileNumber], exists: impl Fn(FileNumber) -> bool) {
-    let mut moving = std::mem::take(&mut inodes.moving);
+fn resolve_moves(census: &mut Census, prepared: &[FileNumber], exists: impl Fn(FileNumber) -> bool) {
+    let mut moving = std::mem::take(&mut census.moving);
     for &file in prepared {
         let Some(&(dir, key)) = moving.get(&file) else { continue };
-        let (id, dir) = (inodes[file].id, inodes.find(dir));
+        let (id, dir) = (census[file].id, census.find(dir));
         let Some(dir) = dir.filter(|dir| moving.get(dir).is_some_and(|(partner, _)| *partner == id)) else {
             continue;
         };
-        let is_fallback = |name: &Dirent| (name.directory, name.file, name.hash) == (dir, file, hash_in(key));
-        let Some(fallback) = inodes.names.iter().position(is_fallback).filter(|_| !id.is_directory()) else {
+        let is_fallback = |name: &Name| (name.directory, name.file, name.hash) == (dir, file, hash_in(key));
+        let Some(fallback) = census.names.iter().position(is_fallback).filter(|_| !id.is_directory()) else {
             continue;
         };
         moving.retain(|number, _| ![file, dir].contains(number));
         if exists(file) {
-            inodes.names.swap_remove(fallback);
-            inodes.superseded.insert((dir, key, id));
-            inodes[file].links = inodes[file].links.saturating_sub(1);
+            census.names.swap_remove(fallback);
+            census.superseded.insert((dir, key, id));
+            census[file].links = census[file].links.saturating_sub(1);
         }
     }
     for number in moving.into_keys() {
-        inodes.note_damage(
-            number,
-            Problem::BadItem,
-            "it is part of a move of which its partner knows nothing",
-        );
+        census.blame(number, Problem::BadItem, "it is part of a move of which its partner knows nothing");
     }
 }

@@ -38,7 +38,7 @@ pub struct Usage {
     /// The blocks that files have, their inodes among them.
     pub used_blocks: u64,
     /// Free blocks that slots keep at hand.
-    pub local_alloc_blocks: u64,
+    pub pooled_blocks: u64,
     /// The blocks that files could have in all.
     pub space_blocks: u64,
 }
@@ -71,13 +71,10 @@ impl fmt::Display for Report {
             writeln!(f, "node {node} had died: fenced it and replayed its journal")?;
         }
         write!(f, "{}", self.found)?;
-        let Usage { files, directories, orphans, used_blocks, local_alloc_blocks, space_blocks } = self.usage;
+        let Usage { files, directories, orphans, used_blocks, pooled_blocks, space_blocks } = self.usage;
         if self.walked {
             writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
-            writeln!(
-                f,
-                "{used_blocks} of {space_blocks} blocks used, {local_alloc_blocks} free ones in local allocations"
-            )?;
+            writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
         } else {
             writeln!(f, "the files cannot be checked before that is mended")?;
         }

@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::item::{CONTENT, DirEntry, Mapping};
-use allmend_format::{Block, BlockAddr, BlockKind, BlockOwner, Extent, Slot};
+use allmend_format::{Block, BlockAddr, BlockKind, Extent, Owner, Slot};
 use allmend_journal::{Error as JournalError, salvage};
 
+use crate::census::Census;
 use crate::claims::{Claimant, union, within};
-use crate::inode_map::InodeMap;
 use crate::repair::write_homes;
-use crate::scan::Scan;
+use crate::survey::Survey;
 use crate::volume::Volume;
 use crate::{Options, Result};
 
@@ -25,22 +25,22 @@ const BATCH_BLOCKS: usize = 1024;
 /// Saves what it can of the journals of `slots`. Every other journal must have been replayed.
 pub(crate) async fn write_what_is_safe(volume: &Volume, slots: &[Slot], options: &Options) -> Result<()> {
     let Volume { disk, superblock } = volume;
-    let (mut inodes, mut doubtful) = (InodeMap::with_root(superblock), BTreeMap::<BlockAddr, Block>::new());
+    let (mut census, mut doubtful) = (Census::with_root(superblock), BTreeMap::<BlockAddr, Block>::new());
     for &slot in slots {
         let mut saved = match salvage(disk.raw(), superblock, slot).await {
             Err(JournalError::DamagedHead(_)) => continue,
             saved => saved?,
         };
         if saved.has_gap {
-            // The slot list may list, as free, the inodes of files that have lost their names. Without it
-            // those blocks are leaks, which a repair searches.
+            // The ledger may list, as free, the inodes of files that have lost their names. Without it those
+            // blocks are leaks, which a repair searches.
             saved.certain.retain(|image| image.owner() != slot.into());
             saved.doubtful.retain(|image| image.owner() != slot.into());
-            let head = superblock.slot_list_page(slot, 0);
-            saved.certain.push(Block::new(BlockKind::SlotList, superblock.volume, head, slot.into()));
+            let head = superblock.ledger_page(slot, 0);
+            saved.certain.push(Block::new(BlockKind::Ledger, superblock.volume, head, slot.into()));
         }
         write_homes(volume, &saved.certain).await?;
-        saved.certain.iter().chain(&saved.doubtful).for_each(|image| discover(&mut inodes, image));
+        saved.certain.iter().chain(&saved.doubtful).for_each(|image| enrol(&mut census, image));
         for image in saved.doubtful {
             if doubtful.get(&image.addr()).is_none_or(|rival| rank(rival) < rank(&image)) {
                 doubtful.insert(image.addr(), image);
@@ -51,7 +51,7 @@ pub(crate) async fn write_what_is_safe(volume: &Volume, slots: &[Slot], options:
     if newer.is_empty() {
         return Ok(());
     }
-    let uses = Uses::of(volume, &Scan::take_from(inodes, volume, options).await?.inodes, &outdated, &newer);
+    let uses = Uses::of(volume, &Survey::take_from(census, volume, options).await?.census, &outdated, &newer);
     newer.retain(|image| uses.allow(image));
     allmend_env::failpoint("fsck.salvage.before_doubtful").await;
     write_homes(volume, &newer).await
@@ -63,8 +63,8 @@ fn rank(block: &Block) -> (bool, u64) {
 }
 
 /// Those of `images` whose homes do not hold the same version or a later one, and the files whose inodes at
-/// home are earlier versions. Such a file was never revoked, or its home would be current.
-async fn newer_than_home(volume: &Volume, images: Vec<Block>) -> Result<(Vec<Block>, BTreeSet<BlockOwner>)> {
+/// home are earlier versions. Such a file was never released, or its home would be current.
+async fn newer_than_home(volume: &Volume, images: Vec<Block>) -> Result<(Vec<Block>, BTreeSet<Owner>)> {
     let (mut newer, mut outdated) = (Vec::new(), BTreeSet::new());
     for batch in images.chunks(BATCH_BLOCKS) {
         for (image, home) in batch.iter().zip(volume.fetch(batch.iter().map(Block::addr)).await?) {
@@ -81,19 +81,19 @@ async fn newer_than_home(volume: &Volume, images: Vec<Block>) -> Result<(Vec<Blo
 
 /// The contents that `image` holds, if it is a leaf of a file's tree.
 fn items(image: &Block) -> impl Iterator<Item = (u64, &[u8])> {
-    let node = matches!(image.kind(), Some(BlockKind::Inode | BlockKind::TreeNode)).then(|| image.node());
+    let node = matches!(image.kind(), Some(BlockKind::Inode | BlockKind::Node)).then(|| image.node());
     let leaf = node.filter(|node| node.level() == 0);
     leaf.into_iter().flat_map(|leaf| leaf.items(0)).filter(|(key, _)| CONTENT.contains(key))
 }
 
 /// Has the walk visit the files that `image` leads to. No name on the disk need lead to them yet.
-fn discover(inodes: &mut InodeMap, image: &Block) {
+fn enrol(census: &mut Census, image: &Block) {
     if image.kind() == Some(BlockKind::Inode) {
-        inodes.discover(image.owner().as_file());
+        census.enrol(image.owner().as_file());
     }
     if image.owner().as_file().is_directory() {
         for entry in items(image).filter_map(|(_, value)| DirEntry::decode(value).ok()) {
-            inodes.discover(entry.file);
+            census.enrol(entry.file);
         }
     }
 }
@@ -102,22 +102,21 @@ fn discover(inodes: &mut InodeMap, image: &Block) {
 struct Uses {
     /// A union of extents.
     data: Vec<Extent>,
-    metadata: BTreeMap<BlockAddr, BlockOwner>,
+    metadata: BTreeMap<BlockAddr, Owner>,
 }
 
 impl Uses {
-    /// Goes by `inodes`, but not for the `outdated` files, and by the mappings in `images`.
-    fn of(volume: &Volume, inodes: &InodeMap, outdated: &BTreeSet<BlockOwner>, images: &[Block]) -> Self {
+    /// Goes by `census`, but not for the `outdated` files, and by the mappings in `images`.
+    fn of(volume: &Volume, census: &Census, outdated: &BTreeSet<Owner>, images: &[Block]) -> Self {
         let (mut data, mut metadata) = (Vec::new(), BTreeMap::new());
-        let current =
-            |file| Some(BlockOwner::from(inodes[file].id)).filter(|owner| !outdated.contains(owner));
-        for claim in &inodes.claims {
+        let current = |file| Some(Owner::from(census[file].id)).filter(|owner| !outdated.contains(owner));
+        for claim in &census.claims {
             match claim.by() {
                 Claimant::Data(file) => data.extend(current(file).map(|_| claim.extent())),
                 Claimant::Metadata(file) => {
                     metadata.extend(current(file).map(|it| (claim.extent().start, it)))
                 }
-                Claimant::LocalAlloc(_) => {}
+                Claimant::Pool(_) => {}
             }
         }
         let of_files = images.iter().filter(|image| !image.owner().as_file().is_directory()).flat_map(items);

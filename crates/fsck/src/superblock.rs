@@ -6,15 +6,15 @@ use allmend_format::{BLOCK_BYTES, Block, BlockAddr, GroupId, Slot, Superblock, S
 use crate::{Error, Result};
 
 /// The volume's superblock, and which of its two places does not hold it.
-pub(crate) struct FoundSuperblock {
+pub(crate) struct Found {
     pub superblock: Superblock,
-    pub damaged: Option<BlockAddr>,
+    pub spoilt: Option<BlockAddr>,
     /// The first block is not even a damaged superblock, so the disk may since have been put to
     /// another use. Nothing is written to such a disk unless a repair was asked for.
     pub doubtful: bool,
 }
 
-pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<FoundSuperblock> {
+pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
     let end = old_disk_bytes.map_or(blocks, |bytes| blocks.min(bytes / BLOCK_BYTES as u64));
     match read(disk, BlockAddr(0)).await? {
@@ -24,9 +24,9 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
         Ok(superblock) => {
             let copy = read(disk, superblock.copy_addr()).await?;
             // A growth that was cut short may have got as far as the copy.
-            let damaged =
+            let spoilt =
                 (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
-            Ok(FoundSuperblock { superblock, damaged, doubtful: false })
+            Ok(Found { superblock, spoilt, doubtful: false })
         }
         Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
         Err(error) => match read(disk, BlockAddr(end.saturating_sub(1))).await? {
@@ -38,7 +38,7 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
                     return Err(Error::OutdatedCopy);
                 }
                 let doubtful = error != SuperblockError::Damaged;
-                Ok(FoundSuperblock { superblock, damaged: Some(BlockAddr(0)), doubtful })
+                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
             }
             _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
             _ => Err(error.into()),
@@ -48,9 +48,9 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
 
 /// Whether `copy` has the volume's key. Only the disk's last block is sure never to have held a file's
 /// data: where the volume ended before it grew, a user may have written a superblock of their own. The first
-/// slot-list page is the witness, since it has the same place whatever `copy` says.
+/// ledger page is the witness, since it has the same place whatever `copy` says.
 async fn is_genuine(disk: &Disk, copy: &Superblock) -> Result<bool> {
-    let addr = copy.slot_list_page(Slot(0), 0);
+    let addr = copy.ledger_page(Slot(0), 0);
     Ok(Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok())
 }
 
@@ -58,8 +58,8 @@ async fn is_genuine(disk: &Disk, copy: &Superblock) -> Result<bool> {
 /// and a repair from that would cut off all that has been added.
 async fn has_grown_past(disk: &Disk, copy: &Superblock) -> Result<bool> {
     let header = (copy.groups < copy.groups_max).then(|| copy.group_header(GroupId(copy.groups)));
-    let slot_list = (copy.slots < copy.slots_max).then(|| copy.slot_list_page(Slot(copy.slots), 0));
-    for addr in header.into_iter().chain(slot_list) {
+    let ledger = (copy.slots < copy.slots_max).then(|| copy.ledger_page(Slot(copy.slots), 0));
+    for addr in header.into_iter().chain(ledger) {
         if Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok() {
             return Ok(true);
         }

@@ -64,7 +64,7 @@ fn admit(
     visitor: &mut impl Visitor,
 ) -> Option<Block> {
     let addr = child.addr();
-    let block = expect(fetched, BlockKind::TreeNode, parent.owner())
+    let block = expect(fetched, BlockKind::Node, parent.owner())
         .inspect_err(|fault| visitor.flaw(Problem::BadBlock, format_args!("tree node {addr}: {fault}")))
         .ok()?;
     let node = block.node();

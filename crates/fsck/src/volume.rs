@@ -5,9 +5,7 @@
 
 use allmend_cluster::RemappedDisk;
 use allmend_device::{Disk, Error as DiskError};
-use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, BlockOwner, Damage, Extent, FileId, Superblock,
-};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, FileId, Owner, Superblock};
 use futures::future::try_join_all;
 
 use crate::{Error, Result};
@@ -27,7 +25,7 @@ const READ_ATTEMPTS_MAX: u32 = 16;
 
 /// Why a block is of no use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum ReadFault {
+pub(crate) enum Fault {
     #[error("the disk cannot read it")]
     Unreadable,
     #[error(transparent)]
@@ -35,10 +33,10 @@ pub(crate) enum ReadFault {
 }
 
 /// A verified block, or why there is none.
-pub(crate) type Fetched = Result<Block, ReadFault>;
+pub(crate) type Fetched = Result<Block, Fault>;
 
 /// Keeps a fetched block only if it is a `kind` of `owner`.
-pub(crate) fn expect(fetched: Fetched, kind: BlockKind, owner: impl Into<BlockOwner>) -> Fetched {
+pub(crate) fn expect(fetched: Fetched, kind: BlockKind, owner: impl Into<Owner>) -> Fetched {
     fetched.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced.into()))
 }
 
@@ -61,7 +59,7 @@ impl Volume {
         let mut last = None;
         for attempt in 1..=READ_ATTEMPTS_MAX {
             let bytes = match self.disk.read(addr.offset(), BLOCK_BYTES).await {
-                Err(DiskError::Medium(_)) => return Ok(Err(ReadFault::Unreadable)),
+                Err(DiskError::Medium(_)) => return Ok(Err(Fault::Unreadable)),
                 bytes => bytes?,
             };
             let fetched = self.verify(&bytes, addr);
@@ -79,7 +77,7 @@ impl Volume {
         wanted.sort_unstable();
         let reads = runs(&wanted, |(addr, _)| *addr).map(|run| self.fetch_run(run, |(addr, _)| *addr));
         let blocks = try_join_all(reads).await?.into_iter().flatten();
-        let mut in_order = vec![Err(ReadFault::Unreadable); wanted.len()];
+        let mut in_order = vec![Err(Fault::Unreadable); wanted.len()];
         for (&(_, place), block) in wanted.iter().zip(blocks) {
             in_order[place] = block;
         }
@@ -119,8 +117,8 @@ impl Volume {
     }
 
     /// Whether `bytes` are so like one of our blocks that a bit may have flipped on the way here.
-    fn may_be_misread(&self, bytes: &[u8], fault: ReadFault) -> bool {
-        matches!(fault, ReadFault::Damaged(Damage::Checksum | Damage::Magic))
+    fn may_be_misread(&self, bytes: &[u8], fault: Fault) -> bool {
+        matches!(fault, Fault::Damaged(Damage::Checksum | Damage::Magic))
             && Block::resembles(bytes, self.superblock.volume)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use allmend_env::{sleep, timeout};
 
 use crate::path::Path;
-use crate::queue::ScsiRequest;
+use crate::queue::Request;
 use crate::session::Session;
 use crate::wire::number;
 use crate::wire::scsi::{Cdb, access_state, action, op};
@@ -23,7 +23,7 @@ const ANSWER_BYTES: usize = 4096;
 
 /// What the array says of a path, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum AluaState {
+pub(crate) enum Access {
     Optimized,
     NonOptimized,
     Standby,
@@ -31,15 +31,15 @@ pub(crate) enum AluaState {
     Unavailable,
 }
 
-impl AluaState {
+impl Access {
     /// Whether it reads and writes.
     pub fn is_active(self) -> bool {
-        self <= AluaState::NonOptimized
+        self <= Access::NonOptimized
     }
 }
 
 impl Path {
-    pub fn set_access(&self, session: &Session, access: AluaState) {
+    pub fn set_access(&self, session: &Session, access: Access) {
         if self.access.replace(access) != access {
             tracing::info!("the path to the disk at {} is now {access:?}", self.portal);
             session.update();
@@ -59,25 +59,25 @@ pub(crate) async fn follow(session: Rc<Session>, path: Rc<Path>) {
             Ok(access) => path.set_access(&session, access),
             Err(Error::Closed) => {}
             // It has no ALUA, so all its paths are alike.
-            Err(_) => path.set_access(&session, AluaState::Optimized),
+            Err(_) => path.set_access(&session, Access::Optimized),
         }
         sleep(EAGER_POLL).await;
-        if session.paths.borrow().iter().any(|path| session.is_active(path)) {
+        if session.paths.borrow().iter().any(|path| session.is_carrier(path)) {
             let _ = timeout(POLL - EAGER_POLL, path.access_changed.notified()).await;
         }
     }
 }
 
-async fn ask_access(session: &Session, path: &Path, known: &mut Option<(u64, u64)>) -> Result<AluaState> {
+async fn ask_access(session: &Session, path: &Path, known: &mut Option<(u64, u64)>) -> Result<Access> {
     const IDENTIFICATION_PAGE: u64 = 0x83;
-    let ask = async |cdb| session.ask(path, ScsiRequest::reading(cdb, ANSWER_BYTES)).await.result;
+    let ask = async |cdb| session.ask(path, Request::reading(cdb, ANSWER_BYTES)).await.result;
     let login = path.logins.get();
     let group = match *known {
         Some((group, learnt_in)) if learnt_in == login => group,
         _ => {
             let cdb =
                 Cdb::new(op::INQUIRY, 1).with(2, 1, IDENTIFICATION_PAGE).with(3, 2, ANSWER_BYTES as u64);
-            let Some(group) = port_group(&ask(cdb).await?) else { return Ok(AluaState::Optimized) };
+            let Some(group) = port_group(&ask(cdb).await?) else { return Ok(Access::Optimized) };
             known.insert((group, login)).0
         }
     };
@@ -96,15 +96,15 @@ fn port_group(page: &[u8]) -> Option<u64> {
 }
 
 /// The state of `group` in an answer to REPORT TARGET PORT GROUPS. One that is not listed is worth a try.
-fn access_of(group: u64, report: &[u8]) -> AluaState {
+fn access_of(group: u64, report: &[u8]) -> Access {
     let mut rest = report.get(4..).unwrap_or_default();
     while !rest.is_empty() && number(rest, 2, 2) != group {
         rest = rest.get(8 + 4 * number(rest, 7, 1) as usize..).unwrap_or_default();
     }
     match number(rest, 0, 1) as u8 & 0x0f {
-        access_state::OPTIMIZED => AluaState::Optimized,
-        access_state::NON_OPTIMIZED | access_state::DEPENDS_ON_BLOCK => AluaState::NonOptimized,
-        access_state::STANDBY => AluaState::Standby,
-        _ => AluaState::Unavailable,
+        access_state::OPTIMIZED => Access::Optimized,
+        access_state::NON_OPTIMIZED | access_state::DEPENDS_ON_BLOCK => Access::NonOptimized,
+        access_state::STANDBY => Access::Standby,
+        _ => Access::Unavailable,
     }
 }

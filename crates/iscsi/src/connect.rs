@@ -10,12 +10,12 @@ use allmend_env::timeout;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::disk::{Attachment, Initiator, Purpose, SessionGuard};
-use crate::login::{self, LoggedIn, Portal};
-use crate::path::LoginState;
+use crate::disk::{Initiator, Owned, Shared};
+use crate::login::{self, Link, Portal};
+use crate::path::State;
 use crate::probe::{self, Unit};
 use crate::session::Session;
-use crate::{Address, Chap, DataConnections, Disk, Error, Result, Url};
+use crate::{Address, Chap, Disk, Error, Result, Url};
 
 /// How long a portal that does not answer holds up the start. Its path joins the others when it can.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,15 +39,6 @@ pub struct Options {
     /// The longest that the disk takes to finish or abort a command, even in a failover. It matters only
     /// if the disk refuses to be reset: whoever needs a fenced node's writes ended then waits this long.
     pub command_timeout: Duration,
-    /// When the contents of files get connections of their own. Only a session that has registered opens any.
-    pub data_connections: DataConnections,
-}
-
-impl Options {
-    /// Whether the name was made up, so that no access list can depend on it.
-    pub(crate) fn has_fresh_name(&self) -> bool {
-        self.initiator_name.starts_with(FRESH_NAME_PREFIX)
-    }
 }
 
 impl Default for Options {
@@ -60,7 +51,6 @@ impl Default for Options {
             source: None,
             digests: true,
             command_timeout: Duration::from_secs(180),
-            data_connections: DataConnections::default(),
         }
     }
 }
@@ -84,7 +74,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
     };
     let discovered: Vec<_> =
         discovered.into_iter().map(|(address, port)| (portal.sibling(address), address, port)).collect();
-    let (session, local_ip) = (SessionGuard(Rc::default()), link.stream.local_addr().ip());
+    let (session, local_ip) = (Owned(Rc::default()), link.stream.local_addr().ip());
     session.0.resets.command_timeout.set(options.command_timeout);
     session.0.add_path(portal, Some(link.port.clone()), Some(link));
 
@@ -113,17 +103,15 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         .await
         .map_err(|_| failed(&"it accepts a login but answers no command"))?;
     let unit = unit.map_err(|error| failed(&error))?;
-    if unit.fences_by_name && !options.has_fresh_name() {
+    if unit.fences_by_name && !options.initiator_name.starts_with(FRESH_NAME_PREFIX) {
         tracing::warn!(
             "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
              registers; never use a name twice, or leave out --initiator-name"
         );
-    } else {
-        session.0.allow_data_connections(options.data_connections);
     }
     Ok(Rc::new(Initiator {
-        shared: Rc::new(Attachment { session, unit, local_ip, key: Cell::new(None) }),
-        purpose: Purpose::Ordinary,
+        shared: Rc::new(Shared { session, unit, local_ip, key: Cell::new(None) }),
+        urgent: false,
     }))
 }
 
@@ -131,7 +119,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
 async fn reach_any<'a>(
     url: &'a Url,
     portal_at: &impl Fn(&Address) -> io::Result<Portal>,
-) -> io::Result<(&'a Address, Portal, LoggedIn)> {
+) -> io::Result<(&'a Address, Portal, Link)> {
     let reach = async |address| {
         let portal = portal_at(address)?;
         let link = portal.log_in().await?;
@@ -148,6 +136,6 @@ async fn reach_any<'a>(
 }
 
 async fn await_first_logins(session: &Session) {
-    let are_tried = || session.paths.borrow().iter().all(|path| path.state.get() != LoginState::Untried);
+    let are_tried = || session.paths.borrow().iter().all(|path| path.state.get() != State::Untried);
     let _ = timeout(STRAGGLER_TIMEOUT, session.until(are_tried)).await;
 }

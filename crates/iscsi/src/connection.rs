@@ -11,35 +11,36 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::Instant;
+use allmend_env::net::Stream;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::Error;
-use crate::login::LoggedIn;
+use crate::login::Link;
 use crate::path::Path;
-use crate::queue::{Command, Effect, ScsiRequest, TrafficClass};
-use crate::session::{Reliance, Session};
-use crate::transport::Transport;
-use crate::wire::pdu::{Header, NO_TAG, Pdu, distance, flag, opcode, task_management};
+use crate::queue::{Command, Effect, Lane, Request};
+use crate::session::{Fence, Session};
+use crate::wire::framing::{Inbox, Outbox};
+use crate::wire::pdu::{Header, NO_TAG, Pdu, distance, flag, opcode};
 use crate::wire::scsi::{Cdb, Sense, op, status};
 use crate::wire::text::Limits;
 use crate::wire::violation;
 
 /// How long a quiet target is borne with. Silence is counted in ticks, not in time, so that a pause of our
 /// own is not held against the target.
-struct Timeouts {
+struct Patience {
     tick: Duration,
     ping_after: Duration,
     give_up_after: Duration,
 }
 
-const ON_THE_ONLY_PATH: Timeouts = Timeouts {
+const ON_THE_ONLY_PATH: Patience = Patience {
     tick: Duration::from_millis(500),
     ping_after: Duration::from_secs(1),
     give_up_after: Duration::from_secs(5),
 };
 /// A needless failover costs a few round trips, so a controller that may have hung gets little time.
-const WITH_ANOTHER_PATH_UP: Timeouts = Timeouts {
+const WITH_ANOTHER_PATH_UP: Patience = Patience {
     tick: Duration::from_millis(200),
     ping_after: Duration::from_millis(400),
     give_up_after: Duration::from_secs(1),
@@ -55,10 +56,9 @@ const DEPTH_MAX: usize = 120;
 const URGENT_PLACES: usize = 4;
 /// Tags of commands stay below this one.
 const HOUSEKEEPING_TAG: u32 = 1 << 31;
-const QUERY_TAG: u32 = HOUSEKEEPING_TAG + 1;
 
 /// A command that has been sent and not yet answered.
-struct Outstanding {
+struct Flight {
     command: Command,
     sent: Instant,
     /// The same moment, as the ticks count it.
@@ -71,9 +71,9 @@ pub(crate) struct Connection<'a> {
     session: &'a Rc<Session>,
     path: &'a Rc<Path>,
     limits: Limits,
-    transport: Transport,
+    outbox: Outbox,
     /// The commands in flight, by task tag.
-    outstanding: FxHashMap<u32, Outstanding>,
+    flights: FxHashMap<u32, Flight>,
     /// How many commands the target seems able to hold.
     depth: usize,
     cmd_sn: u32,
@@ -85,37 +85,28 @@ pub(crate) struct Connection<'a> {
     /// That sum when the target was last heard, or owed nothing.
     heard: Duration,
     is_pinged: bool,
-    /// The tag of the command that the target has been asked about, until it answers.
-    queried: Option<u32>,
     /// Why nothing more may be sent. The connection stays only until our own reset has been answered: if
     /// resets cut each other off, a farm might never see the end of them.
-    reason_to_end: Option<io::Error>,
+    doom: Option<io::Error>,
     /// The time of the last tick or command.
     awake: Instant,
 }
 
 impl Connection<'_> {
-    /// Runs until the session is closed or the path is spent, which is success, or the connection fails. Gives back the commands
+    /// Runs until the session is closed, which is success, or the connection fails. Gives back the commands
     /// that are unanswered, with the times at which they were sent, oldest first.
     pub async fn serve(
         session: &Rc<Session>,
         path: &Rc<Path>,
-        link: LoggedIn,
+        link: Link,
     ) -> (io::Result<()>, Vec<(Instant, Command)>) {
-        let LoggedIn { stream, inbox, limits, cmd_sn, max_cmd_sn, exp_stat_sn, .. } = link;
-        let transport = match path.is_for_data() {
-            false => Transport::here(stream, inbox),
-            true => match Transport::pumped(stream, inbox) {
-                Ok(transport) => transport,
-                Err(error) => return (Err(error), Vec::new()),
-            },
-        };
+        let Link { stream, inbox, limits, cmd_sn, max_cmd_sn, exp_stat_sn, .. } = link;
         let mut connection = Connection {
             session,
             path,
             limits,
-            transport,
-            outstanding: FxHashMap::default(),
+            outbox: Outbox::with_digests(limits.digests),
+            flights: FxHashMap::default(),
             depth: DEPTH_MAX,
             cmd_sn,
             max_cmd_sn,
@@ -124,44 +115,45 @@ impl Connection<'_> {
             counted: Duration::ZERO,
             heard: Duration::ZERO,
             is_pinged: false,
-            queried: None,
-            reason_to_end: None,
+            doom: None,
             awake: allmend_env::now(),
         };
-        let ending = connection.run().await;
-        let mut unanswered: Vec<_> = connection.outstanding.into_iter().collect();
+        let ending = connection.run(stream, inbox).await;
+        let mut unanswered: Vec<_> = connection.flights.into_iter().collect();
         unanswered.sort_unstable_by_key(|(tag, flight)| (flight.sent, *tag));
-        let give_back = |(_, Outstanding { command, sent, .. })| {
+        let give_back = |(_, Flight { command, sent, .. })| {
             path.queue.borrow_mut().landed(&command, Duration::MAX);
             (sent, command)
         };
         (ending, unanswered.into_iter().map(give_back).collect())
     }
 
-    async fn run(&mut self) -> io::Result<()> {
+    async fn run(&mut self, stream: Stream, mut inbox: Inbox) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.into_split();
         let mut patience = self.patience();
         let mut tick = pin!(allmend_env::sleep(patience.tick));
-        while !self.session.closed.get() && !self.path.is_spent() {
-            if !self.path.is_up() || self.session.reliance.get() == Reliance::Lost {
+        while !self.session.closed.get() {
+            if !self.path.is_up() || self.session.fence.get() == Fence::Lost {
                 return Err(io::Error::other("it was told to end"));
             }
-            while let Some(pdu) = self.transport.take()? {
+            while let Some(pdu) = inbox.take()? {
                 self.receive(pdu)?;
             }
-            let is_resetting = |flight: &Outstanding| flight.command.request.effect() == Effect::Resets;
-            match self.reason_to_end.take_if(|_| !self.outstanding.values().any(is_resetting)) {
-                Some(reason_to_end) => return Err(reason_to_end),
-                None if self.reason_to_end.is_none() => self.dispatch()?,
+            let is_resetting = |flight: &Flight| flight.command.request.effect() == Effect::Resets;
+            match self.doom.take_if(|_| !self.flights.values().any(is_resetting)) {
+                Some(doom) => return Err(doom),
+                None if self.doom.is_none() => self.dispatch()?,
                 None => {}
             }
             tokio::select! {
                 biased;
-                advanced = self.transport.advance() => advanced?,
+                sent = self.outbox.send_some(&mut writer), if !self.outbox.is_empty() => sent?,
+                filled = inbox.fill(&mut reader) => {
+                    filled?;
+                    (self.heard, self.is_pinged) = (self.counted, false);
+                }
                 () = self.path.work.notified() => {}
                 () = &mut tick => {
-                    if self.transport.has_heard() {
-                        (self.heard, self.is_pinged) = (self.counted, false);
-                    }
                     self.counted += patience.tick;
                     patience = self.patience();
                     self.watch(patience)?;
@@ -169,20 +161,20 @@ impl Connection<'_> {
                 }
             }
         }
-        if self.outstanding.is_empty() {
+        if self.flights.is_empty() {
             self.send(Header::new(opcode::LOGOUT_REQUEST).immediate().with_task_tag(HOUSEKEEPING_TAG));
             // A courtesy: it only spares the target's log a complaint.
-            let _ = allmend_env::timeout(LOGOUT_TIMEOUT, self.transport.finish()).await;
+            let _ = allmend_env::timeout(LOGOUT_TIMEOUT, self.outbox.send_all(&mut writer)).await;
         }
         Ok(())
     }
 
-    fn patience(&self) -> &'static Timeouts {
+    fn patience(&self) -> &'static Patience {
         if self.session.has_alternative_to(self.path) { &WITH_ANOTHER_PATH_UP } else { &ON_THE_ONLY_PATH }
     }
 
     fn send(&mut self, header: Header) {
-        self.transport.push(header.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
+        self.outbox.push(header.with_cmd_sn(self.cmd_sn).with_exp_stat_sn(self.exp_stat_sn), Bytes::new());
     }
 
     /// Sends as many commands as the target has room for, the urgent ones first.
@@ -191,7 +183,7 @@ impl Connection<'_> {
         while let (Ok(spare), true) =
             (usize::try_from(distance(self.cmd_sn, self.max_cmd_sn)), self.path.is_up())
         {
-            let in_flight = self.outstanding.len();
+            let in_flight = self.flights.len();
             let has_room = in_flight < self.depth && spare >= URGENT_PLACES.min(in_flight);
             match queue.pop_urgent().or_else(|| has_room.then(|| queue.pop_ordinary()).flatten()) {
                 Some(command) => self.issue(command)?,
@@ -202,28 +194,22 @@ impl Connection<'_> {
     }
 
     fn issue(&mut self, command: Command) -> io::Result<()> {
-        assert!(
-            self.session.may_send(self.path, &command),
-            "a write is about to go by a path that may not write"
-        );
-        let (tag, sent) = (self.next_tag, allmend_env::now());
-        let awake = self.note_awake(sent);
+        const LOGICAL_UNIT_RESET: u8 = 5;
+        let tag = self.next_tag;
         self.next_tag = (tag + 1) % HOUSEKEEPING_TAG;
         match command.request.cdb {
-            _ if awake.is_err() => {}
             Some(cdb) => self.send_command(&command, cdb, tag),
-            None => self.manage_task(task_management::LOGICAL_UNIT_RESET, command.lun, tag, NO_TAG),
+            None => {
+                let header = Header::new(opcode::TASK_REQUEST).immediate().with_lun(command.lun);
+                let header = header.with_flags(flag::FINAL | LOGICAL_UNIT_RESET);
+                self.send(header.with_task_tag(tag).with_transfer_tag(NO_TAG));
+            }
         }
         self.path.commands.update(|commands| commands + 1);
         self.path.has_written.update(|has| has || command.request.effect() == Effect::Writes);
-        self.outstanding
-            .insert(tag, Outstanding { command, sent, sent_counted: self.counted, received: Vec::new() });
-        awake
-    }
-
-    fn manage_task(&mut self, function: u8, lun: u64, tag: u32, referenced_tag: u32) {
-        let header = Header::new(opcode::TASK_REQUEST).immediate().with_flags(flag::FINAL | function);
-        self.send(header.with_lun(lun).with_task_tag(tag).with_transfer_tag(referenced_tag));
+        let sent = allmend_env::now();
+        self.flights.insert(tag, Flight { command, sent, sent_counted: self.counted, received: Vec::new() });
+        self.note_awake(sent)
     }
 
     fn send_command(&mut self, command: &Command, cdb: Cdb, tag: u32) {
@@ -233,7 +219,7 @@ impl Connection<'_> {
             (0, _) => flag::READ,
             _ => flag::WRITE,
         };
-        let order = if command.class == TrafficClass::Urgent { flag::HEAD_OF_QUEUE } else { flag::SIMPLE };
+        let order = if command.lane == Lane::Urgent { flag::HEAD_OF_QUEUE } else { flag::SIMPLE };
         let header = Header::new(opcode::COMMAND)
             .with_flags(flag::FINAL | direction | order)
             .with_lun(command.lun)
@@ -244,19 +230,16 @@ impl Connection<'_> {
             .with_cdb(cdb);
         let Limits { immediate_data, first_burst_bytes, segment_bytes, .. } = self.limits;
         let immediate_bytes = if immediate_data { first_burst_bytes.min(segment_bytes) } else { 0 };
-        self.transport.push(header, request.data_out.slice(..request.data_out.len().min(immediate_bytes)));
+        self.outbox.push(header, request.data_out.slice(..request.data_out.len().min(immediate_bytes)));
         self.cmd_sn = self.cmd_sn.wrapping_add(1);
     }
 
-    /// Fails after a pause, and has the transport send nothing after one. If the reservation has gone meanwhile, a unit
+    /// Fails after a pause, before the outbox is sent. If the reservation has gone meanwhile, a unit
     /// attention would stop only the first command of a burst, and the rest would land.
     fn note_awake(&mut self, now: Instant) -> io::Result<()> {
         let gap = now - std::mem::replace(&mut self.awake, now);
-        if self.session.reliance.get() == Reliance::ReliedOn {
-            if gap >= PAUSE_MIN {
-                return Err(io::Error::other(format!("this node was paused for {gap:.1?}")));
-            }
-            self.transport.send_until(now + PAUSE_MIN);
+        if gap >= PAUSE_MIN && self.session.fence.get() == Fence::ReliedOn {
+            return Err(io::Error::other(format!("this node was paused for {gap:.1?}")));
         }
         Ok(())
     }
@@ -277,7 +260,6 @@ impl Connection<'_> {
             opcode::DATA_IN => self.take_data(header, data),
             opcode::RESPONSE if header.response() != 0 => Err(violation("the target failed internally")),
             opcode::RESPONSE => self.complete(header, Sense::parse(data.get(2..).unwrap_or_default()), None),
-            opcode::TASK_RESPONSE if header.task_tag() == QUERY_TAG => self.complete_query(header),
             opcode::TASK_RESPONSE => self.complete_reset(header),
             opcode::READY_TO_TRANSFER => self.give_data(header),
             opcode::NOP_IN => {
@@ -298,7 +280,7 @@ impl Connection<'_> {
     }
 
     fn take_data(&mut self, header: Header, data: Bytes) -> io::Result<()> {
-        let flight = self.outstanding.get_mut(&header.task_tag()).ok_or_else(unknown_task)?;
+        let flight = self.flights.get_mut(&header.task_tag()).ok_or_else(unknown_task)?;
         let missing = flight.command.request.data_in_bytes - flight.received.len();
         if header.buffer_offset() != flight.received.len() || data.len() > missing {
             return Err(violation("data out of order, or more than was asked for"));
@@ -313,7 +295,7 @@ impl Connection<'_> {
 
     /// Sends the part of a write's data that the target is `ready` for.
     fn give_data(&mut self, ready: Header) -> io::Result<()> {
-        let flight = self.outstanding.get(&ready.task_tag()).ok_or_else(unknown_task)?;
+        let flight = self.flights.get(&ready.task_tag()).ok_or_else(unknown_task)?;
         let data = &flight.command.request.data_out;
         let (start, end) = (ready.buffer_offset(), ready.buffer_offset() + ready.desired_bytes());
         if end > data.len() {
@@ -329,44 +311,37 @@ impl Connection<'_> {
                 .with_exp_stat_sn(self.exp_stat_sn)
                 .with_data_sn(data_sn)
                 .with_buffer_offset(offset);
-            self.transport.push(header, data.slice(offset..segment_end));
+            self.outbox.push(header, data.slice(offset..segment_end));
         }
         Ok(())
     }
 
     fn complete(&mut self, header: Header, sense: Sense, data: Option<Bytes>) -> io::Result<()> {
-        let flight = self.outstanding.remove(&header.task_tag()).ok_or_else(unknown_task)?;
+        let flight = self.flights.remove(&header.task_tag()).ok_or_else(unknown_task)?;
         self.path.queue.borrow_mut().landed(&flight.command, flight.sent.elapsed());
         if header.status() == status::TASK_SET_FULL {
-            self.depth = self.outstanding.len().saturating_sub(URGENT_PLACES).max(1);
+            self.depth = self.flights.len().saturating_sub(URGENT_PLACES).max(1);
         }
         let data = data.unwrap_or_else(|| flight.received.into());
         if flight.command.request.effect() == Effect::Resets {
             return Err(violation("a reset was answered as if it were a command"));
         }
         self.session.conclude(self.path, flight.command, header.status(), sense, data);
-        if self.path.is_retiring.get() {
-            self.session.update();
-        }
         // A target need not answer the commands that it has aborted, so a new login is the way to learn of them.
-        let may_have_aborted = sense.reports_abort() && !self.outstanding.is_empty();
+        let may_have_aborted = sense.reports_abort() && !self.flights.is_empty();
         if may_have_aborted
-            || (sense.casts_doubt_on_reservation() && self.session.reliance.get() == Reliance::ReliedOn)
+            || (sense.casts_doubt_on_reservation() && self.session.fence.get() == Fence::ReliedOn)
         {
-            self.reason_to_end =
+            self.doom =
                 Some(io::Error::other(format!("it reports a reset or a change of reservations ({sense})")));
         }
         Ok(())
     }
 
     fn complete_reset(&mut self, header: Header) -> io::Result<()> {
-        let is_reset = |flight: &Outstanding| flight.command.request.effect() == Effect::Resets;
-        self.outstanding
-            .get(&header.task_tag())
-            .filter(|flight| is_reset(flight))
-            .ok_or_else(unknown_task)?;
-        let Outstanding { command, .. } =
-            self.outstanding.remove(&header.task_tag()).ok_or_else(unknown_task)?;
+        let is_reset = |flight: &Flight| flight.command.request.effect() == Effect::Resets;
+        self.flights.get(&header.task_tag()).filter(|flight| is_reset(flight)).ok_or_else(unknown_task)?;
+        let Flight { command, .. } = self.flights.remove(&header.task_tag()).ok_or_else(unknown_task)?;
         if header.response() != 0 {
             command.finish(Err(Error::Rejected(format!("task management response {}", header.response()))));
             return Ok(());
@@ -380,13 +355,13 @@ impl Connection<'_> {
 
     /// Runs at each tick, to tell a slow target from a lost one: pings it if it is quiet, and gives up if
     /// it stays so.
-    fn watch(&mut self, patience: &Timeouts) -> io::Result<()> {
+    fn watch(&mut self, patience: &Patience) -> io::Result<()> {
         self.note_awake(allmend_env::now())?;
         self.depth = (self.depth * 2).min(DEPTH_MAX);
-        if self.outstanding.is_empty() && distance(self.cmd_sn, self.max_cmd_sn) >= 0 {
+        if self.flights.is_empty() && distance(self.cmd_sn, self.max_cmd_sn) >= 0 {
             self.heard = self.counted;
         }
-        if self.outstanding.values().any(|flight| self.counted - flight.sent_counted > COMMAND_TIME_MAX) {
+        if self.flights.values().any(|flight| self.counted - flight.sent_counted > COMMAND_TIME_MAX) {
             return Err(io::Error::other("a command timed out"));
         }
         let silence = self.counted - self.heard;
@@ -396,43 +371,8 @@ impl Connection<'_> {
         if silence >= patience.ping_after && !std::mem::replace(&mut self.is_pinged, true) {
             let ping = Header::new(opcode::NOP_OUT).immediate().with_task_tag(HOUSEKEEPING_TAG);
             self.send(ping.with_transfer_tag(NO_TAG));
-            self.look_for_aborts();
-        }
-        Ok(())
-    }
-
-    /// Another node's reset may have aborted our commands, and most arrays then answer none of them. So the
-    /// target is asked about the oldest. If it is too old for that, a new command fetches its unit attention.
-    fn look_for_aborts(&mut self) {
-        let commands = || self.outstanding.iter().filter(|(_, flight)| flight.command.request.cdb.is_some());
-        let Some((&tag, oldest)) = commands().min_by_key(|(tag, flight)| (flight.sent, **tag)) else {
-            return;
-        };
-        if self.limits.queries_tasks {
-            if self.queried.is_none() {
-                self.queried = Some(tag);
-                self.manage_task(task_management::QUERY_TASK, oldest.command.lun, QUERY_TAG, tag);
-            }
-            return;
-        }
-        // A stalled disk holds these too. Each doubles the wait for the next, so that they never fill its queue.
-        let test = Cdb::new(op::TEST_UNIT_READY, 0);
-        let tests = commands().filter(|(_, flight)| flight.command.request.cdb == Some(test));
-        let youngest = tests.map(|(_, flight)| self.counted - flight.sent_counted).min();
-        if youngest.is_none_or(|age| age * 2 >= self.counted - oldest.sent_counted) {
-            drop(self.session.ask(self.path, ScsiRequest::reading(test, 0)));
-        }
-    }
-
-    fn complete_query(&mut self, header: Header) -> io::Result<()> {
-        let tag = self.queried.take().ok_or_else(unknown_task)?;
-        match header.response() {
-            task_management::SUCCEEDED => {}
-            task_management::COMPLETE if self.outstanding.contains_key(&tag) => {
-                self.reason_to_end = Some(io::Error::other("it has aborted a command without a word"));
-            }
-            task_management::COMPLETE => {}
-            _ => self.limits.queries_tasks = false,
+            // Another node's reset may have swallowed all our commands. Only a new one would be told.
+            drop(self.session.ask(self.path, Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0)));
         }
         Ok(())
     }

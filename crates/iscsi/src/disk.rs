@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::probe::{Durability, Unit};
-use crate::queue::{Completion, ScsiRequest, TrafficClass};
+use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 use crate::wire::put_number;
 use crate::wire::scsi::{Cdb, FUA, op, sense_key};
@@ -24,20 +24,12 @@ const SECTOR: u64 = SECTOR_BYTES as u64;
 /// A handle on a session. Clones share it, and the last one closes it.
 #[derive(Clone)]
 pub(crate) struct Initiator {
-    pub shared: Rc<Attachment>,
-    pub purpose: Purpose,
+    pub shared: Rc<Shared>,
+    pub urgent: bool,
 }
 
-/// What a handle's commands are for.
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Ordinary,
-    Urgent,
-    Data,
-}
-
-pub(crate) struct Attachment {
-    pub session: SessionGuard,
+pub(crate) struct Shared {
+    pub session: Owned,
     pub unit: Unit,
     pub local_ip: IpAddr,
     /// Set by the one attempt to register, and never cleared.
@@ -45,9 +37,9 @@ pub(crate) struct Attachment {
 }
 
 /// Closes the session when dropped, which ends its tasks.
-pub(crate) struct SessionGuard(pub Rc<Session>);
+pub(crate) struct Owned(pub Rc<Session>);
 
-impl Drop for SessionGuard {
+impl Drop for Owned {
     fn drop(&mut self) {
         self.0.close();
     }
@@ -60,7 +52,7 @@ impl Device for Initiator {
     }
 
     async fn refresh_capacity(&self) -> Result<()> {
-        let Attachment { session, unit, .. } = &*self.shared;
+        let Shared { session, unit, .. } = &*self.shared;
         let bytes = crate::probe::read_capacity(&session.0, unit.lun).await?;
         unit.capacity_bytes.update(|known| known.max(bytes));
         Ok(())
@@ -75,11 +67,7 @@ impl Device for Initiator {
     }
 
     fn urgent(&self) -> Disk {
-        Rc::new(self.urgently())
-    }
-
-    fn for_data(&self) -> Disk {
-        Rc::new(Initiator { shared: self.shared.clone(), purpose: Purpose::Data })
+        Rc::new(self.hurried())
     }
 
     fn session(&self) -> u64 {
@@ -93,8 +81,7 @@ impl Device for Initiator {
     fn stats(&self) -> Stats {
         let session = &self.shared.session.0;
         let paths = session.paths.borrow().iter().map(|path| path.status(session)).collect();
-        let data_connections = session.data.carriers.borrow().len();
-        Stats { paths, data_connections, ..session.stats.borrow().clone() }
+        Stats { paths, ..session.stats.borrow().clone() }
     }
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
@@ -109,7 +96,7 @@ impl Device for Initiator {
             });
             let cdb =
                 Cdb::on_sectors(op::READ_16, 0, (offset + start as u64) / SECTOR, bytes as u64 / SECTOR);
-            self.submit(ScsiRequest::reading(cdb, bytes))
+            self.submit(Request::reading(cdb, bytes))
         };
         let data = match len {
             1.. if len <= step => part(0).await.result?,
@@ -134,7 +121,7 @@ impl Device for Initiator {
             });
             let cdb =
                 Cdb::on_sectors(op::WRITE_16, self.force(), (offset + start as u64) / SECTOR, bytes / SECTOR);
-            self.submit(ScsiRequest::writing(cdb, data))
+            self.submit(Request::writing(cdb, data))
         };
         loop {
             let session = self.session();
@@ -151,10 +138,9 @@ impl Device for Initiator {
     async fn flush(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
         let _step = Waiting::on(Step::DiskWrite);
-        // On every active path, so that a controller which served a read and has died since cannot go unnoticed.
-        let request = ScsiRequest::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
-        let copies =
-            self.shared.session.0.submit_to_all(self.shared.unit.lun, self.class(&request), &request);
+        // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
+        let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
+        let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
         all(copies.into_iter()).await.map(drop)
     }
 
@@ -170,9 +156,7 @@ impl Device for Initiator {
             put_number(&mut list, 2, 2, 16);
             put_number(&mut list, 8, 8, (offset + start) / SECTOR);
             put_number(&mut list, 16, 4, step.min(len - start) / SECTOR);
-            self.submit(ScsiRequest::writing(Cdb::new(op::UNMAP, 0).with(7, 2, 24), list.into()))
-                .await
-                .result?;
+            self.submit(Request::writing(Cdb::new(op::UNMAP, 0).with(7, 2, 24), list.into())).await.result?;
         }
         Ok(())
     }
@@ -190,7 +174,7 @@ impl Device for Initiator {
         let mut repeated = false;
         loop {
             let session = self.session();
-            let reply = self.submit(ScsiRequest::writing(cdb, [&expected[..], new].concat().into())).await;
+            let reply = self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await;
             match reply.result {
                 Ok(_) if self.settle(session).await? => return Ok(Swap::Done),
                 Ok(_) => repeated = true,
@@ -209,8 +193,8 @@ impl Device for Initiator {
 
 impl Initiator {
     /// The same session, for commands that overtake all that wait.
-    pub fn urgently(&self) -> Initiator {
-        Initiator { shared: self.shared.clone(), purpose: Purpose::Urgent }
+    pub fn hurried(&self) -> Initiator {
+        Initiator { shared: self.shared.clone(), urgent: true }
     }
 
     /// The bit that makes a write durable, if the disk takes it.
@@ -228,17 +212,12 @@ impl Initiator {
         Ok(self.session() == session)
     }
 
-    pub(crate) fn submit(&self, request: ScsiRequest) -> impl Future<Output = Completion> + use<> {
-        self.shared.session.0.submit(self.shared.unit.lun, self.class(&request), request)
+    pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Reply> + use<> {
+        self.shared.session.0.submit(self.shared.unit.lun, self.lane(&request), request)
     }
 
-    fn class(&self, request: &ScsiRequest) -> TrafficClass {
-        match self.purpose {
-            Purpose::Ordinary => TrafficClass::ordinary(request),
-            Purpose::Urgent => TrafficClass::Urgent,
-            Purpose::Data if request.bytes() == 0 => TrafficClass::Small,
-            Purpose::Data => TrafficClass::data(request),
-        }
+    fn lane(&self, request: &Request) -> Lane {
+        if self.urgent { Lane::Urgent } else { Lane::ordinary(request) }
     }
 
     fn count(&self, update: impl FnOnce(&mut Stats)) {
@@ -255,7 +234,7 @@ impl Initiator {
 }
 
 /// Sends every part, and waits for all of them even if one fails: none may land after the caller is told.
-async fn all(parts: impl Iterator<Item = impl Future<Output = Completion>>) -> Result<Vec<Bytes>> {
+async fn all(parts: impl Iterator<Item = impl Future<Output = Reply>>) -> Result<Vec<Bytes>> {
     let mut results = Vec::new();
     for part in parts.collect::<Vec<_>>() {
         results.push(part.await.result);

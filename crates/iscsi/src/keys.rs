@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::queue::{Completion, ScsiRequest};
+use crate::queue::{Reply, Request};
 use crate::wire::scsi::{APTPL, Cdb, ReservationKind, action, op};
 use crate::wire::{number, put_number};
 use crate::{Error, Result};
@@ -43,15 +43,11 @@ pub(crate) fn vouch_for(keys: &[u64], key: u64) -> bool {
 /// True if the answers prove that the commands of all the paths that had those keys have ended. They do not
 /// if a key was gone already, if an attempt went unanswered, or if the victim was itself waiting for a drain.
 /// It fails with [`Error::Fenced`] if some are left and `own_key` is gone.
-pub(crate) async fn evict(
-    send: impl AsyncFn(ScsiRequest) -> Completion,
-    own_key: u64,
-    victim: u64,
-) -> Result<bool> {
+pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, victim: u64) -> Result<bool> {
     let (mut left, mut is_proved) = (vec![victim], true);
     while !left.is_empty() {
         for key in left {
-            let Completion { result, reissued, .. } =
+            let Reply { result, reissued, .. } =
                 send(reserve_out(action::PREEMPT_AND_ABORT, own_key, key)).await;
             match result {
                 Ok(_) => is_proved &= !reissued && (key == victim || key == candidate(victim)),
@@ -71,20 +67,20 @@ pub(crate) async fn evict(
 }
 
 /// Changes the path's key, if it is `old`. To change it to zero is to unregister.
-pub(crate) fn change_key(old: u64, new: u64) -> ScsiRequest {
+pub(crate) fn change_key(old: u64, new: u64) -> Request {
     reserve_out(action::REGISTER, old, new)
 }
 
 /// Registers the path under `key`, whatever it has now.
-pub(crate) fn register(key: u64) -> ScsiRequest {
+pub(crate) fn register(key: u64) -> Request {
     reserve_out(action::REGISTER_AND_IGNORE, 0, key)
 }
 
-pub(crate) fn reserve(own_key: u64) -> ScsiRequest {
+pub(crate) fn reserve(own_key: u64) -> Request {
     reserve_out(action::RESERVE, own_key, 0)
 }
 
-fn reserve_out(action: u8, own_key: u64, other_key: u64) -> ScsiRequest {
+fn reserve_out(action: u8, own_key: u64, other_key: u64) -> Request {
     let mut parameters = vec![0; 24];
     put_number(&mut parameters, 0, 8, own_key);
     put_number(&mut parameters, 8, 8, other_key);
@@ -95,14 +91,14 @@ fn reserve_out(action: u8, own_key: u64, other_key: u64) -> ScsiRequest {
     } else {
         cdb = cdb.with(2, 1, FENCE as u64);
     }
-    ScsiRequest::writing(cdb, parameters.into())
+    Request::writing(cdb, parameters.into())
 }
 
-pub(crate) fn reserve_in(action: u8, bytes: usize) -> ScsiRequest {
-    ScsiRequest::reading(Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64), bytes)
+pub(crate) fn reserve_in(action: u8, bytes: usize) -> Request {
+    Request::reading(Cdb::new(op::PERSISTENT_RESERVE_IN, action).with(7, 2, bytes as u64), bytes)
 }
 
-pub(crate) fn read_keys() -> ScsiRequest {
+pub(crate) fn read_keys() -> Request {
     reserve_in(action::READ_KEYS, KEY_LIST_BYTES)
 }
 
@@ -114,7 +110,7 @@ pub(crate) fn parse_keys(list: &Bytes) -> Result<Vec<u64>> {
     Ok(keys.chunks_exact(8).map(|key| number(key, 0, 8)).collect())
 }
 
-pub(crate) fn read_reservation() -> ScsiRequest {
+pub(crate) fn read_reservation() -> Request {
     reserve_in(action::READ_RESERVATION, 24)
 }
 

@@ -1,22 +1,19 @@
 //! iSCSI: the wire format that both ends share, and the initiator through which a node reaches its disk.
 //!
-//! [`connect()`] gives a [`Disk`], which uses only commands that an ordinary array has, and hides every
+//! [`connect`] gives a [`Disk`], which uses only commands that an ordinary array has, and hides every
 //! failure that time can mend: a target that stalls, restarts or fails over delays its callers and nothing more.
 //!
 //! ```text
 //! disk, reservations  the two traits, as SCSI commands
 //! session, alua       which path a command takes, and which answers are final
-//! data_connections    further ways for the contents of files, under load
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
 //! path, login         logging in, again and again
 //! connection, queue   one TCP stream, and whose turn it is there
-//! transport           its bytes, on this thread or another
 //! ```
 
 mod alua;
 mod connect;
 mod connection;
-mod data_connections;
 mod disk;
 mod keys;
 mod login;
@@ -24,17 +21,14 @@ mod path;
 mod probe;
 mod queue;
 mod registrar;
-mod reinstate;
 mod reservations;
 mod reset;
 mod session;
-mod transport;
 mod url;
 pub mod wire;
 
 pub use allmend_device::{Disk, Error, Preempt, Result, SECTOR_BYTES, Stats, Swap};
 pub use connect::{Options, connect};
-pub use data_connections::DataConnections;
 pub use url::{Address, Url};
 pub use wire::chap::Chap;
 pub use wire::scsi::ReservationKind;

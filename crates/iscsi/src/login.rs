@@ -11,11 +11,11 @@ use std::{fmt, io};
 use allmend_env::net::{self, Stream};
 use bytes::Bytes;
 
-use crate::queue::ScsiRequest;
+use crate::queue::Request;
 use crate::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
 use crate::wire::scsi::{Sense, sense_key, status};
-use crate::wire::text::{Keys, Limits, TASK_QUERY_LEVEL, TEXT_BYTES_MAX};
+use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
 use crate::{Address, Options};
 
@@ -49,7 +49,7 @@ pub(crate) struct TargetPort {
 }
 
 /// A connection in the full feature phase.
-pub(crate) struct LoggedIn {
+pub(crate) struct Link {
     pub stream: Stream,
     /// The portal's address that led here, perhaps by a redirection.
     pub address: SocketAddr,
@@ -61,7 +61,7 @@ pub(crate) struct LoggedIn {
     pub exp_stat_sn: u32,
 }
 
-enum LoginOutcome {
+enum Outcome {
     LoggedIn,
     Moved(Address),
 }
@@ -90,26 +90,6 @@ impl Portal {
         Portal::new(vec![address], self.target.get().cloned(), self.options.clone())
     }
 
-    /// The same portal, for the data connection with this `number`. LIO checks a write by its initiator's name, so
-    /// there a candidate under the node's name would let the node's other sessions write after a fence.
-    pub fn for_data(&self, number: u8) -> Portal {
-        let (name, isid) = (&self.options.initiator_name, self.isid ^ u64::from(number));
-        self.posing_as(
-            if self.options.has_fresh_name() { format!("{name}.{isid:x}") } else { name.clone() },
-            isid,
-        )
-    }
-
-    /// The same portal, for logging in as another initiator port.
-    pub fn posing_as(&self, initiator_name: String, isid: u64) -> Portal {
-        let options = Options { initiator_name, on_open_disk: None, ..self.options.clone() };
-        Portal { isid, ..Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options) }
-    }
-
-    pub fn isid(&self) -> u64 {
-        self.isid
-    }
-
     pub fn has_address(&self, address: SocketAddr) -> bool {
         self.addresses.borrow().contains(&address)
     }
@@ -124,7 +104,7 @@ impl Portal {
         self.addresses.borrow_mut().rotate_left(1);
     }
 
-    pub async fn log_in(&self) -> io::Result<LoggedIn> {
+    pub async fn log_in(&self) -> io::Result<Link> {
         if self.target.get().is_none() {
             let target = self.open_session().await?.only_target().await?;
             let _ = self.target.set(target);
@@ -133,7 +113,7 @@ impl Portal {
     }
 
     /// Logs in to the target, or for discovery if its name is not known yet.
-    async fn open_session(&self) -> io::Result<LoggedIn> {
+    async fn open_session(&self) -> io::Result<Link> {
         let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
             let (stream, reached) = connect(&addresses, self.options.source).await?;
@@ -142,19 +122,19 @@ impl Portal {
             let port = TargetPort { target: self.target.get().cloned().unwrap_or_default(), group: 0 };
             let (inbox, limits) = Default::default();
             let mut link =
-                LoggedIn { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
+                Link { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
             match self.negotiate(&mut link).await? {
-                LoginOutcome::LoggedIn => {
+                Outcome::LoggedIn => {
                     link.inbox.digests = link.limits.digests;
                     return Ok(link);
                 }
-                LoginOutcome::Moved(address) => addresses = resolve(&address)?,
+                Outcome::Moved(address) => addresses = resolve(&address)?,
             }
         }
         Err(violation("the target redirects without end"))
     }
 
-    async fn negotiate(&self, link: &mut LoggedIn) -> io::Result<LoginOutcome> {
+    async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
         let (mut present, mut keys) = (stage::SECURITY, self.introduction());
         let mut is_open = keys.get("SessionType") == Some("Normal");
         for _ in 0..ROUNDS_MAX {
@@ -177,7 +157,7 @@ impl Portal {
                 if let Some(warn) = self.options.on_open_disk.filter(|_| is_open) {
                     warn();
                 }
-                return Ok(LoginOutcome::LoggedIn);
+                return Ok(Outcome::LoggedIn);
             } else {
                 (present, keys) = (stage::OPERATIONAL, self.proposal());
             }
@@ -224,7 +204,6 @@ impl Portal {
             keys.push("InitialR2T", "Yes").push("ImmediateData", "Yes").push("MaxOutstandingR2T", 1);
             keys.push("MaxBurstLength", SEGMENT_BYTES_MAX).push("FirstBurstLength", SEGMENT_BYTES_MAX);
             keys.push("MaxConnections", 1).push("DataPDUInOrder", "Yes").push("DataSequenceInOrder", "Yes");
-            keys.push("iSCSIProtocolLevel", TASK_QUERY_LEVEL);
         }
         keys
     }
@@ -245,13 +224,13 @@ fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
 }
 
 /// What a login `status` other than success means: a redirection, or an error with advice.
-fn refusal(status: u16, answer: &Keys) -> io::Result<LoginOutcome> {
+fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
     let reason = match status {
         0x0100..=0x01ff => {
             let address = answer.get("TargetAddress").and_then(|address| address.split(',').next());
             return address
                 .and_then(Address::parse)
-                .map(LoginOutcome::Moved)
+                .map(Outcome::Moved)
                 .ok_or_else(|| violation("a redirection to nowhere"));
         }
         0x0201 => "authentication failed; check the CHAP user and secret, which go in --chap-file",
@@ -285,7 +264,7 @@ async fn connect(addresses: &[SocketAddr], source: Option<IpAddr>) -> io::Result
     Err(io::Error::new(failure.kind(), format!("{failure}; check that the disk is served there")))
 }
 
-impl LoggedIn {
+impl Link {
     /// Sends keys and collects the answer, over as many PDUs as it takes.
     async fn exchange(&mut self, mut request: Header, keys: &Keys, kind: u8) -> io::Result<(Header, Keys)> {
         let (mut data, mut text) = (keys.encode(), Vec::new());
@@ -318,7 +297,7 @@ impl LoggedIn {
     }
 
     /// Carries out a small command that reads, before any other may use the link.
-    pub async fn ask(&mut self, lun: u64, request: &ScsiRequest) -> io::Result<Bytes> {
+    pub async fn ask(&mut self, lun: u64, request: &Request) -> io::Result<Bytes> {
         for _ in 0..ROUNDS_MAX {
             let answer = allmend_env::timeout(ANSWER_TIMEOUT, self.ask_once(lun, request)).await;
             match answer
@@ -336,7 +315,7 @@ impl LoggedIn {
         Err(violation("the target's unit attentions do not end"))
     }
 
-    async fn ask_once(&mut self, lun: u64, request: &ScsiRequest) -> io::Result<(u8, Sense, Bytes)> {
+    async fn ask_once(&mut self, lun: u64, request: &Request) -> io::Result<(u8, Sense, Bytes)> {
         let command = Header::new(opcode::COMMAND).with_flags(flag::FINAL | flag::READ | flag::SIMPLE);
         let command = command
             .with_lun(lun)
@@ -362,12 +341,6 @@ impl LoggedIn {
                 return Ok((header.status(), sense, answer));
             }
         }
-    }
-
-    /// Ends the session. It is a courtesy, which only spares the target's log a complaint.
-    pub async fn log_out(mut self) {
-        let request = Header::new(opcode::LOGOUT_REQUEST).with_task_tag(1);
-        let _ = self.exchange(request, &Keys::default(), opcode::LOGOUT_RESPONSE).await;
     }
 
     async fn send_targets(&mut self, which: &str) -> io::Result<Keys> {

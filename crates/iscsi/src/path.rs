@@ -11,17 +11,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::{PathState, PathStatus};
-use allmend_env::{Instant, now, random, sleep, timeout};
+use allmend_env::{Instant, now, random, sleep};
 use tokio::sync::Notify;
 
-use crate::alua::{self, AluaState};
+use crate::alua::{self, Access};
 use crate::connection::Connection;
 use crate::keys::{self, PATHS_MAX};
-use crate::login::{LoggedIn, Portal, TargetPort};
+use crate::login::{Link, Portal, TargetPort};
 use crate::probe;
-use crate::queue::{Command, CommandQueue, Effect};
+use crate::queue::{Command, Effect, Queue};
 use crate::registrar::Registration;
-use crate::session::{Queueing, Reliance, Session};
+use crate::session::{Fence, Queueing, Session};
 
 const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
@@ -35,34 +35,29 @@ const LOGIN_PATIENCE: Duration = Duration::from_millis(400);
 const FIRST_LOGIN_MAX: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Path {
-    /// Its place among the session's paths, which is never given to another. Data connections come after them.
+    /// Its place among the session's paths, which is never given to another.
     pub number: u8,
-    /// Set if it is a data connection.
-    pub parent: Option<Rc<Path>>,
-    /// Set once a data connection is to take no more commands.
-    pub is_retiring: Cell<bool>,
     pub portal: Portal,
     /// Known from the first login on, or from discovery.
     pub port: RefCell<Option<TargetPort>>,
-    pub queue: RefCell<CommandQueue>,
+    pub queue: RefCell<Queue>,
     /// Tells the connection to look at the queue, and whether it is to end.
     pub work: Notify,
-    pub state: Cell<LoginState>,
+    pub state: Cell<State>,
     pub logins: Cell<u64>,
     /// Whether a write has been sent since the last login.
     pub has_written: Cell<bool>,
-    /// A data connection shares its parent's.
-    pub access: Rc<Cell<AluaState>>,
+    pub access: Cell<Access>,
     pub access_changed: Notify,
     pub registration: Cell<Registration>,
-    pub in_doubt: RefCell<InDoubt>,
+    pub doubts: RefCell<Doubts>,
     /// How many commands have been sent on it.
     pub commands: Cell<u64>,
 }
 
 /// How far a path is from being logged in.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum LoginState {
+pub(crate) enum State {
     /// Its first login has not ended yet.
     Untried,
     Up,
@@ -73,7 +68,7 @@ pub(crate) enum LoginState {
 
 /// What was in flight when a path's connections ended, and may still take effect.
 #[derive(Default)]
-pub(crate) struct InDoubt {
+pub(crate) struct Doubts {
     /// Their callers are still waiting.
     pub commands: Vec<Command>,
     /// When the first of those was sent.
@@ -86,12 +81,26 @@ pub(crate) struct InDoubt {
 
 impl Session {
     /// Starts a path through `portal`. It begins with `link`, if that is logged in already.
-    pub fn add_path(self: &Rc<Self>, portal: Portal, port: Option<TargetPort>, link: Option<LoggedIn>) {
+    pub fn add_path(self: &Rc<Self>, portal: Portal, port: Option<TargetPort>, link: Option<Link>) {
         let number = (0..PATHS_MAX).find(|&free| self.paths.borrow().iter().all(|path| path.number != free));
         let Some(number) = number else {
             return tracing::warn!("not using {portal}: there are {PATHS_MAX} paths to the disk already");
         };
-        let path = Path::new(number, portal, port, None);
+        let path = Rc::new(Path {
+            number,
+            portal,
+            port: RefCell::new(port),
+            queue: RefCell::default(),
+            work: Notify::new(),
+            state: Cell::new(State::Untried),
+            logins: Cell::new(0),
+            has_written: Cell::new(false),
+            access: Cell::new(Access::Optimized),
+            access_changed: Notify::new(),
+            registration: Cell::new(Registration::Absent),
+            doubts: RefCell::default(),
+            commands: Cell::new(0),
+        });
         self.paths.borrow_mut().push(path.clone());
         allmend_env::spawn(alua::follow(self.clone(), path.clone()));
         allmend_env::spawn(path.run(self.clone(), link));
@@ -102,52 +111,15 @@ impl Session {
         self.paths.borrow().iter().find(|path| path.port.borrow().as_ref() == Some(port)).cloned()
     }
 
-    /// The paths and the data connections: all that the disk may know this node by.
-    pub fn nexuses(&self) -> Vec<Rc<Path>> {
-        self.paths.borrow().iter().chain(&*self.data.all.borrow()).cloned().collect()
-    }
-
-    /// Whether a registration of this node's could outlast another.
-    pub fn has_several_nexuses(&self) -> bool {
-        self.has_several_paths() || !self.data.all.borrow().is_empty()
-    }
-
-    /// Whether a path to another portal group than that of `path` is logged in.
-    pub fn has_alternative_to(&self, path: &Rc<Path>) -> bool {
-        self.paths.borrow().iter().any(|other| other.number != path.main().number && other.is_up())
+    /// Whether some path but `path` is logged in.
+    pub fn has_alternative_to(&self, path: &Path) -> bool {
+        self.paths.borrow().iter().any(|other| other.number != path.number && other.is_up())
     }
 }
 
 impl Path {
-    pub fn new(number: u8, portal: Portal, port: Option<TargetPort>, parent: Option<Rc<Path>>) -> Rc<Path> {
-        let access =
-            parent.as_ref().map_or_else(|| Rc::new(AluaState::Optimized.into()), |it| it.access.clone());
-        Rc::new(Path {
-            number,
-            queue: CommandQueue::new(parent.is_some()).into(),
-            parent,
-            is_retiring: Cell::new(false),
-            portal,
-            port: RefCell::new(port),
-            work: Notify::new(),
-            state: Cell::new(LoginState::Untried),
-            logins: Cell::new(0),
-            has_written: Cell::new(false),
-            access,
-            access_changed: Notify::new(),
-            registration: Cell::new(Registration::Absent),
-            in_doubt: RefCell::default(),
-            commands: Cell::new(0),
-        })
-    }
-
-    /// Its parent if it is a data connection, and otherwise itself.
-    pub fn main(self: &Rc<Self>) -> &Rc<Path> {
-        self.parent.as_ref().unwrap_or(self)
-    }
-
     pub fn is_up(&self) -> bool {
-        self.state.get() == LoginState::Up
+        self.state.get() == State::Up
     }
 
     pub fn is_in_login(&self, login: u64) -> bool {
@@ -165,40 +137,37 @@ impl Path {
     /// Ends the connection, if there is one, so that a new login follows.
     pub fn hang_up(&self) {
         if self.is_up() {
-            self.state.set(LoginState::HangingUp);
+            self.state.set(State::HangingUp);
             self.work.notify_one();
         }
     }
 
     pub fn status(self: &Rc<Self>, session: &Session) -> PathStatus {
         let state = match self.access.get() {
-            _ if session.is_active(self) => PathState::Active,
+            _ if session.is_carrier(self) => PathState::Active,
             _ if !self.is_up() => PathState::Down,
-            _ if session.key_state.borrow().needs_admission() && !self.is_admitted() => {
+            _ if session.standing.borrow().needs_admission() && !self.is_admitted() => {
                 PathState::Unregistered
             }
-            AluaState::Unavailable => PathState::Unavailable,
+            Access::Unavailable => PathState::Unavailable,
             _ => PathState::Standby,
         };
         PathStatus { portal: self.portal.to_string(), state, commands: self.commands.get() }
     }
 
-    /// Serves the path until the session is closed, or the path is spent or turns out to be the same as another.
-    pub async fn run(self: Rc<Self>, session: Rc<Session>, mut link: Option<LoggedIn>) {
+    /// Serves the path until the session is closed, or the path turns out to be the same as another.
+    async fn run(self: Rc<Self>, session: Rc<Session>, mut link: Option<Link>) {
         if link.is_none() {
             link = self.connect(&session).await;
         }
         while let Some(logged_in) = link {
             self.come_up(&session);
             let (ending, unanswered) = Connection::serve(&session, &self, logged_in).await;
-            let (was_meant, lost) = (self.state.get() == LoginState::HangingUp, now());
+            let (was_meant, lost) = (self.state.get() == State::HangingUp, now());
             let is_silent = ending.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
             self.go_down(&session, unanswered, if is_silent { lost } else { lost + LOGIN_PATIENCE });
             let Err(error) = ending else { return };
-            let is_news = !was_meant && !self.is_for_data();
-            if !is_news {
-                tracing::debug!("a connection to the disk at {} has ended: {error}", self.portal);
-            } else {
+            if !was_meant {
                 let rest =
                     if session.has_alternative_to(&self) { "going on by another" } else { "no other is up" };
                 tracing::warn!(
@@ -209,7 +178,7 @@ impl Path {
             link = self.connect(&session).await;
             if link.is_some() {
                 session.stats.borrow_mut().reconnects += 1;
-                if is_news {
+                if !was_meant {
                     tracing::info!("the disk is back after {:.1?}, at {}", lost.elapsed(), self.portal);
                 }
             }
@@ -217,75 +186,65 @@ impl Path {
     }
 
     fn come_up(&self, session: &Session) {
-        self.state.set(LoginState::Up);
+        self.state.set(State::Up);
         self.logins.update(|logins| logins + 1);
         self.has_written.set(false);
         self.access_changed.notify_one();
-        self.reissue_in_doubt(session);
+        self.end_doubts(session);
         session.update();
     }
 
     /// Sends again what was in doubt. The caller has proved that none of it can still take effect.
-    pub fn reissue_in_doubt(&self, session: &Session) {
-        self.in_doubt.take().commands.into_iter().rev().for_each(|command| session.reissue(self, command));
+    pub fn end_doubts(&self, session: &Session) {
+        self.doubts.take().commands.into_iter().rev().for_each(|command| session.reissue(self, command));
     }
 
     /// Sorts out the commands that were `unanswered`, with the times at which they were sent, oldest first.
     fn go_down(&self, session: &Session, unanswered: Vec<(Instant, Command)>, drain_at: Instant) {
-        self.state.set(LoginState::Down);
-        if session.has_several_nexuses() {
+        self.state.set(State::Down);
+        if session.has_several_paths() {
             self.question_registration(false);
         }
-        let mut in_doubt = InDoubt { drain_at, ..InDoubt::default() };
+        let mut doubts = Doubts { drain_at, ..Doubts::default() };
         let mut harmless = self.queue.borrow_mut().take_if(|command| command.only_in_login.is_some());
         for (sent, mut command) in unanswered {
             command.reissued = true;
             let effect = command.request.effect();
             if effect.may_be_repeated() || command.only_in_login.is_some() {
-                in_doubt.registration |= effect == Effect::ChangesReservations;
+                doubts.registration |= effect == Effect::ChangesReservations;
                 harmless.push(command);
             } else {
-                in_doubt.oldest.get_or_insert(sent);
-                in_doubt.commands.push(command);
+                doubts.oldest.get_or_insert(sent);
+                doubts.commands.push(command);
             }
         }
-        let earlier = self.in_doubt.replace(in_doubt);
-        assert!(earlier.commands.is_empty(), "the last login ended all that was in doubt");
+        self.doubts.replace(doubts);
         session.update();
         harmless.into_iter().rev().for_each(|command| session.reissue(self, command));
     }
 
     /// Tries to log in until that succeeds. `None` if there is no point in it any more.
-    async fn connect(self: &Rc<Self>, session: &Rc<Session>) -> Option<LoggedIn> {
+    async fn connect(self: &Rc<Self>, session: &Rc<Session>) -> Option<Link> {
         let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
-        let mut is_patient = self.state.get() == LoginState::Untried;
+        let mut is_patient = self.state.get() == State::Untried;
         loop {
-            if self.state.get() != LoginState::Untried {
+            if self.state.get() != State::Untried {
                 // At random, so that a farm does not knock in step.
-                let pause = pause / 2 + pause * (random() % 512) as u32 / 1024;
-                match session.has_alternative_to(self) {
-                    // Its controller may have been back for a while when the last other path goes.
-                    true => _ = timeout(pause, session.until(|| !session.has_alternative_to(self))).await,
-                    false => sleep(pause).await,
-                }
+                sleep(pause / 2 + pause * (random() % 512) as u32 / 1024).await;
             }
-            if session.closed.get() || session.reliance.get() == Reliance::Lost || self.is_spent() {
+            if session.closed.get() || session.fence.get() == Fence::Lost {
                 return None;
             }
             let began = allmend_env::now();
             let outcome = match is_patient {
                 true => self.log_in(session).await,
-                false => timeout(FIRST_LOGIN_MAX, self.log_in(session))
+                false => allmend_env::timeout(FIRST_LOGIN_MAX, self.log_in(session))
                     .await
                     .unwrap_or_else(|_| Err(io::Error::other("the target does not answer the login"))),
             };
             is_patient = allmend_env::now() - began >= FIRST_LOGIN_MAX;
             match outcome.map_err(|error| error.to_string()) {
                 Ok(link) => return link,
-                Err(error) if self.is_for_data() => {
-                    tracing::debug!("doing without a data connection to {}: {error}", self.portal);
-                    session.give_up(self);
-                }
                 Err(error) if error == reported => {}
                 Err(error) => {
                     tracing::warn!("still waiting for the disk at {}: {error}", self.portal);
@@ -293,8 +252,8 @@ impl Path {
                 }
             }
             self.portal.prefer_next_address();
-            self.state.set(LoginState::Down);
-            self.in_doubt.borrow_mut().drain_at = Instant::ZERO;
+            self.state.set(State::Down);
+            self.doubts.borrow_mut().drain_at = Instant::ZERO;
             session.update();
             let is_spare = session.has_alternative_to(self);
             pause = (pause * 2).min(if is_spare { SPARE_RECONNECT_PAUSE_MAX } else { RECONNECT_PAUSE_MAX });
@@ -302,7 +261,7 @@ impl Path {
     }
 
     /// Logs in, and checks what answers. `None` if this path is never to be used again.
-    async fn log_in(self: &Rc<Self>, session: &Rc<Session>) -> io::Result<Option<LoggedIn>> {
+    async fn log_in(self: &Rc<Self>, session: &Rc<Session>) -> io::Result<Option<Link>> {
         let mut link = self.portal.log_in().await?;
         // Another disk at the same address has no fence against us, and must not get our writes.
         if let Some((lun, serial)) = session.identity.get()
@@ -316,10 +275,10 @@ impl Path {
         if !self.claim_port(session, &link)? {
             return Ok(None);
         }
-        if session.reliance.get() == Reliance::ReliedOn
+        if session.fence.get() == Fence::ReliedOn
             && !keys::is_fence(&link.ask(session.lun(), &keys::read_reservation()).await?)
         {
-            session.reliance.set(Reliance::Lost);
+            session.fence.set(Fence::Lost);
             session.update();
             return Ok(None);
         }
@@ -328,11 +287,10 @@ impl Path {
 
     /// Makes sure that `link` has reached this path's portal group. If it has reached another, its address
     /// goes to that group's path. False if this path had no group yet, and so has nothing left.
-    fn claim_port(self: &Rc<Self>, session: &Rc<Session>, link: &LoggedIn) -> io::Result<bool> {
+    fn claim_port(self: &Rc<Self>, session: &Rc<Session>, link: &Link) -> io::Result<bool> {
         let is_new = self.port.borrow().is_none();
         match session.path_to(&link.port) {
-            Some(owner) if Rc::ptr_eq(&owner, self.main()) => return Ok(true),
-            _ if self.is_for_data() => {}
+            Some(owner) if Rc::ptr_eq(&owner, self) => return Ok(true),
             None if is_new => {
                 self.port.replace(Some(link.port.clone()));
                 return Ok(true);

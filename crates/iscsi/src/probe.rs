@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 
-use crate::queue::{ScsiRequest, TrafficClass};
+use crate::queue::{Lane, Request};
 use crate::session::Session;
 use crate::wire::framing::SEGMENT_BYTES_MAX;
 use crate::wire::number;
@@ -39,16 +39,16 @@ pub(crate) enum Durability {
 }
 
 async fn ask(session: &Session, lun: u64, cdb: Cdb, bytes: usize) -> Result<Bytes> {
-    session.submit(lun, TrafficClass::Urgent, ScsiRequest::reading(cdb, bytes)).await.result
+    session.submit(lun, Lane::Urgent, Request::reading(cdb, bytes)).await.result
 }
 
 async fn inquire(session: &Session, lun: u64) -> Result<Bytes> {
     ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await
 }
 
-pub(crate) fn serial_request() -> ScsiRequest {
+pub(crate) fn serial_request() -> Request {
     const SERIAL_PAGE: u64 = 0x80;
-    ScsiRequest::reading(Cdb::new(op::INQUIRY, 1).with(2, 1, SERIAL_PAGE).with(3, 2, 255), 255)
+    Request::reading(Cdb::new(op::INQUIRY, 1).with(2, 1, SERIAL_PAGE).with(3, 2, 255), 255)
 }
 
 pub(crate) async fn read_capacity(session: &Session, lun: u64) -> Result<u64> {
@@ -68,7 +68,7 @@ pub(crate) async fn identify(session: &Session, lun: Option<u16>) -> Result<()> 
         Some(lun) => encode_lun(lun),
         None => only_disk(session).await?,
     };
-    let serial = match session.submit(lun, TrafficClass::Urgent, serial_request()).await.result {
+    let serial = match session.submit(lun, Lane::Urgent, serial_request()).await.result {
         Err(Error::Rejected(_)) => Bytes::new(),
         other => other?,
     };

@@ -1,7 +1,7 @@
 //! Commands that wait their turn, and the rule for whose turn it is.
 //!
 //! A path is one TCP stream, so whatever has been sent stands in front of the next heartbeat. The only
-//! way to keep that wait short is to send little ahead: each class may have only as many bytes in flight as
+//! way to keep that wait short is to send little ahead: each lane may have only as many bytes in flight as
 //! the disk has lately been finishing in [`DELAY_TARGET`]. The rest waits here, where it can be overtaken.
 
 use std::collections::VecDeque;
@@ -13,18 +13,16 @@ use tokio::sync::oneshot;
 use crate::wire::scsi::{Cdb, Sense, op};
 use crate::{Error, Result};
 
-/// A class's window grows while its commands take less than this, and shrinks when they take more.
+/// A lane's window grows while its commands take less than this, and shrinks when they take more.
 const DELAY_TARGET: Duration = Duration::from_millis(15);
 const WINDOW_BYTES_MIN: usize = 1 << 20;
-/// No heartbeat waits behind a data connection, and with less a slow link would lie idle for a part of each round trip.
-const DATA_WINDOW_BYTES_MIN: usize = 4 << 20;
 const WINDOW_BYTES_MAX: usize = 8 << 20;
 /// Up to here a command is small: metadata, a commit, a short file.
 const SMALL_BYTES_MAX: usize = 128 << 10;
 
 /// What to ask of the disk.
 #[derive(Clone)]
-pub(crate) struct ScsiRequest {
+pub(crate) struct Request {
     /// `None` for a LOGICAL UNIT RESET, which is no SCSI command.
     pub cdb: Option<Cdb>,
     pub data_out: Bytes,
@@ -52,17 +50,17 @@ impl Effect {
     }
 }
 
-impl ScsiRequest {
-    pub fn reading(cdb: Cdb, data_in_bytes: usize) -> ScsiRequest {
-        ScsiRequest { cdb: Some(cdb), data_out: Bytes::new(), data_in_bytes }
+impl Request {
+    pub fn reading(cdb: Cdb, data_in_bytes: usize) -> Request {
+        Request { cdb: Some(cdb), data_out: Bytes::new(), data_in_bytes }
     }
 
-    pub fn writing(cdb: Cdb, data_out: Bytes) -> ScsiRequest {
-        ScsiRequest { cdb: Some(cdb), data_out, data_in_bytes: 0 }
+    pub fn writing(cdb: Cdb, data_out: Bytes) -> Request {
+        Request { cdb: Some(cdb), data_out, data_in_bytes: 0 }
     }
 
-    pub fn reset() -> ScsiRequest {
-        ScsiRequest { cdb: None, data_out: Bytes::new(), data_in_bytes: 0 }
+    pub fn reset() -> Request {
+        Request { cdb: None, data_out: Bytes::new(), data_in_bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -81,7 +79,7 @@ impl ScsiRequest {
 }
 
 /// How a command ended.
-pub(crate) struct Completion {
+pub(crate) struct Reply {
     pub result: Result<Bytes>,
     /// An earlier attempt may have taken effect.
     pub reissued: bool,
@@ -91,86 +89,71 @@ pub(crate) struct Completion {
 
 /// A request on its way, and its caller.
 pub(crate) struct Command {
-    pub request: ScsiRequest,
+    pub request: Request,
     pub lun: u64,
-    pub class: TrafficClass,
+    pub lane: Lane,
     pub reissued: bool,
     pub failures: u32,
     pub conflicts: u32,
     /// Set if it is meant for one path, and only for that login of it.
     pub only_in_login: Option<u64>,
-    caller: oneshot::Sender<Completion>,
+    caller: oneshot::Sender<Reply>,
 }
 
 impl Command {
     /// A command, and the wait for its end. To drop the command is to fail it with [`Error::Closed`].
-    pub fn new(
-        lun: u64,
-        class: TrafficClass,
-        request: ScsiRequest,
-    ) -> (Command, impl Future<Output = Completion>) {
+    pub fn new(lun: u64, lane: Lane, request: Request) -> (Command, impl Future<Output = Reply>) {
         let (caller, reply) = oneshot::channel();
         let command = Command {
             request,
             lun,
-            class,
+            lane,
             reissued: false,
             failures: 0,
             conflicts: 0,
             only_in_login: None,
             caller,
         };
-        let closed = |_| Completion { result: Err(Error::Closed), reissued: false, sense: Sense::NONE };
+        let closed = |_| Reply { result: Err(Error::Closed), reissued: false, sense: Sense::NONE };
         (command, async move { reply.await.unwrap_or_else(closed) })
     }
 
     pub fn finish(self, result: Result<Bytes>) {
         // The caller may have lost interest.
-        let _ = self.caller.send(Completion { result, reissued: self.reissued, sense: Sense::NONE });
+        let _ = self.caller.send(Reply { result, reissued: self.reissued, sense: Sense::NONE });
     }
 
     pub fn reject(self, sense: Sense) {
         let result = Err(Error::Rejected(sense.to_string()));
-        let _ = self.caller.send(Completion { result, reissued: self.reissued, sense });
+        let _ = self.caller.send(Reply { result, reissued: self.reissued, sense });
     }
 }
 
-/// A class of commands. Those of one class never wait for another class's window.
+/// A class of commands. Those of one lane never wait for another lane's window.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum TrafficClass {
+pub(crate) enum Lane {
     Urgent,
     Small,
     BulkRead,
     BulkWrite,
-    /// Large parts of files, which alone may take a data connection.
-    DataRead,
-    DataWrite,
 }
 
-impl TrafficClass {
-    pub fn ordinary(request: &ScsiRequest) -> TrafficClass {
+impl Lane {
+    pub fn ordinary(request: &Request) -> Lane {
         match request.bytes() {
-            ..=SMALL_BYTES_MAX => TrafficClass::Small,
-            _ if request.data_out.is_empty() => TrafficClass::BulkRead,
-            _ => TrafficClass::BulkWrite,
+            ..=SMALL_BYTES_MAX => Lane::Small,
+            _ if request.data_out.is_empty() => Lane::BulkRead,
+            _ => Lane::BulkWrite,
         }
     }
-
-    pub fn data(request: &ScsiRequest) -> TrafficClass {
-        if request.data_out.is_empty() { TrafficClass::DataRead } else { TrafficClass::DataWrite }
-    }
-
-    pub fn is_data(self) -> bool {
-        matches!(self, TrafficClass::DataRead | TrafficClass::DataWrite)
-    }
 }
 
-/// One class's waiting commands, and how much it may have in flight.
+/// One lane's waiting commands, and how much it may have in flight.
 #[derive(Default)]
 struct Window {
     waiting: VecDeque<Command>,
     in_flight_bytes: usize,
-    /// How far the window has grown past its least.
+    /// How far the window has grown past [`WINDOW_BYTES_MIN`].
     growth_bytes: usize,
 }
 
@@ -183,61 +166,49 @@ impl Window {
 }
 
 #[derive(Default)]
-pub(crate) struct CommandQueue {
-    window_bytes_min: usize,
-    windows: [Window; 6],
-    /// The ordinary classes take turns, so none starves when the target's queue is short.
+pub(crate) struct Queue {
+    lanes: [Window; 4],
+    /// The ordinary lanes take turns, so none starves when the target's queue is short.
     turn: usize,
     /// The bytes of the commands that wait or are in flight.
     load_bytes: usize,
-    /// Whether the last transfer of data took no more than [`DELAY_TARGET`].
-    is_prompt: bool,
 }
 
-impl CommandQueue {
-    pub fn new(is_for_data: bool) -> CommandQueue {
-        let window_bytes_min = if is_for_data { DATA_WINDOW_BYTES_MIN } else { WINDOW_BYTES_MIN };
-        CommandQueue { window_bytes_min, ..CommandQueue::default() }
-    }
-
+impl Queue {
     pub fn push(&mut self, command: Command) {
         self.load_bytes += command.request.bytes();
-        self.windows[command.class as usize].waiting.push_back(command);
+        self.lanes[command.lane as usize].waiting.push_back(command);
     }
 
     /// Puts back a command that has had its turn once.
     pub fn push_front(&mut self, command: Command) {
         self.load_bytes += command.request.bytes();
-        self.windows[command.class as usize].waiting.push_front(command);
+        self.lanes[command.lane as usize].waiting.push_front(command);
     }
 
     pub fn pop_urgent(&mut self) -> Option<Command> {
-        self.windows[TrafficClass::Urgent as usize].pop(usize::MAX)
+        self.lanes[Lane::Urgent as usize].pop(usize::MAX)
     }
 
     pub fn pop_ordinary(&mut self) -> Option<Command> {
-        let ordinary = &mut self.windows[TrafficClass::Small as usize..];
+        let ordinary = &mut self.lanes[Lane::Small as usize..];
         (0..ordinary.len()).find_map(|_| {
             self.turn = (self.turn + 1) % ordinary.len();
             let window = &mut ordinary[self.turn];
-            window.pop(self.window_bytes_min + window.growth_bytes)
+            window.pop(WINDOW_BYTES_MIN + window.growth_bytes)
         })
     }
 
-    /// Notes that a popped command is no longer in flight, and adjusts its class's window by how long it
+    /// Notes that a popped command is no longer in flight, and adjusts its lane's window by how long it
     /// `took`.
     pub fn landed(&mut self, command: &Command, took: Duration) {
-        let (window, bytes) = (&mut self.windows[command.class as usize], command.request.bytes());
+        let (window, bytes) = (&mut self.lanes[command.lane as usize], command.request.bytes());
         window.in_flight_bytes -= bytes;
         self.load_bytes -= bytes;
-        if command.class.is_data() {
-            self.is_prompt = took <= DELAY_TARGET;
-        }
         if took > DELAY_TARGET {
             window.growth_bytes = window.growth_bytes.saturating_sub(bytes);
         } else if !window.waiting.is_empty() {
-            window.growth_bytes =
-                (window.growth_bytes + bytes / 4).min(WINDOW_BYTES_MAX - self.window_bytes_min);
+            window.growth_bytes = (window.growth_bytes + bytes / 4).min(WINDOW_BYTES_MAX - WINDOW_BYTES_MIN);
         }
     }
 
@@ -245,14 +216,10 @@ impl CommandQueue {
         self.load_bytes
     }
 
-    pub fn is_prompt(&self) -> bool {
-        self.is_prompt
-    }
-
     /// Takes out the waiting commands that are `chosen`.
     pub fn take_if(&mut self, chosen: impl Fn(&Command) -> bool) -> Vec<Command> {
         let mut taken = Vec::new();
-        for window in &mut self.windows {
+        for window in &mut self.lanes {
             for command in std::mem::take(&mut window.waiting) {
                 if chosen(&command) { taken.push(command) } else { window.waiting.push_back(command) }
             }

@@ -1,5 +1,4 @@
 //! The one task that changes this node's registrations. It admits paths, drains lost ones, and unregisters.
-//! Data connections are paths here too, but for never being the one that drains.
 //!
 //! SCSI would let a fenced initiator register again. So a path first registers as a candidate, and takes the
 //! node's key only if it then still finds an older registration of the family (see `keys`). Each later change
@@ -14,9 +13,9 @@ use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, now, reached, sleep, timeout};
 
-use crate::alua::AluaState;
-use crate::path::{LoginState, Path};
-use crate::queue::ScsiRequest;
+use crate::alua::Access;
+use crate::path::{Path, State};
+use crate::queue::Request;
 use crate::session::Session;
 use crate::{Error, Result, keys};
 
@@ -30,7 +29,7 @@ const SLOW_DRAIN: Duration = Duration::from_secs(1);
 
 /// How the session stands with the disk's reservation.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub(crate) enum KeyState {
+pub(crate) enum Standing {
     /// It has no key, or has given it up. The disk alone decides what it may do.
     #[default]
     Keyless,
@@ -44,10 +43,10 @@ pub(crate) enum KeyState {
     Fenced,
 }
 
-impl KeyState {
+impl Standing {
     /// Whether only admitted paths may carry commands.
     pub fn needs_admission(&self) -> bool {
-        matches!(self, KeyState::Founding | KeyState::Registered | KeyState::Leaving)
+        matches!(self, Standing::Founding | Standing::Registered | Standing::Leaving)
     }
 }
 
@@ -89,7 +88,7 @@ impl Path {
         });
     }
 
-    pub fn may_be_registered(&self) -> bool {
+    fn may_be_registered(&self) -> bool {
         !matches!(self.registration.get(), Registration::Absent | Registration::Rejected { .. })
     }
 
@@ -100,20 +99,15 @@ impl Path {
             Registration::Rejected { retry_at } => retry_at <= now(),
             _ => true,
         };
-        is_waiting && self.can_serve() && !self.is_retiring.get()
-    }
-
-    fn can_serve(&self) -> bool {
-        self.is_up() && self.access.get() != AluaState::Unavailable
+        is_waiting && self.is_up() && self.access.get() != Access::Unavailable
     }
 }
 
 /// What the registrar does next, and on which path.
-enum RegistrarStep {
+enum Step {
     Admit(Rc<Path>),
     Drain(Rc<Path>),
     Unregister(Rc<Path>),
-    Retire(Rc<Path>),
 }
 
 pub(crate) struct Registrar {
@@ -122,20 +116,19 @@ pub(crate) struct Registrar {
     /// Whether an attempt to unregister has been made, which would explain a missing key.
     has_tried_to_leave: bool,
     /// Counts the steps that failed, so that a path that keeps failing does not hold up the others.
-    failures: usize,
+    setbacks: usize,
 }
 
 impl Registrar {
     /// Looks after the registrations under `key` until that is gone, or the session is closed.
     pub async fn run(session: Rc<Session>, key: u64) {
         let mut registrar =
-            Registrar { session: session.clone(), key, has_tried_to_leave: false, failures: 0 };
-        while !session.closed.get() && session.key_state.borrow().needs_admission() {
+            Registrar { session: session.clone(), key, has_tried_to_leave: false, setbacks: 0 };
+        while !session.closed.get() && session.standing.borrow().needs_admission() {
             let outcome = match registrar.next_step() {
-                Some(RegistrarStep::Admit(path)) => registrar.admit(&path).await,
-                Some(RegistrarStep::Drain(path)) => registrar.drain(&path).await,
-                Some(RegistrarStep::Unregister(path)) => registrar.unregister(&path).await,
-                Some(RegistrarStep::Retire(path)) => registrar.retire(&path).await,
+                Some(Step::Admit(path)) => registrar.admit(&path).await,
+                Some(Step::Drain(path)) => registrar.drain(&path).await,
+                Some(Step::Unregister(path)) => registrar.unregister(&path).await,
                 None => {
                     registrar.idle().await;
                     continue;
@@ -144,45 +137,40 @@ impl Registrar {
             session.update();
             if let Err(error) = outcome {
                 tracing::debug!("a change of registration was cut short: {error}");
-                registrar.failures += 1;
+                registrar.setbacks += 1;
                 sleep(RETRY_PAUSE).await;
             }
         }
     }
 
-    fn next_step(&self) -> Option<RegistrarStep> {
-        let mut paths = self.session.nexuses();
-        let first = self.failures % paths.len();
+    fn next_step(&self) -> Option<Step> {
+        let mut paths = self.session.paths.borrow().clone();
+        let first = self.setbacks % paths.len();
         paths.rotate_left(first);
-        // Heartbeats wait for the paths themselves.
-        paths.sort_by_key(|path| path.is_for_data());
         let find = |fits: &dyn Fn(&Path) -> bool| paths.iter().find(|path| fits(path)).cloned();
         if let Some(path) = find(&|path| path.is_up() && path.is_draining()) {
-            return Some(RegistrarStep::Drain(path));
+            return Some(Step::Drain(path));
         }
-        let is_leaving = self.is(&KeyState::Leaving);
+        let is_leaving = self.is(&Standing::Leaving);
         let must_go = |path: &Path| {
-            let in_doubt = path.in_doubt.borrow();
-            let is_wanted_gone = !in_doubt.commands.is_empty() || (is_leaving && path.may_be_registered());
-            is_wanted_gone && !path.can_serve() && in_doubt.drain_at <= now()
+            let doubts = path.doubts.borrow();
+            let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
+            let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
+            is_wanted_gone && is_out && doubts.drain_at <= now()
         };
-        let is_settled = |path: &Path| path.is_admitted() && !path.is_for_data();
-        let working = find(&|path| path.can_serve() && is_settled(path));
-        let may_retire = |path: &Path| {
-            path.is_retiring.get() && path.may_be_registered() && path.can_serve() && path.is_idle()
-        };
+        let working =
+            find(&|path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable);
         match working {
-            Some(path) if find(&must_go).is_some() => Some(RegistrarStep::Drain(path)),
+            Some(path) if find(&must_go).is_some() => Some(Step::Drain(path)),
             Some(path)
-                if is_leaving && find(&|path| path.may_be_registered() && !is_settled(path)).is_none() =>
+                if is_leaving && find(&|path| path.may_be_registered() && !path.is_admitted()).is_none() =>
             {
-                Some(RegistrarStep::Unregister(path))
+                Some(Step::Unregister(path))
             }
             _ => find(&|path| {
                 path.awaits_admission() && (path.may_be_registered() || !is_leaving || working.is_none())
             })
-            .map(RegistrarStep::Admit)
-            .or_else(|| working.and(find(&may_retire)).map(RegistrarStep::Retire)),
+            .map(Step::Admit),
         }
     }
 
@@ -190,9 +178,9 @@ impl Registrar {
     async fn idle(&self) {
         let due = |path: &Rc<Path>| match path.registration.get() {
             Registration::Rejected { retry_at } => retry_at,
-            _ => path.in_doubt.borrow().drain_at,
+            _ => path.doubts.borrow().drain_at,
         };
-        let due = self.session.nexuses().iter().map(due).filter(|due| *due + RETRY_PAUSE > now()).min();
+        let due = self.session.paths.borrow().iter().map(due).filter(|due| *due + RETRY_PAUSE > now()).min();
         let changed = self.session.changed.notified();
         match due {
             Some(due) => _ = timeout(due.saturating_duration_since(now()).max(RETRY_PAUSE), changed).await,
@@ -204,7 +192,7 @@ impl Registrar {
     async fn admit(&self, path: &Path) -> Result<()> {
         let Registrar { session, key, .. } = self;
         let login = path.logins.get();
-        if self.is(&KeyState::Founding) {
+        if self.is(&Standing::Founding) {
             return self.register(path).await;
         }
         let listed = self.read_keys(path).await?;
@@ -212,16 +200,12 @@ impl Registrar {
             self.conclude_fenced();
             return Ok(());
         }
-        if !path.is_for_data() && listed.contains(&keys::draining(*key, path.number)) {
+        if listed.contains(&keys::draining(*key, path.number)) {
             path.registration.set(Registration::Draining);
             return Ok(());
         }
-        if path.is_for_data() && !path.may_be_registered() && !session.has_room_for_data(listed.len()) {
-            session.give_up(path);
-            return Ok(());
-        }
         if path.may_be_registered() {
-            let expected = session.nexuses().iter().filter(|path| path.may_be_registered()).count();
+            let expected = session.paths.borrow().iter().filter(|path| path.may_be_registered()).count();
             let all_are_listed = listed.iter().filter(|listed| *listed == key).count() >= expected;
             let (since, is_plain) = match path.registration.get() {
                 Registration::Questioned { since, was_refused } => {
@@ -233,7 +217,7 @@ impl Registrar {
                 note_as_of(path, login, Registration::Admitted { since: since.unwrap_or_else(now) });
                 return Ok(());
             }
-            if since.is_some() && !path.is_for_data() {
+            if since.is_some() {
                 reached("a path had lost its registration");
                 tracing::warn!(
                     "the disk has lost the registration of the path at {}; this is no fence",
@@ -247,25 +231,16 @@ impl Registrar {
             path.hang_up();
             return Ok(());
         }
-        self.register(path).await?;
-        if path.is_for_data() && matches!(path.registration.get(), Registration::Rejected { .. }) {
-            session.data.refused_at.set(Some(listed.len()));
-        }
-        Ok(())
+        self.register(path).await
     }
 
     /// Registers `path` as a candidate, proves that the node has not been fenced, and gives it the node's key.
     async fn register(&self, path: &Path) -> Result<()> {
         let (key, candidate, login) = (self.key, keys::candidate(self.key), path.logins.get());
-        let is_first = self.is(&KeyState::Founding);
+        let is_first = self.is(&Standing::Founding);
         failpoint("iscsi.admit.before_register").await;
         if !path.is_in_login(login) {
             return Err(Error::Closed);
-        }
-        assert!(is_first || !path.has_written.get(), "a write on its way could land under a candidate's key");
-        if path.is_for_data() {
-            // So that it is not forgotten before the answer has been noted.
-            path.registration.set(Registration::Unknown);
         }
         if let Err(error) = self.send(path, keys::register(candidate)).await {
             return self.note_rejection(path, error);
@@ -283,7 +258,7 @@ impl Registrar {
             return Err(Error::Fenced);
         }
         if is_first {
-            self.session.key_state.replace(KeyState::Registered);
+            self.session.standing.replace(Standing::Registered);
         }
         note_as_of(path, login, Registration::Admitted { since: now() });
         Ok(())
@@ -295,10 +270,7 @@ impl Registrar {
                 path.registration.set(Registration::Unknown);
                 return Err(error);
             }
-            _ if self.is(&KeyState::Founding) => {
-                _ = self.session.key_state.replace(KeyState::Rejected(error))
-            }
-            _ if path.is_for_data() => self.session.give_up(path),
+            _ if self.is(&Standing::Founding) => _ = self.session.standing.replace(Standing::Rejected(error)),
             _ if matches!(path.registration.get(), Registration::Rejected { .. }) => {}
             _ => tracing::warn!("cannot register the path at {}: {error}", path.portal),
         }
@@ -309,7 +281,8 @@ impl Registrar {
     /// Fences all the node's other paths from `path`, and sends again what was in doubt on them.
     async fn drain(&self, path: &Path) -> Result<()> {
         let (session, key, draining) = (&*self.session, self.key, keys::draining(self.key, path.number));
-        let others = || session.nexuses().into_iter().filter(|other| other.number != path.number);
+        let others =
+            || session.paths.borrow().clone().into_iter().filter(|other| other.number != path.number);
         let (login, before) = (path.logins.get(), path.registration.replace(Registration::Unknown));
         session.update();
         let since = match before {
@@ -326,36 +299,26 @@ impl Registrar {
             other.hang_up();
         }
         session.update();
-        session.until(|| others().all(|other| other.state.get() != LoginState::HangingUp)).await;
+        session.until(|| others().all(|other| other.state.get() != State::HangingUp)).await;
 
         // A fencer that took a path's key before us would be waiting for the same writes, and our own
         // preemption would not. That needs this path to have got its key later, or another to get it late.
-        // So either this path is older than the writes, or all the others must be seen to have the key still.
-        let is_older = |other: Rc<Path>| {
-            other.in_doubt.borrow().oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
+        let is_covered = |other: Rc<Path>| {
+            let doubts = other.doubts.borrow();
+            !doubts.registration && doubts.oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
         };
-        let all_have_the_key = async || {
-            let expected = others().filter(|other| other.may_be_registered()).count();
-            Result::Ok(
-                self.read_keys(path).await?.iter().filter(|listed| **listed == key).count() >= expected,
-            )
-        };
-        let are_covered = others().all(|other| !other.in_doubt.borrow().registration)
-            && (others().all(is_older) || all_have_the_key().await?);
+        let are_covered = others().all(is_covered);
         let began = now();
         let evicted = keys::evict(async |request| session.ask(path, request).await, draining, key).await;
         let is_proved = evicted.inspect_err(|_| path.question_registration(false))?;
         failpoint("iscsi.drain.after_preempt").await;
-        if !(are_covered && is_proved) && others().any(|other| other.in_doubt.borrow().oldest.is_some()) {
+        if !(are_covered && is_proved) && others().any(|other| other.doubts.borrow().oldest.is_some()) {
             reached("a drain needed a reset");
-            session.reset_unit(async || session.ask(path, ScsiRequest::reset()).await).await?;
+            session.reset_unit(async || session.ask(path, Request::reset()).await).await?;
         }
         for other in others() {
-            // A candidate's key may still be on its way. A data connection must come back to remove it.
-            if !(other.is_for_data() && other.in_doubt.borrow().registration) {
-                other.registration.set(Registration::Absent);
-            }
-            other.reissue_in_doubt(session);
+            other.registration.set(Registration::Absent);
+            other.end_doubts(session);
         }
         reached("a lost path was drained");
         if began.elapsed() > SLOW_DRAIN {
@@ -381,34 +344,25 @@ impl Registrar {
                 return reply.result.map(drop);
             }
         }
-        if !self.session.nexuses().iter().any(|path| path.may_be_registered()) {
-            self.session.key_state.replace(KeyState::Keyless);
+        if !self.session.paths.borrow().iter().any(|path| path.may_be_registered()) {
+            self.session.standing.replace(Standing::Keyless);
         }
         Ok(())
     }
 
-    /// Takes away whatever key a data connection has. With nothing in flight there, no fencer will miss it.
-    async fn retire(&self, path: &Path) -> Result<()> {
-        path.registration.set(Registration::Unknown);
-        self.send(path, keys::register(0)).await?;
-        path.registration.set(Registration::Absent);
-        reached("a data connection was retired");
-        Ok(())
-    }
-
     fn conclude_fenced(&self) {
-        self.session.key_state.replace(if self.has_tried_to_leave {
-            KeyState::Keyless
+        self.session.standing.replace(if self.has_tried_to_leave {
+            Standing::Keyless
         } else {
-            KeyState::Fenced
+            Standing::Fenced
         });
     }
 
-    fn is(&self, key_state: &KeyState) -> bool {
-        *self.session.key_state.borrow() == *key_state
+    fn is(&self, standing: &Standing) -> bool {
+        *self.session.standing.borrow() == *standing
     }
 
-    async fn send(&self, path: &Path, request: ScsiRequest) -> Result<bytes::Bytes> {
+    async fn send(&self, path: &Path, request: Request) -> Result<bytes::Bytes> {
         self.session.ask(path, request).await.result
     }
 

@@ -7,12 +7,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::disk::Initiator;
-use crate::queue::{Completion, ScsiRequest};
-use crate::registrar::{KeyState, Registrar};
-use crate::session::{Reliance, Session};
+use crate::queue::{Reply, Request};
+use crate::registrar::{Registrar, Standing};
+use crate::session::{Fence, Session};
 use crate::wire::number;
 use crate::wire::scsi::action;
-use crate::{Error, Preempt, Result, keys, reinstate};
+use crate::{Error, Preempt, Result, keys};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,9 +26,9 @@ impl Fencing for Initiator {
         }
         self.shared.key.set(Some(key));
         let session = &self.shared.session.0;
-        session.key_state.replace(KeyState::Founding);
+        session.standing.replace(Standing::Founding);
         allmend_env::spawn(Registrar::run(session.clone(), key));
-        if let KeyState::Rejected(error) = session.pass_through(KeyState::Founding).await? {
+        if let Standing::Rejected(error) = session.pass_through(Standing::Founding).await? {
             return Err(error);
         }
         let are_admitted = || !session.paths.borrow().iter().any(|path| path.awaits_admission());
@@ -42,11 +42,11 @@ impl Fencing for Initiator {
 
     async fn unregister(&self) -> Result<()> {
         let session = &self.shared.session.0;
-        if *session.key_state.borrow() != KeyState::Registered {
+        if *session.standing.borrow() != Standing::Registered {
             return Err(Error::Fenced);
         }
-        match session.pass_through(KeyState::Leaving).await? {
-            KeyState::Keyless => Ok(()),
+        match session.pass_through(Standing::Leaving).await? {
+            Standing::Keyless => Ok(()),
             _ => Err(Error::Fenced),
         }
     }
@@ -56,27 +56,12 @@ impl Fencing for Initiator {
         Ok(keys.into_iter().map(keys::family).collect())
     }
 
-    async fn read_paths(&self) -> Result<Vec<u64>> {
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        match reinstate::keys_by_port(&status) {
-            Some(keys) => Ok(keys),
-            None => self.read_keys().await,
-        }
-    }
-
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
         if keys::family(victim_key) == 0 {
             return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
         }
         let own_key = self.key()?;
-        // The list is of registrations, so it has to be read while the victim has some.
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        let evicted =
-            keys::evict(async |request| self.send(request).await, own_key, keys::family(victim_key)).await;
-        if evicted.is_ok() {
-            reinstate::end_sessions(&self.shared.session.0, &status, keys::family(victim_key)).await;
-        }
-        match evicted {
+        match keys::evict(async |request| self.send(request).await, own_key, keys::family(victim_key)).await {
             Ok(true) => Ok(Preempt::Done),
             Ok(false) | Err(Error::Fenced) => Ok(Preempt::Conflict),
             Err(error) => Err(error),
@@ -97,12 +82,12 @@ impl Fencing for Initiator {
 
     fn rely_on_reservation(&self) {
         if !self.has_lost_reservation() {
-            self.shared.session.0.reliance.set(Reliance::ReliedOn);
+            self.shared.session.0.fence.set(Fence::ReliedOn);
         }
     }
 
     fn has_lost_reservation(&self) -> bool {
-        self.shared.session.0.reliance.get() == Reliance::Lost
+        self.shared.session.0.fence.get() == Fence::Lost
     }
 
     async fn capabilities(&self) -> Result<Capabilities> {
@@ -128,21 +113,21 @@ impl Initiator {
         self.shared.key.get().ok_or(Error::Fenced)
     }
 
-    async fn send(&self, request: ScsiRequest) -> Completion {
-        self.urgently().submit(request).await
+    async fn send(&self, request: Request) -> Reply {
+        self.hurried().submit(request).await
     }
 }
 
 impl Session {
-    /// Takes on a state that asks something of the registrar, and waits for the one that it leads to.
-    async fn pass_through(&self, key_state: KeyState) -> Result<KeyState> {
-        self.key_state.replace(key_state.clone());
+    /// Takes on a standing that asks something of the registrar, and waits for the one that it leads to.
+    async fn pass_through(&self, standing: Standing) -> Result<Standing> {
+        self.standing.replace(standing.clone());
         self.update();
-        let is_lost = || self.reliance.get() == Reliance::Lost;
-        match self.until(|| *self.key_state.borrow() != key_state || is_lost()).await {
+        let is_lost = || self.fence.get() == Fence::Lost;
+        match self.until(|| *self.standing.borrow() != standing || is_lost()).await {
             false => Err(Error::Closed),
             true if is_lost() => Err(Error::Fenced),
-            true => Ok(self.key_state.borrow().clone()),
+            true => Ok(self.standing.borrow().clone()),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use allmend_env::{now, sleep};
 use tokio::sync::Mutex;
 
-use crate::queue::{Completion, ScsiRequest, TrafficClass};
+use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 use crate::{Error, Result};
 
@@ -27,7 +27,7 @@ pub(crate) struct Resets {
 
 impl Session {
     /// Returns once no command that the disk had accepted before this call can still take effect.
-    pub async fn reset_unit(&self, send: impl AsyncFn() -> Completion) -> Result<()> {
+    pub async fn reset_unit(&self, send: impl AsyncFn() -> Reply) -> Result<()> {
         tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
         let (began, bound) = (now(), self.resets.command_timeout.get());
         // An array may refuse only while it fails over, or is being reset by another node.
@@ -51,16 +51,13 @@ impl Session {
         Ok(())
     }
 
-    /// The same, by any active path. A reset that another caller begins after this call will do.
+    /// The same, by any carrier. A reset that another caller begins after this call will do.
     pub async fn share_reset(&self) -> Result<()> {
         let too_early = self.resets.begun.get();
         let mut completed = self.resets.completed.lock().await;
         if *completed <= too_early {
             self.resets.begun.update(|begun| begun + 1);
-            self.reset_unit(async || {
-                self.submit(self.lun(), TrafficClass::Urgent, ScsiRequest::reset()).await
-            })
-            .await?;
+            self.reset_unit(async || self.submit(self.lun(), Lane::Urgent, Request::reset()).await).await?;
             *completed = self.resets.begun.get();
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! ended by a new login on the same path or by a drain from another (see `registrar`). So once a caller has
 //! its answer, no copy of the command is left anywhere.
 //!
-//! Commands go only to the *active paths*: the paths that are logged in, admitted, and best by ALUA. While there
+//! Commands go only to the *carriers*: the paths that are logged in, admitted, and best by ALUA. While there
 //! is none, they wait here for as long as it takes.
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -15,11 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
-use crate::alua::AluaState;
-use crate::data_connections::DataPaths;
+use crate::alua::Access;
 use crate::path::Path;
-use crate::queue::{Command, Completion, Effect, ScsiRequest, TrafficClass};
-use crate::registrar::KeyState;
+use crate::queue::{Command, Effect, Lane, Reply, Request};
+use crate::registrar::Standing;
 use crate::reset::Resets;
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats};
@@ -33,7 +32,7 @@ const CONFLICTS_MAX: u32 = 8;
 
 /// What the reservation is to a session.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Reliance {
+pub(crate) enum Fence {
     #[default]
     Unneeded,
     ReliedOn,
@@ -47,11 +46,10 @@ pub(crate) enum Reliance {
 pub(crate) struct Session {
     pub paths: RefCell<Vec<Rc<Path>>>,
     /// In the order of their portal groups, and so in the same order on every node.
-    active_paths: RefCell<Vec<Rc<Path>>>,
-    pub data: DataPaths,
-    /// The commands that wait for an active path.
+    carriers: RefCell<Vec<Rc<Path>>>,
+    /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
-    /// Counts the ordinary commands, so that equally loaded active paths take turns.
+    /// Counts the ordinary commands, so that equally loaded carriers take turns.
     turn: Cell<usize>,
     /// Notified at each [`Self::update`].
     pub changed: Notify,
@@ -60,48 +58,43 @@ pub(crate) struct Session {
     pub epoch: Cell<u64>,
     /// The LUN and its serial number, which is empty if it has none.
     pub identity: OnceCell<(u64, Bytes)>,
-    pub reliance: Cell<Reliance>,
-    pub key_state: RefCell<KeyState>,
+    pub fence: Cell<Fence>,
+    pub standing: RefCell<Standing>,
     pub resets: Resets,
     pub stats: RefCell<Stats>,
 }
 
 impl Session {
     /// Queues the command at once. The future only waits for its end.
-    pub fn submit(
-        &self,
-        lun: u64,
-        class: TrafficClass,
-        request: ScsiRequest,
-    ) -> impl Future<Output = Completion> + use<> {
-        let (command, reply) = self.command(lun, class, request);
+    pub fn submit(&self, lun: u64, lane: Lane, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (command, reply) = self.command(lun, lane, request);
         self.route(command, Queueing::Last);
         reply
     }
 
-    /// Queues a copy of the command on each active path. If one of them is lost first, its copy goes to another.
+    /// Queues a copy of the command on each carrier. If one of them is lost first, its copy goes to another.
     pub fn submit_to_all(
         &self,
         lun: u64,
-        class: TrafficClass,
-        request: &ScsiRequest,
-    ) -> Vec<impl Future<Output = Completion> + use<>> {
-        let active_paths = self.active_paths.borrow();
+        lane: Lane,
+        request: &Request,
+    ) -> Vec<impl Future<Output = Reply> + use<>> {
+        let carriers = self.carriers.borrow();
         let submit = |index| {
-            let (command, reply) = self.command(lun, class, request.clone());
-            match active_paths.get(index).filter(|_| self.refusal(&command).is_none()) {
+            let (command, reply) = self.command(lun, lane, request.clone());
+            match carriers.get(index).filter(|_| self.refusal(&command).is_none()) {
                 Some::<&Rc<Path>>(path) => path.push(command, Queueing::Last),
                 None => self.route(command, Queueing::Last),
             }
             reply
         };
-        (0..active_paths.len().max(1)).map(submit).collect()
+        (0..carriers.len().max(1)).map(submit).collect()
     }
 
-    /// Sends a command on `path`, be it an active path or not, and only in its present login. If that ends first,
+    /// Sends a command on `path`, be it a carrier or not, and only in its present login. If that ends first,
     /// or the path is not ready, the result is [`Error::Closed`].
-    pub fn ask(&self, path: &Path, request: ScsiRequest) -> impl Future<Output = Completion> + use<> {
-        let (mut command, reply) = self.command(self.lun(), TrafficClass::Urgent, request);
+    pub fn ask(&self, path: &Path, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (mut command, reply) = self.command(self.lun(), Lane::Urgent, request);
         command.only_in_login = Some(path.logins.get());
         self.retry(path, command);
         reply
@@ -110,11 +103,11 @@ impl Session {
     fn command(
         &self,
         lun: u64,
-        class: TrafficClass,
-        request: ScsiRequest,
-    ) -> (Command, impl Future<Output = Completion> + use<>) {
+        lane: Lane,
+        request: Request,
+    ) -> (Command, impl Future<Output = Reply> + use<>) {
         self.stats.borrow_mut().commands += 1;
-        Command::new(lun, class, request)
+        Command::new(lun, lane, request)
     }
 
     pub fn lun(&self) -> u64 {
@@ -125,18 +118,8 @@ impl Session {
         self.paths.borrow().len() > 1
     }
 
-    pub fn is_active(&self, path: &Rc<Path>) -> bool {
-        self.active_paths.borrow().iter().any(|active| Rc::ptr_eq(active, path))
-    }
-
-    /// Whether the fence allows `command` on `path` now. A candidate's registration would let a fenced node write.
-    pub fn may_send(&self, path: &Path, command: &Command) -> bool {
-        command.request.effect() != Effect::Writes
-            || (self.refusal(command).is_none() && self.is_cleared_to_write(path))
-    }
-
-    fn is_cleared_to_write(&self, path: &Path) -> bool {
-        path.is_admitted() || path.is_draining() || !self.key_state.borrow().needs_admission()
+    pub fn is_carrier(&self, path: &Rc<Path>) -> bool {
+        self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
     }
 
     /// Why the command must not be sent at all, if it must not.
@@ -145,28 +128,27 @@ impl Session {
             return Some(Error::Closed);
         }
         let is_fenced =
-            command.request.effect().needs_registration() && *self.key_state.borrow() == KeyState::Fenced;
-        (is_fenced || self.reliance.get() == Reliance::Lost).then_some(Error::Fenced)
+            command.request.effect().needs_registration() && *self.standing.borrow() == Standing::Fenced;
+        (is_fenced || self.fence.get() == Fence::Lost).then_some(Error::Fenced)
     }
 
-    /// Urgent commands all take the first active path. So the heartbeats of a farm stop and resume together, and
+    /// Urgent commands all take the first carrier. So the heartbeats of a farm stop and resume together, and
     /// no node takes a controller's trouble for another node's death. The rest take the least loaded.
     fn route(&self, command: Command, queueing: Queueing) {
         if let Some(error) = self.refusal(&command) {
             return command.finish(Err(error));
         }
-        let active_paths = self.active_paths.borrow();
-        let path = if command.class == TrafficClass::Urgent || active_paths.len() < 2 {
-            active_paths.first()
+        let carriers = self.carriers.borrow();
+        let path = if command.lane == Lane::Urgent || carriers.len() < 2 {
+            carriers.first()
         } else {
-            self.turn.update(|turn| (turn + 1) % active_paths.len());
-            let in_turn = active_paths.iter().cycle().skip(self.turn.get()).take(active_paths.len());
+            self.turn.update(|turn| (turn + 1) % carriers.len());
+            let in_turn = carriers.iter().cycle().skip(self.turn.get()).take(carriers.len());
             in_turn.min_by_key(|path| path.queue.borrow().load_bytes())
         };
         // These commands name the node's key, which a draining path does not have.
         let names_key = command.request.effect() == Effect::ChangesReservations;
         match (path.filter(|path| !(names_key && path.is_draining())), queueing) {
-            (Some(path), _) if command.class.is_data() => self.carrier(path).push(command, queueing),
             (Some(path), _) => path.push(command, queueing),
             (None, Queueing::Last) => self.parked.borrow_mut().push_back(command),
             (None, Queueing::First) => self.parked.borrow_mut().push_front(command),
@@ -189,31 +171,32 @@ impl Session {
         }
     }
 
-    /// Chooses the active paths afresh, and moves the commands that wait. Call it after any change to a path, to
-    /// the key's state or to the fence.
+    /// Chooses the carriers afresh, and moves the commands that wait. Call it after any change to a path, to
+    /// the standing or to the fence.
     pub fn update(&self) {
         let paths = self.paths.borrow().clone();
-        let is_over = self.closed.get() || self.reliance.get() == Reliance::Lost;
+        let is_over = self.closed.get() || self.fence.get() == Fence::Lost;
+        let needs_admission = self.standing.borrow().needs_admission();
         let is_usable = |path: &&Rc<Path>| {
-            !is_over && path.is_up() && path.access.get().is_active() && self.is_cleared_to_write(path)
+            let may_write = path.is_admitted() || path.is_draining() || !needs_admission;
+            !is_over && path.is_up() && path.access.get().is_active() && may_write
         };
         let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
-        let mut active_paths: Vec<_> =
+        let mut carriers: Vec<_> =
             paths.iter().filter(is_usable).filter(|path| Some(path.access.get()) == best).cloned().collect();
-        active_paths.sort_by_key(|path| path.port.borrow().clone());
-        let former = self.active_paths.replace(active_paths);
+        carriers.sort_by_key(|path| path.port.borrow().clone());
+        let former = self.carriers.replace(carriers);
 
         let mut waiting = self.parked.take();
-        for path in former.iter().filter(|path| !self.is_active(path)) {
+        for path in former.iter().filter(|path| !self.is_carrier(path)) {
             // What was read there is no longer covered by a flush.
             self.epoch.update(|epoch| epoch + 1);
             waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
         }
-        waiting.extend(self.update_carriers());
-        if is_over || *self.key_state.borrow() == KeyState::Fenced {
-            for path in self.nexuses() {
+        if is_over || *self.standing.borrow() == Standing::Fenced {
+            for path in &paths {
                 waiting.extend(path.queue.borrow_mut().take_if(|command| self.refusal(command).is_some()));
-                waiting.extend(path.in_doubt.take().commands);
+                waiting.extend(path.doubts.take().commands);
                 path.work.notify_one();
             }
         }
@@ -256,7 +239,7 @@ impl Session {
             (_, sense_key::UNIT_ATTENTION) => {
                 self.epoch.update(|epoch| epoch + u64::from(sense.is_reset()));
                 if sense == Sense::ACCESS_STATE_CHANGED {
-                    path.main().access_changed.notify_one();
+                    path.access_changed.notify_one();
                 }
                 return self.reissue(path, command);
             }
@@ -264,8 +247,8 @@ impl Session {
                 return command.finish(Err(Error::Closed));
             }
             (_, sense_key::NOT_READY) if self.has_several_paths() => {
-                path.set_access(self, AluaState::Unavailable);
-                path.main().access_changed.notify_one();
+                path.set_access(self, Access::Unavailable);
+                path.access_changed.notify_one();
                 // A controller may have begun the write before it gave way.
                 command.reissued |= command.request.effect() == Effect::Writes;
                 return self.reissue(path, command);
@@ -298,8 +281,8 @@ impl Session {
         let effect = command.request.effect();
         if command.only_in_login.is_some()
             || !effect.needs_registration()
-            || !self.key_state.borrow().needs_admission()
-            || !self.has_several_nexuses()
+            || !self.standing.borrow().needs_admission()
+            || !self.has_several_paths()
         {
             return command.finish(Err(Error::Fenced));
         }

@@ -10,16 +10,16 @@ use allmend_format::BLOCK_BYTES;
 use allmend_format::record::Head;
 
 use crate::Result;
-use crate::state::{Phase, State, Writer, alarm};
+use crate::state::{Phase, Shared, State, alarm};
 
-impl Writer {
+impl Shared {
     /// Whether the ring could still take the open commit if a transaction of the largest size were added to
     /// it.
     fn ring_has_room(&self, state: &State) -> bool {
         state.open - state.tail + state.batch.bytes_after_next_max() as u64 <= self.ring.capacity_bytes()
     }
 
-    /// Whether a transaction, or a revoke, may be added to the open commit.
+    /// Whether a transaction, or a release, may be added to the open commit.
     pub(crate) fn may_add(&self, state: &State) -> bool {
         self.ring_has_room(state) && !state.batch.is_full() && !state.would_meet_unmap()
     }
@@ -42,7 +42,7 @@ impl Writer {
             self.check()?;
             let (phase, needed, due) = {
                 let state = self.state.borrow();
-                let due = state.uncheckpointed_since.map(|since| since + self.config.checkpoint_after);
+                let due = state.unchecked_since.map(|since| since + self.config.checkpoint_after);
                 (state.phase, self.needs_checkpoint(&state), due)
             };
             if phase == Phase::Closing {
@@ -63,7 +63,7 @@ impl Writer {
     /// Sends every dirty block home, and then moves the ring's tail past their records.
     async fn checkpoint(self: &Rc<Self>) -> Result<()> {
         failpoint("journal.checkpoint.begin").await;
-        self.state.borrow_mut().uncheckpointed_since = None;
+        self.state.borrow_mut().unchecked_since = None;
         let tail = self.send_all_home().await?;
         failpoint("journal.checkpoint.before_tail").await;
         self.ring.write_head(Head { stamp: self.stamp, tail: Some(tail) }).await?;
@@ -95,7 +95,6 @@ impl Writer {
         // A block that was freed meanwhile has not gone home. Until its freeing is durable, a crash would
         // bring it back, and its chain must still be there.
         self.commit_all().await?;
-        assert!(self.state.borrow().dirty.allows_tail(tail), "the tail would pass a block that is not home");
         Ok(tail)
     }
 

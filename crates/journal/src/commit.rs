@@ -10,14 +10,14 @@ use std::rc::Rc;
 use allmend_env::{Instant, failpoint};
 use allmend_format::record::{
     BLOCK_RECORD_BYTES_MAX, COMMIT_BYTES_MAX, COMMIT_OVERHEAD_BYTES, CommitBuilder, FORGET_BYTES,
-    REVOKE_BYTES,
+    RELEASE_BYTES,
 };
-use allmend_format::{BlockAddr, BlockOwner};
+use allmend_format::{BlockAddr, Owner};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
-use crate::state::{State, Writer, alarm};
+use crate::state::{Shared, State, alarm};
 use crate::{Lsn, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
 
 const TRANSACTION_BYTES_MAX: usize =
@@ -26,12 +26,10 @@ const TRANSACTION_BYTES_MAX: usize =
 /// What the open commit will hold.
 #[derive(Default)]
 pub(crate) struct Batch {
-    /// The blocks that were freed, and that a replay must not write.
     pub forgets: Vec<BlockAddr>,
-    /// The blocks that have changed.
     pub blocks: Vec<BlockAddr>,
-    /// Each file, group or slot list whose lock is going, and the position before which a replay skips its blocks.
-    pub revokes: Vec<(BlockOwner, u64)>,
+    /// Each owner that is released, with the bound before which its chains are void.
+    pub releases: Vec<(Owner, u64)>,
     /// When it is to be sent. `None` while it is empty.
     due: Option<Instant>,
 }
@@ -47,7 +45,7 @@ impl Batch {
         COMMIT_OVERHEAD_BYTES
             + self.forgets.len() * FORGET_BYTES
             + self.blocks.len() * BLOCK_RECORD_BYTES_MAX
-            + self.revokes.len() * REVOKE_BYTES
+            + self.releases.len() * RELEASE_BYTES
             + TRANSACTION_BYTES_MAX
     }
 
@@ -61,10 +59,9 @@ struct Sealed {
     position: u64,
     bytes: Bytes,
     last_lsn: Lsn,
-    sealed_at: Instant,
 }
 
-impl Writer {
+impl Shared {
     /// Sets the batch's deadline, and wakes the background tasks if they now have work. It must be called
     /// after every addition to the batch.
     pub(crate) fn batch_grew(&self, state: &mut State) {
@@ -72,8 +69,8 @@ impl Writer {
             let now = allmend_env::now();
             state.batch.due = Some(now + self.config.commit_after);
             self.commit_wanted.notify_one();
-            if state.uncheckpointed_since.is_none() {
-                state.uncheckpointed_since = Some(now);
+            if state.unchecked_since.is_none() {
+                state.unchecked_since = Some(now);
                 self.checkpoint_wanted.notify_one();
             }
         }
@@ -134,7 +131,7 @@ impl Writer {
         // Forgets come first: a block that is still dirty was created after it was last forgotten.
         state.batch.forgets.drain(..).for_each(|addr| commit.forget(addr));
         state.batch.blocks.drain(..).for_each(|addr| state.dirty.log(addr, &mut commit, position));
-        state.batch.revokes.drain(..).for_each(|(owner, before)| commit.revoke(owner, before));
+        state.batch.releases.drain(..).for_each(|(owner, before)| commit.release(owner, before));
         state.batch.due = None;
         state.sealed_lsn = state.last_lsn;
         let bytes = Bytes::from(commit.finish(self.ring.seal_key, position, state.durable));
@@ -144,7 +141,7 @@ impl Writer {
             self.checkpoint_wanted.notify_one();
         }
         self.made_room.notify_waiters();
-        Sealed { position, bytes, last_lsn: state.last_lsn, sealed_at: allmend_env::now() }
+        Sealed { position, bytes, last_lsn: state.last_lsn }
     }
 
     async fn write(&self, commit: Sealed) -> Result<Sealed> {
@@ -159,7 +156,6 @@ impl Writer {
         assert_eq!(commit.position, state.durable, "commits are acknowledged in order");
         state.durable += commit.bytes.len() as u64;
         state.durable_lsn = commit.last_lsn;
-        state.commit_time = commit.sealed_at.elapsed();
         state.stats.commits += 1;
         state.stats.committed_bytes += commit.bytes.len() as u64;
         self.committed.notify_waiters();

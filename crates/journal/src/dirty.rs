@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
-use allmend_format::record::{CommitBuilder, CommitId};
-use allmend_format::{Block, BlockAddr, BlockOwner};
+use allmend_format::record::{CommitBuilder, Link};
+use allmend_format::{Block, BlockAddr, Owner};
 use rustc_hash::FxHashMap;
 
 use crate::Lsn;
@@ -36,13 +36,13 @@ struct HomeWrite {
 
 /// An owner that has records between the ring's tail and its end.
 #[derive(Default)]
-pub(crate) struct LoggedOwner {
+pub(crate) struct Holding {
     /// Its dirty blocks, and those that went to another owner while dirty.
     blocks: BTreeSet<BlockAddr>,
     /// The bound that covers all its changes.
     pub changed_before: u64,
-    /// The bound that covers its revoke record, if that was logged after its last change.
-    pub revoked_before: Option<u64>,
+    /// The bound that covers its release record, if that was logged after its last change.
+    pub released_before: Option<u64>,
 }
 
 /// Chains that were taken to be written home.
@@ -58,9 +58,9 @@ pub(crate) struct Taken {
 pub(crate) struct Dirty {
     blocks: FxHashMap<BlockAddr, DirtyBlock>,
     writes: FxHashMap<BlockAddr, HomeWrite>,
-    pub holdings: FxHashMap<BlockOwner, LoggedOwner>,
+    pub holdings: FxHashMap<Owner, Holding>,
     /// The bound that covers the freeing of every block that was not dirty. The owner of such a block is
-    /// not known, so every revoke waits for this.
+    /// not known, so every release waits for this.
     pub clean_forgotten_before: u64,
 }
 
@@ -83,14 +83,14 @@ impl Dirty {
         addrs
     }
 
-    pub fn addrs_of(&self, owner: BlockOwner) -> Vec<BlockAddr> {
+    pub fn addrs_of(&self, owner: Owner) -> Vec<BlockAddr> {
         self.holdings.get(&owner).map_or_else(Vec::new, |holding| holding.blocks.iter().copied().collect())
     }
 
     /// Notes a change to something of `owner` in the commit at `open`.
-    fn touch(&mut self, owner: BlockOwner, open: u64) -> &mut LoggedOwner {
+    fn touch(&mut self, owner: Owner, open: u64) -> &mut Holding {
         let holding = self.holdings.entry(owner).or_default();
-        (holding.changed_before, holding.revoked_before) = (open + 1, None);
+        (holding.changed_before, holding.released_before) = (open + 1, None);
         holding
     }
 
@@ -109,8 +109,7 @@ impl Dirty {
                 });
                 true
             }
-            // `never_home` stays as it is, even if the block is created anew: its home may still hold an older
-            // image.
+            // Even if it is created anew, its home may hold what an earlier change has yet to overwrite.
             Entry::Occupied(entry) => {
                 let block = entry.into_mut();
                 block.newest = newest;
@@ -136,11 +135,10 @@ impl Dirty {
     /// Adds one record to the commit at `open` for all that has happened to a block since its last.
     pub fn log(&mut self, addr: BlockAddr, commit: &mut CommitBuilder, open: u64) {
         let Some(block) = self.blocks.get_mut(&addr).filter(|block| block.changed) else { return };
-        assert!(block.chain_start.is_some(), "every record belongs to a chain");
         match &block.logged {
             // A replay learns a block's owner from its image.
             Some((logged, position)) if logged.owner() == block.newest.owner() => {
-                commit.delta(logged, CommitId::to(*position), &block.newest)
+                commit.delta(logged, Link::to(*position), &block.newest)
             }
             _ => commit.image(&block.newest),
         }
@@ -187,25 +185,6 @@ impl Dirty {
     /// Whether a write may still land on a block that was freed up to `lsn`.
     pub fn is_writing_forgotten(&self, lsn: Lsn) -> bool {
         self.writes.values().any(|write| write.forgotten.is_some_and(|freed| freed <= lsn))
-    }
-
-    /// Whether a replay that began at `tail` would find the image of every chain that is not home.
-    pub fn allows_tail(&self, tail: u64) -> bool {
-        self.blocks.keys().all(|addr| !self.needs_replay(*addr, tail))
-    }
-
-    /// Whether a replay could do without the chains of `owner` that began below `before`. A block that it has
-    /// taken over since may still have a chain of its last owner's.
-    pub fn allows_revoke(&self, owner: BlockOwner, before: u64) -> bool {
-        let holding = self.holdings.get(&owner).filter(|holding| holding.changed_before == before);
-        holding.is_none_or(|holding| holding.blocks.iter().all(|addr| !self.needs_replay(*addr, before)))
-    }
-
-    /// Whether the block has a chain that began below `before`, and is neither home nor freed.
-    fn needs_replay(&self, addr: BlockAddr, before: u64) -> bool {
-        let waiting = self.blocks.get(&addr).and_then(|block| block.chain_start);
-        let writing = self.writes.get(&addr).filter(|write| write.forgotten.is_none());
-        waiting.into_iter().chain(writing.map(|write| write.chain_start)).any(|start| start < before)
     }
 
     /// Forgets the owners whose records all lie before `tail`, where no replay will read them.

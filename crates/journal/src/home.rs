@@ -1,4 +1,4 @@
-//! Writing blocks to their homes, for checkpoints and revokes alike.
+//! Writing blocks to their homes, for checkpoints and releases alike.
 //!
 //! Whoever finds a chain waiting takes it, and whoever else needs it waits for that write. The write runs in a
 //! task of its own, so that it is seen through even if its caller is cancelled.
@@ -12,10 +12,10 @@ use futures::future::join_all;
 use crate::Result;
 use crate::dirty::Taken;
 use crate::ring::Ring;
-use crate::state::Writer;
+use crate::state::Shared;
 
 /// How many blocks one caller has on their way at once. This bounds how long a checkpoint can make a
-/// revoke wait, and how long it can keep the disk from other work.
+/// release wait, and how long it can keep the disk from other work.
 const BLOCKS_AT_ONCE: usize = 128;
 
 /// Splits blocks that are sorted by address into runs that one write can carry.
@@ -29,7 +29,7 @@ pub(crate) async fn write_run(ring: &Ring, run: &[Block]) -> Result<()> {
     Ok(ring.disk.write(run[0].addr().offset(), bytes.into()).await?)
 }
 
-impl Writer {
+impl Shared {
     /// Waits until those chains of `addrs` that began below `before` are home, and writes the ones that
     /// nobody else is writing. The commits below `before` must be durable.
     pub(crate) async fn send_home(self: &Rc<Self>, addrs: &[BlockAddr], before: u64) -> Result<()> {
@@ -50,7 +50,6 @@ impl Writer {
     /// Writes chains home, once their records are durable.
     async fn write_taken(self: Rc<Self>, Taken { mut blocks, logged_before }: Taken) -> Result<()> {
         self.commit(logged_before).await?;
-        assert!(self.state.borrow().durable >= logged_before, "a block would go home before its record");
         failpoint("journal.home.before_write").await;
         let addrs: Vec<_> = blocks.iter().map(Block::addr).collect();
         blocks.retain(|block| !self.state.borrow().dirty.was_forgotten_since_taken(block.addr()));
@@ -69,7 +68,7 @@ impl Writer {
 
     /// Runs `work` in the background. If it fails, the journal does.
     pub(crate) fn spawn(self: &Rc<Self>, work: impl Future<Output = Result<()>> + 'static) {
-        let writer = self.clone();
-        allmend_env::spawn(async move { work.await.unwrap_or_else(|error| writer.fail(error)) });
+        let shared = self.clone();
+        allmend_env::spawn(async move { work.await.unwrap_or_else(|error| shared.fail(error)) });
     }
 }

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use allmend_env::{Bug, planted, reached};
-use allmend_format::record::{CommitId, Record, Records, blank};
-use allmend_format::{Block, BlockAddr, BlockOwner, SealKey, VolumeId};
+use allmend_format::record::{Link, Record, Records, blank};
+use allmend_format::{Block, BlockAddr, Owner, SealKey, VolumeId};
 use rustc_hash::FxHashMap;
 
 /// The records of one block so far, added up.
 struct Chain {
     image: Block,
-    owner: BlockOwner,
+    owner: Owner,
     /// The position of the commit with its first record.
     start: u64,
     /// The position of the commit with its last record.
@@ -28,7 +28,7 @@ pub(crate) struct Images {
     first: BlockAddr,
     rest: Option<BlockAddr>,
     chains: FxHashMap<BlockAddr, Chain>,
-    by_owner: BTreeSet<(BlockOwner, BlockAddr)>,
+    by_owner: BTreeSet<(Owner, BlockAddr)>,
 }
 
 impl Images {
@@ -61,19 +61,19 @@ impl Images {
             // If its image lies before the tail, the whole chain is home. A link fails only in a salvage.
             Record::Delta { addr, previous, delta } => {
                 if let Some(chain) =
-                    self.chains.get_mut(&addr).filter(|chain| CommitId::to(chain.last) == previous)
+                    self.chains.get_mut(&addr).filter(|chain| Link::to(chain.last) == previous)
                 {
                     delta.apply(chain.image.bytes_mut());
                     chain.last = position;
                 }
             }
             Record::Forget { addr } => self.remove(addr),
-            Record::Revoke { .. } if planted(Bug::ReplayOverRevoked) => {}
-            Record::Revoke { owner, before } => {
+            Record::Release { .. } if planted(Bug::ReplayOverReleased) => {}
+            Record::Release { owner, before } => {
                 let owned = self.by_owner.range((owner, BlockAddr(0))..=(owner, BlockAddr(u64::MAX)));
                 let addrs = owned.map(|(_, addr)| *addr).filter(|addr| self.chains[addr].start < before);
                 for addr in addrs.collect::<Vec<_>>() {
-                    reached("a replay left a revoked block alone");
+                    reached("a replay left a released block alone");
                     self.remove(addr);
                 }
             }
@@ -150,13 +150,13 @@ mod tests {
     fn commit(steps: &[(u8, u64)]) -> Vec<u8> {
         let mut commit = CommitBuilder::new(Head::unused(VOLUME, Slot(0)).stamp);
         for (index, &(kind, addr)) in steps.iter().enumerate() {
-            let old = blank(VOLUME, BlockAddr(addr), BlockOwner([addr as u8 % 7; 16]));
+            let old = blank(VOLUME, BlockAddr(addr), Owner([addr as u8 % 7; 16]));
             let mut new = old.clone();
             new.bytes_mut()[100 + index] = 1;
             match kind {
                 0 => commit.forget(old.addr()),
-                1 => commit.revoke(old.owner(), 1),
-                2..6 => commit.delta(&old, CommitId::to(0), &new),
+                1 => commit.release(old.owner(), 1),
+                2..6 => commit.delta(&old, Link::to(0), &new),
                 _ => commit.image(&new),
             }
         }

@@ -2,18 +2,17 @@
 //!
 //! Transactions survive a crash whole and in order: what a replay finds is everything up to some [`Lsn`].
 //! The caller holds, exclusively, the lock of every block that it changes, and gives no such lock up, even
-//! in part, before [`Journal::revoke`] has returned. Calls may be cancelled.
+//! in part, before [`Journal::release`] has returned. Calls may be cancelled.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_cluster::RemappedDisk;
 use allmend_env::failpoint;
 use allmend_format::record::{Head, Stamp};
-use allmend_format::{Block, BlockAddr, BlockOwner, NodeId, Superblock};
+use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
 
 use crate::ring::Ring;
-use crate::state::{Phase, State, Stats, Writer};
+use crate::state::{Phase, Shared, State, Stats};
 use crate::{Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
 
 /// The number of a transaction in its journal, counted from one.
@@ -43,32 +42,14 @@ pub struct Room {
     after: Lsn,
 }
 
-impl Room {
-    /// The number that the transaction will have.
-    pub fn lsn(&self) -> Lsn {
-        Lsn(self.after.0 + 1)
-    }
-}
-
-/// Proof that the blocks which were freed up to some transaction may be reused.
-#[derive(Debug)]
-pub struct Settled(Lsn);
-
-impl Settled {
-    /// Whether it holds for the blocks that the transaction `lsn` freed.
-    pub fn covers(&self, lsn: Lsn) -> bool {
-        lsn <= self.0
-    }
-}
-
 /// A node's journal. Clones share it. Dropping the last without [`Journal::close`] is like a crash.
 #[derive(Clone)]
-pub struct Journal(Rc<LastReference>);
+pub struct Journal(Rc<Handle>);
 
 /// Ends the background tasks when dropped.
-struct LastReference(Rc<Writer>);
+struct Handle(Rc<Shared>);
 
-impl Drop for LastReference {
+impl Drop for Handle {
     fn drop(&mut self) {
         self.0.fail(Error::Closed);
     }
@@ -88,40 +69,40 @@ impl Journal {
         failpoint("journal.open.before_head").await;
         ring.write_head(Head { stamp, tail: Some(0) }).await?;
         failpoint("journal.open.after_head").await;
-        let writer = Rc::new(Writer::new(ring, stamp, config));
-        writer.spawn(writer.clone().run_commits());
-        writer.spawn(writer.clone().run_checkpoints());
-        Ok(Self(Rc::new(LastReference(writer))))
+        let shared = Rc::new(Shared::new(ring, stamp, config));
+        shared.spawn(shared.clone().run_commits());
+        shared.spawn(shared.clone().run_checkpoints());
+        Ok(Self(Rc::new(Handle(shared))))
     }
 
-    fn writer(&self) -> &Rc<Writer> {
+    fn shared(&self) -> &Rc<Shared> {
         &self.0.0
     }
 
     fn state(&self) -> std::cell::Ref<'_, State> {
-        self.writer().state.borrow()
+        self.shared().state.borrow()
     }
 
     /// Waits until a transaction of the largest size fits. This needs nothing but the disk, so locks may be
     /// held.
     pub async fn room(&self) -> Result<Room> {
-        let writer = self.writer();
-        let is_decided = |state: &mut State| {
-            let fits = writer.may_add(state) && writer.memory_has_room(state);
+        let shared = self.shared();
+        let settled = |state: &mut State| {
+            let fits = shared.may_add(state) && shared.memory_has_room(state);
             fits || state.phase != Phase::Open
         };
-        if !is_decided(&mut writer.state.borrow_mut()) {
+        if !settled(&mut shared.state.borrow_mut()) {
             allmend_env::reached("a transaction waited for room in the journal");
-            writer.state.borrow_mut().stats.waits_for_room += 1;
+            shared.state.borrow_mut().stats.waits_for_room += 1;
         }
-        writer.until(&writer.made_room, is_decided).await?;
+        shared.until(&shared.made_room, settled).await?;
         let state = self.state();
         if state.phase == Phase::Open { Ok(Room { after: state.last_lsn }) } else { Err(Error::Closed) }
     }
 
     /// Adds one transaction. Its changes take effect in order.
     pub fn append(&self, room: Room, changes: Vec<Change>) -> Lsn {
-        let state = &mut *self.writer().state.borrow_mut();
+        let state = &mut *self.shared().state.borrow_mut();
         assert_eq!(room.after, state.last_lsn, "another transaction has used this room");
         let forgets = changes.iter().filter(|change| matches!(change, Change::Forget(_))).count();
         let blocks = changes.len() - forgets;
@@ -149,7 +130,7 @@ impl Journal {
                 }
             }
         }
-        self.writer().batch_grew(state);
+        self.shared().batch_grew(state);
         state.last_lsn
     }
 
@@ -173,74 +154,68 @@ impl Journal {
         self.state().durable_lsn >= lsn
     }
 
-    /// How long the last commit took to become durable.
-    pub fn commit_time(&self) -> Duration {
-        self.state().commit_time
-    }
-
     /// Commits the transactions up to `lsn` without delay, and waits until they are durable.
     pub async fn durable(&self, lsn: Lsn) -> Result<()> {
-        let writer = self.writer();
+        let shared = self.shared();
         assert!(lsn <= self.last(), "{lsn:?} is not a transaction of this journal");
         if lsn > self.state().sealed_lsn {
-            writer.hurry(&mut writer.state.borrow_mut());
+            shared.hurry(&mut shared.state.borrow_mut());
         }
-        writer.until(&writer.committed, |state| state.durable_lsn >= lsn).await
+        shared.until(&shared.committed, |state| state.durable_lsn >= lsn).await
     }
 
     /// Waits until the blocks forgotten up to `lsn` may be reused: no crash can bring them back, and no
     /// write of this journal can land on them.
-    pub async fn settled(&self, lsn: Lsn) -> Result<Settled> {
+    pub async fn settled(&self, lsn: Lsn) -> Result<()> {
         self.durable(lsn).await?;
-        self.writer().until(&self.writer().went_home, |state| !state.dirty.is_writing_forgotten(lsn)).await?;
-        Ok(Settled(lsn))
+        self.shared().until(&self.shared().went_home, |state| !state.dirty.is_writing_forgotten(lsn)).await
     }
 
     /// Commits the changes to `owner`'s blocks and writes them home. A replay may still write them again.
-    pub async fn write_home(&self, owner: BlockOwner) -> Result<()> {
-        self.writer().write_home(owner).await.map(drop)
+    pub async fn write_home(&self, owner: Owner) -> Result<()> {
+        self.shared().write_home(owner).await.map(drop)
     }
 
     /// Like [`Journal::write_home`], and no replay will touch those blocks: another node may now change them.
-    pub async fn revoke(&self, owner: BlockOwner) -> Result<()> {
-        self.writer().revoke(owner).await
+    pub async fn release(&self, owner: Owner) -> Result<()> {
+        self.shared().release(owner).await
     }
 
     /// Whether a replay could write a block of `owner`.
-    pub fn holds(&self, owner: BlockOwner) -> bool {
+    pub fn holds(&self, owner: Owner) -> bool {
         self.state().dirty.holdings.contains_key(&owner)
     }
 
     /// Notes that the disk had nothing of the ring mapped when the journal was opened.
     pub fn set_began_unmapped(&self) {
-        self.writer().state.borrow_mut().spent.mapped_from = self.writer().ring.capacity_bytes();
+        self.shared().state.borrow_mut().spent.mapped_from = self.shared().ring.capacity_bytes();
     }
 
     /// Whether [`Journal::unmap_spent`] has anything to do.
     pub fn has_spent(&self) -> bool {
-        self.writer().spent_bytes(&self.state()) > 0
+        self.shared().spent_bytes(&self.state()) > 0
     }
 
     /// Lets a thin disk have back some of the ring that holds no commit, and says how many bytes.
     /// If it is cancelled, the journal can only be closed.
     pub async fn unmap_spent(&self) -> Result<u64> {
-        self.writer().unmap_spent().await
+        self.shared().unmap_spent().await
     }
 
     /// Refuses further transactions, writes everything home and leaves nothing to replay.
     pub async fn close(&self) -> Result<()> {
-        let writer = self.writer();
+        let shared = self.shared();
         if self.state().phase == Phase::Open {
-            writer.state.borrow_mut().phase = Phase::Closing;
-            writer.checkpoint_wanted.notify_one();
+            shared.state.borrow_mut().phase = Phase::Closing;
+            shared.checkpoint_wanted.notify_one();
         }
-        writer.until(&writer.made_room, |state| state.phase == Phase::Closed).await
+        shared.until(&shared.made_room, |state| state.phase == Phase::Closed).await
     }
 
     /// Waits until the journal fails, because the node is fenced or the disk cannot be written. Every call
     /// fails from then on.
     pub async fn failed(&self) -> Error {
-        let never = self.writer().until(&self.writer().failed, |_| false).await;
+        let never = self.shared().until(&self.shared().failed, |_| false).await;
         never.expect_err("only a failure ends this wait")
     }
 
@@ -249,7 +224,7 @@ impl Journal {
         let state = self.state();
         Stats {
             used_bytes: state.open - state.tail,
-            capacity_bytes: self.writer().ring.capacity_bytes(),
+            capacity_bytes: self.shared().ring.capacity_bytes(),
             dirty_blocks: state.dirty.len() as u64,
             ..state.stats.clone()
         }

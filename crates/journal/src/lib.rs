@@ -2,7 +2,7 @@
 //!
 //! A change goes into memory (`dirty`), from there into the ring in a group commit (`commit`), and later
 //! to its block's home (`home`), after which the ring's tail moves on (`checkpoint`). Before a lock is
-//! given away, its blocks go home and a record says so (`revoke`). If the node dies, another reads the
+//! given away, its blocks go home and a record says so (`release`). If the node dies, another reads the
 //! ring (`reader`) and finishes the job (`replay`).
 //!
 //! These rules make a replay exact, however often it is repeated:
@@ -11,11 +11,11 @@
 //!    taken to be written home. So a replay never relies on a home, which may be torn.
 //! 2. Nothing goes home before its record is durable, and no two writes to one home overlap in time.
 //! 3. The tail passes a chain's image only when the chain is home, or its block is durably forgotten.
-//! 4. A revoke is logged only after the chains that it voids are home.
+//! 4. A release is logged only after the chains that it voids are home.
 //!
 //! Failpoints, all beginning `journal.`: `open.{before,after}_head`, `commit.{before,after}_write`,
 //! `home.{before,after}_write`, `checkpoint.{begin,before_tail,after_tail}`,
-//! `revoke.{before_home,before_record,after_record}`,
+//! `release.{before_home,before_record,after_record}`,
 //! `replay.{begin,after_read,before_write,after_write,before_close,after_close}`.
 
 mod checkpoint;
@@ -27,8 +27,8 @@ mod home;
 mod images;
 mod journal;
 mod reader;
+mod release;
 mod replay;
-mod revoke;
 mod ring;
 mod salvage;
 mod scan;
@@ -38,7 +38,7 @@ mod unmap;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use images::fuzz_records;
-pub use journal::{Change, Journal, Lsn, Room, Settled};
+pub use journal::{Change, Journal, Lsn, Room};
 pub use replay::{Replayed, replay, replay_offline};
 pub use ring::{discard, format_disk, format_slots};
 pub use salvage::{Salvage, salvage};

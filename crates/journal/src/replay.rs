@@ -117,7 +117,7 @@ async fn read_pass(
 
 /// False for the image of a block that lies outside the volume, or among its control sectors.
 pub(crate) fn has_home(superblock: &Superblock, record: Record<'_>) -> bool {
-    let homes = superblock.slot_list_page(Slot(0), 0)..superblock.copy_addr();
+    let homes = superblock.ledger_page(Slot(0), 0)..superblock.copy_addr();
     !matches!(record, Record::Image { addr, .. } if !homes.contains(&addr))
 }
 

@@ -1,6 +1,6 @@
 //! Reading what is left of a journal that has lost some of its commits. It is for `fsck`.
 //!
-//! A lost commit may have changed a block, freed it, or handed it on to other nodes, who may since have put it to
+//! A lost commit may have changed a block, freed it, or released it to other nodes, who may since have put it to
 //! any use. So the chains that remain are of two kinds:
 //!
 //! - A chain with a record after the last loss is *certain*. Each delta names the commit of the record before

@@ -25,7 +25,7 @@ pub struct Summary {
     /// Records of freed blocks.
     pub forgets: u64,
     /// Records of locks given away.
-    pub revokes: u64,
+    pub releases: u64,
 }
 
 /// Shows `visit` each record in the journal of `slot`, with the position of its commit.
@@ -46,7 +46,7 @@ pub async fn scan(
             Record::Image { .. } => &mut summary.images,
             Record::Delta { .. } => &mut summary.deltas,
             Record::Forget { .. } => &mut summary.forgets,
-            Record::Revoke { .. } => &mut summary.revokes,
+            Record::Release { .. } => &mut summary.releases,
         } += 1;
         visit(position, record);
         Ok(())

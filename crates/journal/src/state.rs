@@ -4,7 +4,6 @@
 //! and the one at `open` still gathers changes.
 
 use std::cell::RefCell;
-use std::time::Duration;
 
 use allmend_env::Instant;
 use allmend_format::record::Stamp;
@@ -32,10 +31,10 @@ pub struct Stats {
     pub home_writes: u64,
     /// Blocks written home.
     pub home_blocks: u64,
-    /// Revoke records logged.
-    pub revokes: u64,
-    /// Revokes that needed no I/O.
-    pub free_revokes: u64,
+    /// Release records logged.
+    pub releases: u64,
+    /// Releases that needed no I/O.
+    pub free_releases: u64,
     /// Transactions that had to wait for room.
     pub waits_for_room: u64,
     /// How much of the ring a replay would read now.
@@ -69,12 +68,10 @@ pub(crate) struct State {
     pub last_lsn: Lsn,
     /// The last transaction in a commit that has been sent.
     pub sealed_lsn: Lsn,
-    /// How long the last commit took to become durable.
-    pub commit_time: Duration,
     /// The last transaction in a commit that has been acknowledged.
     pub durable_lsn: Lsn,
     /// When the oldest record was added that no checkpoint has set out to cover.
-    pub uncheckpointed_since: Option<Instant>,
+    pub unchecked_since: Option<Instant>,
     pub phase: Phase,
     pub failure: Option<Error>,
     pub stats: Stats,
@@ -87,7 +84,7 @@ impl State {
     }
 }
 
-pub(crate) struct Writer {
+pub(crate) struct Shared {
     pub ring: Ring,
     pub stamp: Stamp,
     pub config: Config,
@@ -105,7 +102,7 @@ pub(crate) struct Writer {
     pub failed: Notify,
 }
 
-impl Writer {
+impl Shared {
     pub fn new(ring: Ring, stamp: Stamp, config: Config) -> Self {
         Self {
             ring,

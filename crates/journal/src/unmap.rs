@@ -3,7 +3,7 @@
 //! While a range is being unmapped, the ring has no room for a commit that could reach it.
 
 use crate::Result;
-use crate::state::{State, Writer};
+use crate::state::{Shared, State};
 
 /// Less is not worth a command.
 const BYTES_MIN: u64 = 128 << 10;
@@ -27,7 +27,7 @@ impl State {
     }
 }
 
-impl Writer {
+impl Shared {
     /// How many bytes the next UNMAP would cover.
     pub(crate) fn spent_bytes(&self, state: &State) -> u64 {
         let bytes =

@@ -25,12 +25,7 @@ const PHASE: Duration = Duration::from_secs(4);
 struct Nobody;
 
 impl Holder for Nobody {
-    fn downconvert(
-        self: Rc<Self>,
-        _: Key,
-        _: Mode,
-        _: Option<Mode>,
-    ) -> LocalBoxFuture<'static, Option<Bytes>> {
+    fn surrender(self: Rc<Self>, _: Key, _: Mode, _: Option<Mode>) -> LocalBoxFuture<'static, Option<Bytes>> {
         Box::pin(async { None })
     }
 }

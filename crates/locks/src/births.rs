@@ -1,6 +1,6 @@
-//! Telling the masters which new keys their creator no longer holds exclusively, without a message for each.
+//! Telling the keepers which new keys their creator no longer holds exclusively, without a message for each.
 //!
-//! A master that lists nobody for a born key must assume that its creator has it. If that creator is silent,
+//! A keeper that lists nobody for a born key must assume that its creator has it. If that creator is silent,
 //! everything that it ever made would wait for its replay. So it publishes *watermarks* in its heartbeat: it
 //! holds no key with a lower serial exclusively *by birth*, and will create none. That is a release like any
 //! other, true for ever. A key that stays in use is asked for under a ticket, so that the watermark can pass.
@@ -71,7 +71,7 @@ impl Births {
     }
 
     /// The watermarks as they stand, if they have changed since they were last taken.
-    pub(crate) fn take_changed(&mut self, creator: NodeId) -> Option<&Watermarks> {
+    pub(crate) fn take_news(&mut self, creator: NodeId) -> Option<&Watermarks> {
         let watermark = |(&space, &next): (&u8, &u32)| {
             let open = || {
                 [&self.expected, &self.held]
@@ -101,7 +101,7 @@ mod tests {
         let mut covers_first_after = |serial| {
             births.hold(key(serial));
             births.settle(key(serial));
-            births.take_changed(NODES[0]);
+            births.take_news(NODES[0]);
             births.published.as_ref().unwrap().cover(key(0))
         };
         assert_eq!([9, SERIAL_MAX + 9, u32::MAX, 1].map(&mut covers_first_after), [true, false, false, true]);

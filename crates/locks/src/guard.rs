@@ -6,21 +6,21 @@ use std::rc::Rc;
 use bytes::Bytes;
 
 use crate::key::{Key, Mode};
-use crate::manager::Manager;
+use crate::node::Node;
 
 /// While this exists the lock stays on this node, and no conflicting guard exists here or elsewhere.
 /// The exception is a shared guard that has become [void](Guard::is_void).
 #[must_use = "the lock is free again when the guard is dropped"]
 pub struct Guard {
-    manager: Rc<Manager>,
+    node: Rc<Node>,
     key: Key,
     mode: Mode,
 }
 
 impl Guard {
     /// Takes charge of a guard that the cache has counted.
-    pub(crate) fn counted(manager: &Rc<Manager>, key: Key, mode: Mode) -> Self {
-        Self { manager: manager.clone(), key, mode }
+    pub(crate) fn counted(node: &Rc<Node>, key: Key, mode: Mode) -> Self {
+        Self { node: node.clone(), key, mode }
     }
 
     /// The lock.
@@ -33,45 +33,45 @@ impl Guard {
         self.mode
     }
 
-    /// The lock value block that the last exclusive holder sent along, if nobody can have changed anything since. It can be
+    /// What the last exclusive holder sent along, if nobody can have changed anything since. It can be
     /// taken once for each grant, and only through the first guards.
-    pub fn take_lvb(&self) -> Option<Bytes> {
-        self.manager.with(|state| state.cache.take_lvb(self.key))
+    pub fn take_value(&self) -> Option<Bytes> {
+        self.node.with(|state| state.cache.take_value(self.key))
     }
 
     /// Whether another node is known to be waiting for the lock.
     pub fn is_wanted(&self) -> bool {
-        self.manager.with(|state| state.cache.is_wanted(self.key))
+        self.node.with(|state| state.cache.is_wanted(self.key))
     }
 
     /// Whether the lock was lost with this node's lease, so that what it covers may have changed. That can happen
     /// to a shared guard at any `await`. A no counts only under a valid lease.
     pub fn is_void(&self) -> bool {
-        self.manager.with(|state| state.cache.is_void(self.key))
+        self.node.with(|state| state.cache.is_void(self.key))
     }
 
-    /// Whether a silent node has lost this lock with its lease, and may not have downconverted it yet. It answers
+    /// Whether a silent node has lost this lock with its lease, and may not have surrendered it yet. It answers
     /// nothing under it, but what heeds no lease is still there.
     pub fn has_void_readers(&self) -> bool {
-        self.manager.with(|state| state.cache.void_reader(self.key).is_some())
+        self.node.with(|state| state.cache.void_reader(self.key).is_some())
     }
 
     /// Marks the key as in use here, for as long as the pin lasts. Sends nothing.
     pub fn pin(&self) -> Pin {
-        Pin::new(&self.manager, self.key)
+        Pin::new(&self.node, self.key)
     }
 
     /// While the lock is sticky, [`lock_or_holder`](crate::Locks::lock_or_holder) on other nodes names
     /// this node and leaves the lock here. Only a lock that the node holds exclusively can be sticky.
     /// The mark outlasts the guard, and ends when the lock is given up.
     pub fn set_sticky(&self, sticky: bool) {
-        self.manager.with(|state| state.cache.set_sticky(&mut state.outbox, self.key, sticky));
+        self.node.with(|state| state.cache.set_sticky(&mut state.post, self.key, sticky));
     }
 }
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        self.manager.with(|state| state.cache.drop_guard(&mut state.outbox, self.key, self.mode));
+        self.node.with(|state| state.cache.drop_guard(&mut state.post, self.key, self.mode));
     }
 }
 
@@ -85,14 +85,14 @@ impl fmt::Debug for Guard {
 /// [`pinned_elsewhere`](crate::Locks::pinned_elsewhere) on other nodes.
 #[must_use = "the key is unpinned when the pin is dropped"]
 pub struct Pin {
-    manager: Rc<Manager>,
+    node: Rc<Node>,
     key: Key,
 }
 
 impl Pin {
-    fn new(manager: &Rc<Manager>, key: Key) -> Self {
-        manager.with(|state| state.cache.pin(key));
-        Self { manager: manager.clone(), key }
+    fn new(node: &Rc<Node>, key: Key) -> Self {
+        node.with(|state| state.cache.pin(key));
+        Self { node: node.clone(), key }
     }
 
     /// The lock.
@@ -103,13 +103,13 @@ impl Pin {
 
 impl Clone for Pin {
     fn clone(&self) -> Self {
-        Self::new(&self.manager, self.key)
+        Self::new(&self.node, self.key)
     }
 }
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        self.manager.with(|state| state.cache.unpin(&mut state.outbox, self.key));
+        self.node.with(|state| state.cache.unpin(&mut state.post, self.key));
     }
 }
 
@@ -122,19 +122,19 @@ impl fmt::Debug for Pin {
 /// Allows a key to be [created](crate::Locks::create) after others with higher serials, however long after.
 #[must_use = "the key is expected only while this lives"]
 pub struct Birth {
-    manager: Rc<Manager>,
+    node: Rc<Node>,
     key: Key,
 }
 
 impl Birth {
-    pub(crate) fn expect(manager: &Rc<Manager>, key: Key) -> Self {
-        manager.with(|state| state.cache.births().expect(key));
-        Self { manager: manager.clone(), key }
+    pub(crate) fn expect(node: &Rc<Node>, key: Key) -> Self {
+        node.with(|state| state.cache.births().expect(key));
+        Self { node: node.clone(), key }
     }
 }
 
 impl Drop for Birth {
     fn drop(&mut self) {
-        self.manager.with(|state| state.cache.births().stop_expecting(self.key));
+        self.node.with(|state| state.cache.births().stop_expecting(self.key));
     }
 }

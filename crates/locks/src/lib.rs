@@ -1,45 +1,43 @@
 //! Cached cluster locks on opaque keys. This crate knows nothing of files.
 //!
 //! Every node plays two parts. As a *holder* it caches the locks that it was granted until somebody
-//! asks for them back (`cache`). As a *master* it decides on a share of the table of who holds what, and
-//! is a *replica* of two other shares (`master`). Both are synchronous state machines that talk through `outbox`; `manager` runs them, and
+//! asks for them back (`cache`). As a *keeper* it stores a share of the table of who holds what
+//! (`keeper`). Both are synchronous state machines that talk through `post`; `node` runs them, and
 //! `takeover` moves a partition of the table when the view changes.
 //!
 //! Everything rests on one invariant: **the current table of a partition lists at least what each
 //! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
 
-mod background;
 mod births;
 mod cache;
+mod census;
 #[doc(hidden)]
 pub mod fuzz;
 mod guard;
+mod keeper;
 mod key;
 mod locks;
-mod manager;
-mod master;
 mod message;
-mod outbox;
+mod node;
 mod placement;
-mod rebuild;
+mod post;
 mod state;
 mod stats;
 mod takeover;
+mod upkeep;
 
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 
-pub use cache::IDLE_AFTER;
 pub use guard::{Birth, Guard, Pin};
 pub use key::{Key, Mode};
 pub use locks::Locks;
 pub use stats::{Hot, Stats, Wait};
 
-/// The largest *lock value block*, or LVB: what an exclusive holder sends along to the next holders.
-/// A larger one is left behind.
-pub const LVB_BYTES_MAX: usize = 32 << 10;
+/// The largest value that travels with a lock. A larger one is left behind.
+pub const VALUE_BYTES_MAX: usize = 32 << 10;
 
 /// How a node caches locks.
 #[derive(Clone, Copy, Debug)]
@@ -58,15 +56,15 @@ impl Default for Config {
 /// and never twice at once for one key.
 pub trait Holder {
     /// The lock drops from `held` to `keep`, and no guard stronger than `keep` is out or admitted.
-    /// Makes all changes durable and returns an LVB for the next holders. Never returns if it fails.
-    fn downconvert(
+    /// Makes all changes durable and returns a value for the next holders. Never returns if it fails.
+    fn surrender(
         self: Rc<Self>,
         key: Key,
         held: Mode,
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>>;
 
-    /// What to do with an exclusive lock, if nobody has taken it so for [`IDLE_AFTER`].
+    /// What to do with an exclusive lock, if nobody has taken it so for two seconds.
     fn when_idle(&self, _key: Key) -> WhenIdle {
         WhenIdle::Keep
     }

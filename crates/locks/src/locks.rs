@@ -11,16 +11,16 @@ use allmend_cluster::{Cluster, Stopped};
 use allmend_env::{failpoint, now, reached, sleep, timeout};
 use allmend_format::NodeId;
 
-use crate::cache::{Outcome, OutcomeCell, Want};
+use crate::cache::{Outcome, Promise, Want};
 use crate::key::{Key, Mode};
-use crate::manager::Manager;
-use crate::message::{Call, Epoch, Insistence, Reply};
+use crate::message::{Call, Reply, Urge};
+use crate::node::Node;
 use crate::{Birth, Config, Guard, Holder, Hot, Stats, Wait};
 
-/// How long a leaving node waits to be relieved as a master. Going without that is safe, only slower.
+/// How long a leaving node waits to be relieved as a keeper. Going without that is safe, only slower.
 const RELIEF_WAIT: Duration = Duration::from_secs(5);
 
-/// How soon a master that was not ready is asked again.
+/// How soon a keeper that was not ready is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// How long a node that is listed with a pin has to deny it.
@@ -29,58 +29,57 @@ const PIN_WAIT: Duration = Duration::from_millis(250);
 /// A node's cluster locks.
 #[derive(Clone)]
 pub struct Locks {
-    manager: Rc<Manager>,
+    node: Rc<Node>,
 }
 
 impl Locks {
-    /// Starts holding and mastering locks. Other members count on every member to do so soon after joining.
+    /// Starts holding and keeping locks. Other members count on every member to do so soon after joining.
     pub fn start(cluster: Cluster, config: Config, holder: Weak<dyn Holder>) -> Self {
-        Self { manager: Manager::start(cluster, config, holder) }
+        Self { node: Node::start(cluster, config, holder) }
     }
 
     /// How many locks this node caches at most.
     pub fn cached_max(&self) -> usize {
-        self.manager.with(|state| state.cache.cached_max)
+        self.node.with(|state| state.cache.cached_max)
     }
 
     /// Takes a key that nobody has heard of, exclusively and without a message.
     /// Panics unless `key.born` is this node. Within a space, keys are created in the order of their serials,
     /// or have been [expected](Self::expect_birth) in that order.
     pub fn create(&self, key: Key) -> Guard {
-        self.manager.with(|state| state.cache.create(&mut state.outbox, key));
-        Guard::counted(&self.manager, key, Mode::Exclusive)
+        self.node.with(|state| state.cache.create(&mut state.post, key));
+        Guard::counted(&self.node, key, Mode::Exclusive)
     }
 
     /// Announces that `key` may be created, at the latest in the turn in which the result is dropped.
     pub fn expect_birth(&self, key: Key) -> Birth {
-        Birth::expect(&self.manager, key)
+        Birth::expect(&self.node, key)
     }
 
     /// Takes the lock if that needs no waiting at all.
     pub fn lock_cached(&self, key: Key, mode: Mode) -> Option<Guard> {
-        let admitted = now() < self.manager.cluster.lease_end()
-            && self.manager.with(|state| state.cache.admit(&mut state.outbox, key, mode));
-        admitted.then(|| Guard::counted(&self.manager, key, mode))
+        let admitted = now() < self.node.cluster.lease_end()
+            && self.node.with(|state| state.cache.admit(&mut state.post, key, mode));
+        admitted.then(|| Guard::counted(&self.node, key, mode))
     }
 
     /// Takes the lock, in turn. If it is cached and free, this neither sends, allocates nor yields.
     /// A caller that already has a guard for the key must not ask for another.
     pub async fn lock(&self, key: Key, mode: Mode) -> Result<Guard, Stopped> {
-        let taken = self.take(key, Want { mode, insistence: Insistence::Always, patient: true }).await?;
+        let taken = self.take(key, Want { mode, urge: Urge::Always, patient: true }).await?;
         Ok(taken.unwrap_or_else(|_| unreachable!("a patient caller is never turned away")))
     }
 
     /// Takes the lock if it is free or its holders are idle. It does not wait for one that is busy,
     /// suspected or dead.
     pub async fn try_lock(&self, key: Key, mode: Mode) -> Result<Option<Guard>, Stopped> {
-        Ok(self.take(key, Want { mode, insistence: Insistence::IfIdle, patient: false }).await?.ok())
+        Ok(self.take(key, Want { mode, urge: Urge::IfIdle, patient: false }).await?.ok())
     }
 
     /// Takes the lock, unless another node has marked it [sticky](Guard::set_sticky): then names that
     /// node. The name is a hint, for the lock may move on at any moment.
     pub async fn lock_or_holder(&self, key: Key, mode: Mode) -> Result<Result<Guard, NodeId>, Stopped> {
-        let taken =
-            self.take(key, Want { mode, insistence: Insistence::UnlessSticky, patient: true }).await?;
+        let taken = self.take(key, Want { mode, urge: Urge::UnlessSticky, patient: true }).await?;
         Ok(taken.map_err(|holder| holder.expect("only a sticky holder turns a patient caller away")))
     }
 
@@ -93,15 +92,12 @@ impl Locks {
         assert!(in_order.windows(2).all(|pair| pair[0].0 != pair[1].0), "a key is named twice in {locks:?}");
         let mut guards = Vec::with_capacity(locks.len());
         while let Some(&(key, mode, _)) = in_order.get(guards.len()) {
-            match self
-                .take(key, Want { mode, insistence: Insistence::Always, patient: guards.is_empty() })
-                .await?
-            {
+            match self.take(key, Want { mode, urge: Urge::Always, patient: guards.is_empty() }).await? {
                 Ok(_) if guards.iter().any(Guard::is_void) => guards.clear(),
                 Ok(guard) => guards.push(guard),
                 Err(_) => {
                     reached("a caller dropped its locks rather than wait on a silent node");
-                    self.manager.with(|state| state.outbox.stats.restarts += 1);
+                    self.node.with(|state| state.post.stats.restarts += 1);
                     guards.clear();
                     drop(self.lock(key, mode).await?);
                 }
@@ -123,14 +119,12 @@ impl Locks {
     /// Queues for the lock, and returns as [`Self::take`] does.
     async fn wait(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
         loop {
-            let completion =
-                self.manager.with(|state| state.cache.enqueue(&mut state.outbox, key, want, now()));
-            let queued =
-                Queued { manager: &self.manager, key, mode: want.mode, completion: Some(completion) };
-            let taken = self.manager.unless_stopped(queued).await?;
+            let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
+            let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
+            let taken = self.node.unless_stopped(queued).await?;
             if let Ok(guard) = &taken {
                 failpoint("locks.handoff.after_grant").await;
-                self.manager.cluster.lease().await?;
+                self.node.cluster.lease().await?;
                 if guard.is_void() {
                     reached("a lock became void before its caller had it");
                     continue;
@@ -140,49 +134,49 @@ impl Locks {
         }
     }
 
-    /// For a [`Holder`] whose downconvert of `key` has to wait for calls that need the lock: admits them at the old
+    /// For a [`Holder`] whose surrender of `key` has to wait for calls that need the lock: admits them at the old
     /// level while `work` runs, and returns once their guards have been dropped.
     pub async fn lend(&self, key: Key, work: impl Future<Output = ()>) {
-        self.manager.with(|state| state.cache.set_lent(&mut state.outbox, key, true));
+        self.node.with(|state| state.cache.set_lent(&mut state.post, key, true));
         work.await;
-        self.manager.with(|state| state.cache.set_lent(&mut state.outbox, key, false));
-        self.manager.until(|state| !state.cache.is_reclaiming(key)).await;
+        self.node.with(|state| state.cache.set_lent(&mut state.post, key, false));
+        self.node.until(|state| !state.cache.is_reclaiming(key)).await;
     }
 
-    /// How this node holds the lock now. It counts as held until its downconvert has ended, unless it is void.
+    /// How this node holds the lock now. It counts as held until its surrender has ended, unless it is void.
     pub fn holds(&self, key: Key) -> Option<Mode> {
-        self.manager.with(|state| state.cache.holds(key))
+        self.node.with(|state| state.cache.holds(key))
     }
 
     /// As [`Guard::is_void`]. The lock stays void for as long as any guard for it lives.
     pub fn is_void(&self, key: Key) -> bool {
-        self.manager.with(|state| state.cache.is_void(key))
+        self.node.with(|state| state.cache.is_void(key))
     }
 
     /// Whether another node is known to be waiting for the lock.
     pub fn is_wanted(&self, key: Key) -> bool {
-        self.manager.with(|state| state.cache.is_wanted(key))
+        self.node.with(|state| state.cache.is_wanted(key))
     }
 
-    /// Waits until the [void readers](Guard::has_void_readers) of `key` have downconverted or are fenced, or until
+    /// Waits until the [void readers](Guard::has_void_readers) of `key` have surrendered or are fenced, or until
     /// this node no longer holds it exclusively.
     pub async fn outlast_void_readers(&self, key: Key) -> Result<(), Stopped> {
         let ask = async {
-            while let Some(reader) = self.manager.with(|state| state.cache.void_reader(key)) {
-                match self.manager.call(reader.0, Call::IsVoid(key)).await {
+            while let Some(reader) = self.node.with(|state| state.cache.void_reader(key)) {
+                match self.node.call(reader.0, Call::IsVoid(key)).await {
                     None | Some(Reply::IsVoid(false)) => {
-                        self.manager.with(|state| state.cache.strike_void_reader(key, reader));
+                        self.node.with(|state| state.cache.strike_void_reader(key, reader));
                     }
                     Some(_) => sleep(RETRY_DELAY).await,
                 }
             }
         };
-        self.manager.unless_stopped(ask).await
+        self.node.unless_stopped(ask).await
     }
 
     /// Whether this node holds the lock, marked sticky, and is not giving it up.
     pub fn is_sticky(&self, key: Key) -> bool {
-        self.manager.with(|state| state.cache.is_sticky(key))
+        self.node.with(|state| state.cache.is_sticky(key))
     }
 
     /// Whether another node may have the key pinned. "No" is certain and lasts as long as the guard,
@@ -192,20 +186,20 @@ impl Locks {
         if listed.is_empty() {
             return Ok(false);
         }
-        // The table may list a pin whose release was lost with a master, so its nodes have the last word.
+        // The table may list a pin whose release was lost with a keeper, so its nodes have the last word.
         let confirm = async {
             for node in listed {
-                if self.manager.placement().is_void(node) {
+                if self.node.placement().is_void(node) {
                     return true;
                 }
-                let reply = timeout(PIN_WAIT, self.manager.call(node, Call::HasPin(guard.key()))).await;
+                let reply = timeout(PIN_WAIT, self.node.call(node, Call::HasPin(guard.key()))).await;
                 if !matches!(reply, Ok(Some(Reply::HasPin(false)))) {
                     return true;
                 }
             }
             false
         };
-        self.manager.unless_stopped(Box::pin(confirm)).await
+        self.node.unless_stopped(Box::pin(confirm)).await
     }
 
     /// Every other node that has the key pinned, and perhaps some that no longer do. The guard must be
@@ -213,17 +207,17 @@ impl Locks {
     pub async fn pinners(&self, guard: &Guard) -> Result<Vec<NodeId>, Stopped> {
         assert_eq!(guard.mode(), Mode::Exclusive, "a reader elsewhere can pin at any time");
         let key = guard.key();
-        let Some(granted_in) = self.manager.with(|state| state.cache.pinned_as_of(key)) else {
+        let Some(granted_in) = self.node.with(|state| state.cache.pinned_as_of(key)) else {
             return Ok(Vec::new());
         };
         let ask = async {
             loop {
-                let placement = self.manager.placement();
-                let master = placement.master(placement.partition_of(key));
+                let placement = self.node.placement();
+                let keeper = placement.first_keeper(placement.partition_of(key));
                 let reply = tokio::select! {
                     biased;
-                    reply = async { self.manager.call(master?, Call::Pins(key)).await } => reply,
-                    () = self.manager.view_after(placement.view_number) => continue,
+                    reply = async { self.node.call(keeper?, Call::Pins(key)).await } => reply,
+                    () = self.node.view_after(placement.view_number) => continue,
                 };
                 match reply {
                     // An earlier epoch's table may lack pins that were made since.
@@ -232,76 +226,54 @@ impl Locks {
                 }
             }
         };
-        let listed = self.manager.unless_stopped(Box::pin(ask)).await?;
+        let listed = self.node.unless_stopped(Box::pin(ask)).await?;
         if listed.is_empty() {
-            self.manager.with(|state| state.cache.note_unpinned(key));
+            self.node.with(|state| state.cache.note_unpinned(key));
         }
         Ok(listed)
     }
 
-    /// Starts to downgrade an exclusive lock unasked, as if it had been idle.
-    pub fn downgrade(&self, key: Key) {
-        self.manager.with(|state| state.cache.downgrade(&mut state.outbox, key));
-    }
-
-    /// Starts to give up a shared lock unasked, unless it has a guard, a pin or a waiter here.
-    pub fn give_back_if_unused(&self, key: Key) {
-        self.manager.with(|state| state.cache.evict_if_unused(&mut state.outbox, key));
-    }
-
     /// Gives the lock up soon, together with others, because what it covered has been deleted.
     pub fn forget(&self, key: Key) {
-        self.manager.with(|state| state.cache.forget(key));
+        self.node.with(|state| state.cache.forget(key));
     }
 
-    /// Downconverts every lock, and hands this node's share of the table to others. Callers must have
+    /// Surrenders every lock, and hands this node's share of the table to others. Callers must have
     /// stopped taking locks. Returns early if the node stops.
     pub async fn leave(&self) {
-        let manager = &self.manager;
+        let node = &self.node;
         let leave = async {
-            manager.until(|state| state.cache.evict_all(&mut state.outbox)).await;
-            failpoint("locks.leave.after_downconvert").await;
-            manager.cluster.begin_leaving().await;
-            let relieved = manager.until(|state| {
-                let placement = &state.outbox.placement;
-                !state.master.has_replicas() || !placement.members().any(|member| placement.is_active(member))
+            node.until(|state| state.cache.evict_all(&mut state.post)).await;
+            failpoint("locks.leave.after_surrender").await;
+            node.cluster.begin_leaving().await;
+            let relieved = node.until(|state| {
+                let placement = &state.post.placement;
+                !state.keeper.keeps_anything()
+                    || !placement.members().any(|member| placement.is_active(member))
             });
             if timeout(RELIEF_WAIT, relieved).await.is_err() {
                 tracing::warn!("leaving before all of this node's share of the lock table was taken over");
             }
         };
-        let _ = manager.unless_stopped(leave).await;
+        let _ = node.unless_stopped(leave).await;
     }
 
     /// The callers that are waiting now, longest first.
     pub fn waits(&self) -> Vec<Wait> {
-        self.manager.with(|state| state.cache.waits(&state.outbox, now()))
+        self.node.with(|state| state.cache.waits(&state.post, now()))
     }
 
     /// The locks that this node has handed on most often since the last call.
     pub fn take_hottest(&self) -> Vec<Hot> {
-        self.manager.with(|state| state.cache.take_hottest())
-    }
-
-    /// For tests: the number of the partition that `key` belongs to.
-    #[doc(hidden)]
-    pub fn partition_of(&self, key: Key) -> u16 {
-        self.manager.with(|state| state.outbox.placement.partition_of(key).0)
-    }
-
-    /// For tests: whether this node's replica from `epoch`, if it has one, omits that `holder` has `key` in `mode`.
-    #[doc(hidden)]
-    pub fn replica_omits(&self, epoch: u64, key: Key, holder: NodeId, mode: Mode) -> bool {
-        let listed = self.manager.with(|state| state.master.listed(&state.outbox, Epoch(epoch), key, holder));
-        listed.is_some_and(|level| !level.covers(mode))
+        self.node.with(|state| state.cache.take_hottest())
     }
 
     /// Counters and gauges.
     pub fn stats(&self) -> Stats {
-        self.manager.with(|state| {
-            let mut stats = state.outbox.stats.clone();
+        self.node.with(|state| {
+            let mut stats = state.post.stats.clone();
             state.cache.gauge(&mut stats);
-            state.master.gauge(&mut stats);
+            state.keeper.gauge(&mut stats);
             stats
         })
     }
@@ -309,24 +281,24 @@ impl Locks {
 
 /// A place in a lock's queue. Dropping it gives back the place, or the guard that it had come to.
 struct Queued<'a> {
-    manager: &'a Rc<Manager>,
+    node: &'a Rc<Node>,
     key: Key,
     mode: Mode,
-    completion: Option<Rc<OutcomeCell>>,
+    promise: Option<Rc<Promise>>,
 }
 
 impl Future for Queued<'_> {
     type Output = Result<Guard, Option<NodeId>>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let completion = self.completion.as_ref().expect("polled after its end");
-        let Some(outcome) = completion.outcome.get() else {
-            completion.waker.set(Some(context.waker().clone()));
+        let promise = self.promise.as_ref().expect("polled after its end");
+        let Some(outcome) = promise.outcome.get() else {
+            promise.waker.set(Some(context.waker().clone()));
             return Poll::Pending;
         };
-        self.completion = None;
+        self.promise = None;
         Poll::Ready(match outcome {
-            Outcome::Admitted => Ok(Guard::counted(self.manager, self.key, self.mode)),
+            Outcome::Admitted => Ok(Guard::counted(self.node, self.key, self.mode)),
             Outcome::Refused => Err(None),
             Outcome::Sticky(holder) => Err(Some(holder)),
         })
@@ -335,10 +307,10 @@ impl Future for Queued<'_> {
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        let Some(completion) = &self.completion else { return };
-        match completion.outcome.get() {
-            None => self.manager.with(|state| state.cache.cancel(&mut state.outbox, self.key, completion)),
-            Some(Outcome::Admitted) => drop(Guard::counted(self.manager, self.key, self.mode)),
+        let Some(promise) = &self.promise else { return };
+        match promise.outcome.get() {
+            None => self.node.with(|state| state.cache.cancel(&mut state.post, self.key, promise)),
+            Some(Outcome::Admitted) => drop(Guard::counted(self.node, self.key, self.mode)),
             Some(Outcome::Refused | Outcome::Sticky(_)) => {}
         }
     }

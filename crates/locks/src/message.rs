@@ -1,6 +1,6 @@
 //! All that nodes say to each other about locks.
 //!
-//! Any message may be repeated, be lost with a master, or arrive several views late. Tickets and
+//! Any message may be repeated, be lost with a keeper, or arrive several views late. Tickets and
 //! epochs make each of them a statement that stays true however late it is heard.
 
 use allmend_format::NodeId;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, Level, Mode};
-use crate::placement::{Partition, ReplicaSet};
+use crate::placement::{Keepers, Partition};
 
 /// Numbers a node's requests, in rising order. A node accepts a grant only for a ticket still open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,13 +19,13 @@ impl Ticket {
     pub(crate) const BIRTH: Self = Self(0);
 }
 
-/// Names one term of one set of replicas of a partition: the number of the view in which it began.
+/// Names one term of one set of keepers of a partition: the number of the view in which it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Epoch(pub u64);
 
 /// How badly a lock is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Insistence {
+pub(crate) enum Urge {
     /// Only if nobody is using it.
     IfIdle,
     /// Unless its holder has marked it sticky. The holder's name will then do.
@@ -37,34 +37,34 @@ pub(crate) enum Insistence {
 /// What travels in batches, in order, without a reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// From a holder to the master of the key.
-    ToMaster(Key, ToMaster),
-    /// From the replicas of that epoch.
+    /// From a holder to the first keeper of the key.
+    ToKeeper(Key, ToKeeper),
+    /// From the keepers of that epoch.
     ToHolder(Key, Epoch, ToHolder),
-    /// From each replica to the next.
+    /// From each keeper to the next.
     Change(Key, Epoch, Change),
-    /// To the master: the sender has no more use for that epoch, or has a sealed copy of it.
+    /// To the first keeper: the sender has no more use for that epoch, or has a sealed copy of it.
     Outdated(Partition, Epoch),
     /// The disk records that epoch, so earlier copies can go.
     Retire(Partition, Epoch),
-    /// To the master: the sender's releases may have gone astray.
+    /// To the first keeper: the sender's releases may have gone astray.
     Recheck(Partition),
 }
 
-/// What a holder, or a node that wants to be one, tells the master.
+/// What a holder, or a node that wants to be one, tells the first keeper.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum ToMaster {
+pub(crate) enum ToKeeper {
     Request(Request),
     /// Of all that was or will be granted for tickets up to this one, the sender keeps at most `level`.
-    /// The LVB counts only in the epoch whose recall it answers.
+    /// The value counts only in the epoch whose recall it answers.
     Release {
         ticket: Ticket,
         level: Level,
-        lvb: Option<(Epoch, Bytes)>,
+        value: Option<(Epoch, Bytes)>,
     },
-    /// Declines a recall that was made with [`Insistence::IfIdle`].
+    /// Declines a recall that was made with [`Urge::IfIdle`].
     Busy,
-    /// With `true`, declines a recall that that epoch made with [`Insistence::UnlessSticky`]. With `false`, says
+    /// With `true`, declines a recall that that epoch made with [`Urge::UnlessSticky`]. With `false`, says
     /// that the lock is sticky no longer.
     Sticky(Epoch, bool),
 }
@@ -73,13 +73,13 @@ pub(crate) enum ToMaster {
 pub(crate) struct Request {
     pub ticket: Ticket,
     pub mode: Mode,
-    pub insistence: Insistence,
+    pub urge: Urge,
 }
 
-/// What the replicas tell such a node.
+/// What the keepers tell such a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToHolder {
-    /// From the last replica, so all of them know it. If others wait already, it carries its own recall.
+    /// From the last keeper, so all of them know it. If others wait already, it carries its own recall.
     Grant(Ticket, Grant, Option<Recall>),
     /// Asks for what the table lists under this ticket.
     Recall(Ticket, Recall),
@@ -97,7 +97,7 @@ pub(crate) struct Grant {
     pub pinned_elsewhere: bool,
     /// The nodes whose shared locks an exclusive grant has passed, because their leases were void.
     pub void_readers: Vec<NodeId>,
-    pub lvb: Option<Bytes>,
+    pub value: Option<Bytes>,
 }
 
 /// A demand to give a lock up, wholly or in part.
@@ -105,7 +105,7 @@ pub(crate) struct Grant {
 pub(crate) struct Recall {
     /// The most that the holder may keep.
     pub keep: Level,
-    pub insistence: Insistence,
+    pub urge: Urge,
 }
 
 /// What a request waits for.
@@ -136,7 +136,7 @@ pub(crate) enum Call {
     /// Accept no more changes in that epoch, and send the table.
     Seal(Partition, Epoch),
     /// Keep this table.
-    Install(Partition, Epoch, ReplicaSet, Bytes),
+    Install(Partition, Epoch, Keepers, Bytes),
     /// For each partition: accept no more grants from before that epoch, and send a table of what you hold.
     Report(Vec<(Partition, Epoch)>),
     /// Who but the caller may have this key pinned?
@@ -144,8 +144,8 @@ pub(crate) enum Call {
     /// Do you have this key pinned?
     HasPin(Key),
     /// Have every member report on this partition, and send the whole table.
-    Collect(Partition, Epoch),
-    /// Do you still have a void lock on this key? If so, downconvert it now.
+    Census(Partition, Epoch),
+    /// Do you still have a void lock on this key? If so, surrender it now.
     IsVoid(Key),
 }
 
@@ -165,10 +165,10 @@ impl Message {
     /// The name under which it is counted.
     pub(crate) fn kind(&self) -> &'static str {
         match self {
-            Self::ToMaster(_, ToMaster::Request(_)) => "request",
-            Self::ToMaster(_, ToMaster::Release { .. }) => "release",
-            Self::ToMaster(_, ToMaster::Busy) => "busy",
-            Self::ToMaster(_, ToMaster::Sticky(..)) => "sticky",
+            Self::ToKeeper(_, ToKeeper::Request(_)) => "request",
+            Self::ToKeeper(_, ToKeeper::Release { .. }) => "release",
+            Self::ToKeeper(_, ToKeeper::Busy) => "busy",
+            Self::ToKeeper(_, ToKeeper::Sticky(..)) => "sticky",
             Self::ToHolder(.., ToHolder::Grant(..)) => "grant",
             Self::ToHolder(.., ToHolder::Recall(..)) => "recall",
             Self::ToHolder(.., ToHolder::Refuse(..)) => "refuse",
@@ -191,7 +191,7 @@ impl Call {
             Self::Install(..) => "install",
             Self::Report(..) => "report",
             Self::IsVoid(_) => "is_void",
-            Self::Collect(..) => "collect",
+            Self::Census(..) => "census",
             Self::Pins(_) | Self::HasPin(_) => "pins",
         }
     }

@@ -1,6 +1,6 @@
-//! Which nodes should master which keys in a given view.
+//! Which nodes should keep which keys in a given view.
 //!
-//! Keys hash to partitions, and each partition ranks the slots by rendezvous hashing; its replicas are
+//! Keys hash to partitions, and each partition ranks the slots by rendezvous hashing; its keepers are
 //! the three best that are active. So all nodes agree given the same view, and a change of view moves
 //! only the partitions of the nodes that came or went. The hashes are part of the protocol.
 
@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use allmend_cluster::{Standing, View};
 use allmend_format::NodeId;
-use allmend_format::masters::REPLICAS_MAX;
+use allmend_format::keepers::KEEPERS_MAX;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -54,14 +54,14 @@ fn mix(number: u64) -> u64 {
     number ^ number >> 31
 }
 
-/// The replicas of a partition, in the order in which changes pass through them. The first is the master.
-pub(crate) type ReplicaSet = SmallVec<[NodeId; REPLICAS_MAX]>;
+/// The keepers of a partition, in the order in which changes pass through them. The first decides.
+pub(crate) type Keepers = SmallVec<[NodeId; KEEPERS_MAX]>;
 
 /// A view, worked out for looking things up.
 pub(crate) struct Placement {
     pub view_number: u64,
     standings: FxHashMap<NodeId, Standing>,
-    replica_set: Vec<ReplicaSet>,
+    keepers: Vec<Keepers>,
 }
 
 impl Placement {
@@ -70,41 +70,39 @@ impl Placement {
         Self {
             view_number: 0,
             standings: FxHashMap::default(),
-            replica_set: vec![ReplicaSet::new(); partitions.into()],
+            keepers: vec![Keepers::new(); partitions.into()],
         }
     }
 
-    /// The placement for a later view. Partitions that lost no replica need only consider the newcomers.
+    /// The placement for a later view. Partitions that lost no keeper need only consider the newcomers.
     pub(crate) fn next(&self, view: &View) -> Self {
         let standings: FxHashMap<_, _> =
             view.members.iter().map(|member| (member.node, member.standing)).collect();
         let is_active = |node: &NodeId| standings.get(node) == Some(&Standing::Active);
         let active: Vec<_> = view.members.iter().map(|member| member.node).filter(is_active).collect();
         let newcomers: Vec<_> = active.iter().copied().filter(|node| !self.is_active(*node)).collect();
-        let replica_set = self.partitions().map(|partition| match self.replica_set(partition) {
-            replica_set if replica_set.iter().all(is_active) => {
-                best(partition, replica_set.iter().chain(&newcomers))
-            }
+        let keepers = self.partitions().map(|partition| match self.keepers(partition) {
+            keepers if keepers.iter().all(is_active) => best(partition, keepers.iter().chain(&newcomers)),
             _ => best(partition, &active),
         });
-        Self { view_number: view.number, replica_set: replica_set.collect(), standings }
+        Self { view_number: view.number, keepers: keepers.collect(), standings }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
-        (0..self.replica_set.len() as u16).map(Partition)
+        (0..self.keepers.len() as u16).map(Partition)
     }
 
     pub(crate) fn partition_of(&self, key: Key) -> Partition {
-        Partition::of(key, self.replica_set.len())
+        Partition::of(key, self.keepers.len())
     }
 
     /// Empty while no member is active.
-    pub(crate) fn replica_set(&self, partition: Partition) -> &[NodeId] {
-        self.replica_set.get(partition.index()).map_or(&[], |replica_set| replica_set)
+    pub(crate) fn keepers(&self, partition: Partition) -> &[NodeId] {
+        self.keepers.get(partition.index()).map_or(&[], |keepers| keepers)
     }
 
-    pub(crate) fn master(&self, partition: Partition) -> Option<NodeId> {
-        self.replica_set(partition).first().copied()
+    pub(crate) fn first_keeper(&self, partition: Partition) -> Option<NodeId> {
+        self.keepers(partition).first().copied()
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = NodeId> {
@@ -142,12 +140,12 @@ impl Placement {
 }
 
 /// The `candidates` that rank highest for `partition`, in order.
-fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeId>) -> ReplicaSet {
-    let mut best = SmallVec::<[_; REPLICAS_MAX + 1]>::new();
+fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeId>) -> Keepers {
+    let mut best = SmallVec::<[_; KEEPERS_MAX + 1]>::new();
     for rank in candidates.into_iter().map(|node| partition.rank(*node)) {
-        if best.get(REPLICAS_MAX - 1).is_none_or(|worst| rank < *worst) {
+        if best.get(KEEPERS_MAX - 1).is_none_or(|worst| rank < *worst) {
             best.insert(best.partition_point(|other| *other < rank), rank);
-            best.truncate(REPLICAS_MAX);
+            best.truncate(KEEPERS_MAX);
         }
     }
     best.into_iter().map(|(_, node)| node).collect()
@@ -171,9 +169,9 @@ mod tests {
 
     proptest! {
         #[test]
-        fn the_replicas_do_not_depend_on_which_views_were_skipped(views: [[bool; 8]; 3]) {
+        fn the_keepers_do_not_depend_on_which_views_were_skipped(views: [[bool; 8]; 3]) {
             let stepwise = views.iter().fold(Placement::empty(32), |before, active| before.next(&view(*active)));
-            prop_assert_eq!(stepwise.replica_set, Placement::empty(32).next(&view(views[2])).replica_set);
+            prop_assert_eq!(stepwise.keepers, Placement::empty(32).next(&view(views[2])).keepers);
         }
     }
 
@@ -182,9 +180,8 @@ mod tests {
         let all = Placement::empty(1024).next(&view([true; 64]));
         for node in all.members() {
             let rest = all.next(&view((0..64).map(|slot| slot != node.slot.0)));
-            let moved =
-                Vec::from_iter(all.partitions().filter(|it| all.replica_set(*it) != rest.replica_set(*it)));
-            assert!(moved.iter().all(|partition| all.replica_set(*partition).contains(&node)));
+            let moved = Vec::from_iter(all.partitions().filter(|it| all.keepers(*it) != rest.keepers(*it)));
+            assert!(moved.iter().all(|partition| all.keepers(*partition).contains(&node)));
             assert!((24..=72).contains(&moved.len()), "{} of about 48", moved.len());
         }
     }

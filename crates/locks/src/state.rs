@@ -7,76 +7,76 @@ use allmend_format::NodeId;
 
 use crate::Config;
 use crate::cache::Cache;
-use crate::master::{Master, TakeoverPlan};
+use crate::keeper::{Keeper, Plan};
 use crate::message::{self, Call, Message, Reply};
-use crate::outbox::Outbox;
 use crate::placement::Placement;
+use crate::post::Post;
 
 pub(crate) struct State {
     pub cache: Cache,
-    pub master: Master,
-    pub outbox: Outbox,
+    pub keeper: Keeper,
+    pub post: Post,
 }
 
 impl State {
     pub(crate) fn new(me: NodeId, partitions: u16, config: Config) -> Self {
         Self {
             cache: Cache::new(partitions, config.cached_max),
-            master: Master::new(partitions),
-            outbox: Outbox::new(me, Rc::new(Placement::empty(partitions))),
+            keeper: Keeper::new(partitions),
+            post: Post::new(me, Rc::new(Placement::empty(partitions))),
         }
     }
 
     /// Moves on to `view`. Before a message is received, this must have been called with a view at least as
     /// new as its sender's.
     pub(crate) fn adopt(&mut self, view: &View) {
-        let next = Rc::new(self.outbox.placement.next(view));
-        let before = std::mem::replace(&mut self.outbox.placement, next);
-        self.outbox.forget_watermarks();
-        self.master.view_changed(&mut self.outbox, &before);
-        self.cache.view_changed(&mut self.outbox, &before);
+        let next = Rc::new(self.post.placement.next(view));
+        let before = std::mem::replace(&mut self.post.placement, next);
+        self.post.forget_watermarks();
+        self.keeper.view_changed(&mut self.post, &before);
+        self.cache.view_changed(&mut self.post, &before);
     }
 
     /// Handles a batch of messages.
     pub(crate) fn receive(&mut self, from: NodeId, batch: &[u8]) {
-        let Self { cache, master, outbox } = self;
+        let Self { cache, keeper, post } = self;
         for message in message::decode_all(batch) {
             let Ok(message) = message else {
                 return tracing::warn!("node {from} sent a malformed message about locks");
             };
             match message {
-                Message::ToMaster(key, _) => {
-                    master.receive(outbox, from, outbox.placement.partition_of(key), message)
+                Message::ToKeeper(key, _) => {
+                    keeper.receive(post, from, post.placement.partition_of(key), message)
                 }
                 Message::Outdated(partition, _) | Message::Recheck(partition) => {
-                    master.receive(outbox, from, partition, message);
+                    keeper.receive(post, from, partition, message);
                 }
-                Message::ToHolder(key, epoch, message) => cache.receive(outbox, key, epoch, message),
-                Message::Change(key, epoch, change) => master.copy(outbox, key, epoch, change),
-                Message::Retire(partition, epoch) => master.retire(outbox, partition, epoch),
+                Message::ToHolder(key, epoch, news) => cache.receive(post, key, epoch, news),
+                Message::Change(key, epoch, change) => keeper.copy(post, key, epoch, change),
+                Message::Retire(partition, epoch) => keeper.retire(post, partition, epoch),
             }
         }
     }
 
     pub(crate) fn answer(&mut self, from: NodeId, call: Call) -> Reply {
-        let Self { cache, master, outbox } = self;
+        let Self { cache, keeper, post } = self;
         let reply = match call {
-            Call::Seal(partition, epoch) => master.seal(outbox, partition, epoch).map(Reply::Table),
-            Call::Install(partition, epoch, replica_set, table) => master
-                .install(outbox, TakeoverPlan { partition, epoch, replica_set }, &table)
-                .map(|()| Reply::Installed),
+            Call::Seal(partition, epoch) => keeper.seal(post, partition, epoch).map(Reply::Table),
+            Call::Install(partition, epoch, keepers, table) => {
+                keeper.install(post, Plan { partition, epoch, keepers }, &table).map(|()| Reply::Installed)
+            }
             Call::Report(wanted) => {
                 let report = |(partition, epoch)| {
-                    // If it was the disk's record that was lost, the old replicas are still at work.
-                    master.seal_before(outbox, partition, epoch);
-                    cache.report(outbox, partition, epoch)
+                    // If it was the disk's record that was lost, the old keepers are still at work.
+                    keeper.seal_before(post, partition, epoch);
+                    cache.report(post, partition, epoch)
                 };
                 wanted.into_iter().map(report).collect::<Option<_>>().map(Reply::Tables)
             }
-            // This one takes time, so `manager` answers it.
-            Call::Collect(..) => None,
-            Call::Pins(key) => master.pins(outbox, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
-            Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(outbox, key))),
+            // This one takes time, so `node` answers it.
+            Call::Census(..) => None,
+            Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
+            Call::IsVoid(key) => Some(Reply::IsVoid(cache.surrender_if_void(post, key))),
             Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
         };
         reply.unwrap_or(Reply::Unable)
@@ -91,7 +91,7 @@ mod tests {
     use super::*;
     use crate::cache::Want;
     use crate::fuzz::{NODES, adopt, work};
-    use crate::message::{Epoch, Insistence};
+    use crate::message::{Epoch, Urge};
     use crate::placement::Partition;
     use crate::{Key, Mode};
 
@@ -100,23 +100,23 @@ mod tests {
         let mut state = State::new(NODES[0], 1, Config::default());
         let key = Key { space: 0, id: 1, serial: 0, born: None };
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
-        let partition = state.master.begin_takeover().unwrap();
-        let TakeoverPlan { epoch, replica_set, .. } = state.master.plan(&state.outbox, partition).unwrap();
+        let partition = state.keeper.begin_takeover().unwrap();
+        let Plan { epoch, keepers, .. } = state.keeper.plan(&state.post, partition).unwrap();
 
         // In a view that this node skips, another begins a rebuild and gets no further than the report.
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
         state.answer(NODES[1], Call::Report(vec![(Partition(0), Epoch(2))]));
-        state.answer(NODES[0], Call::Install(partition, epoch, replica_set, Default::default()));
-        state.master.recorded(&mut state.outbox, partition, epoch);
-        assert!(state.master.plan(&state.outbox, partition).is_none());
+        state.answer(NODES[0], Call::Install(partition, epoch, keepers, Default::default()));
+        state.keeper.recorded(&mut state.post, partition, epoch);
+        assert!(state.keeper.plan(&state.post, partition).is_none());
 
-        let want = Want { mode: Mode::Exclusive, insistence: Insistence::Always, patient: true };
-        state.cache.enqueue(&mut state.outbox, key, want, Instant::ZERO);
+        let want = Want { mode: Mode::Exclusive, urge: Urge::Always, patient: true };
+        state.cache.enqueue(&mut state.post, key, want, Instant::ZERO);
         for _ in 0..50 {
             work(&mut state);
-            state.cache.tick(&mut state.outbox, Instant::ZERO);
+            state.cache.tick(&mut state.post, Instant::ZERO);
         }
-        assert_eq!((state.cache.holds(key), state.outbox.stats.takeovers), (Some(Mode::Exclusive), 2));
+        assert_eq!((state.cache.holds(key), state.post.stats.takeovers), (Some(Mode::Exclusive), 2));
     }
 }

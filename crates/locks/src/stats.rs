@@ -19,8 +19,8 @@ pub struct Stats {
     pub long_waits: u64,
     /// Grants accepted.
     pub grants: u64,
-    /// Those that brought a lock value block.
-    pub lvbs: u64,
+    /// Those that brought a value.
+    pub values: u64,
     /// Locks given up, wholly or in part, to another node.
     pub handoffs: u64,
     /// Locks given up unasked.
@@ -43,11 +43,11 @@ pub struct Stats {
     pub cached: usize,
     /// Keys known as a holder: held, pinned or asked for.
     pub entries: usize,
-    /// Partitions of which it has a replica, counting each epoch.
-    pub replicas: usize,
-    /// Keys listed in those replicas.
-    pub listed: usize,
-    /// Keys for which this node, as master, has a queue.
+    /// Copies of partitions kept.
+    pub copies: usize,
+    /// Keys listed in those copies.
+    pub kept: usize,
+    /// Keys for which this node, as first keeper, has a queue.
     pub queues: usize,
     /// Partitions that it is still taking over.
     pub taking_over: usize,
@@ -68,7 +68,7 @@ pub struct Wait {
     pub mode: Mode,
     /// For how long so far.
     pub waited: Duration,
-    /// Who is in the way, as far as is known: a holder, a master, or this node itself.
+    /// Who is in the way, as far as is known: a holder, a keeper, or this node itself.
     pub on: Option<NodeId>,
     /// Whether that node is suspected or dead.
     pub stalled: bool,

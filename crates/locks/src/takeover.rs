@@ -1,6 +1,6 @@
-//! Becoming the master of a partition.
+//! Becoming the first keeper of a partition.
 //!
-//! The view says who *should* master a partition; one sector on the disk says who last *did*. Views can be
+//! The view says who *should* keep a partition; one sector on the disk says who last *did*. Views can be
 //! skipped and takeovers can overlap, but the sector changes by compare-and-write, and nobody decides
 //! anything before their write has succeeded. So the epochs that ever grant form one line, and each starts
 //! from a sealed copy of the one before. Any step may be cut short or repeated.
@@ -11,50 +11,50 @@ use std::time::Duration;
 use allmend_cluster::Standing;
 use allmend_device::Swap;
 use allmend_env::{failpoint, random, reached, sleep};
-use allmend_format::masters::MasterRecord;
+use allmend_format::keepers::KeeperRecord;
 use allmend_format::{InSector, SECTOR_BYTES, Sector};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::manager::Manager;
-use crate::master::{Awaited, TakeoverPlan};
+use crate::census;
+use crate::keeper::{Awaited, Plan};
 use crate::message::{Call, Epoch, Reply};
+use crate::node::Node;
 use crate::placement::Partition;
-use crate::rebuild;
 
-/// How long one old replica has to send its table before the next is asked as well.
+/// How long one old keeper has to send its table before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(15);
 
 /// The pause after an attempt that failed for a reason which may last.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Why an attempt failed.
-enum TakeoverError {
+enum Failure {
     /// Another takeover came between. Ours starts again from its record.
     Overtaken,
-    /// A new replica is gone, or a member's answer made no sense.
+    /// A new keeper is gone, or a member's answer made no sense.
     Refused,
     Disk(allmend_device::Error),
 }
 
-impl From<allmend_device::Error> for TakeoverError {
+impl From<allmend_device::Error> for Failure {
     fn from(error: allmend_device::Error) -> Self {
         Self::Disk(error)
     }
 }
 
-/// Tries until this node is master, or is no longer meant to be.
-pub(crate) async fn run(manager: Rc<Manager>, partition: Partition) {
-    while let Some(plan) = manager.with_newest_view(|state| state.master.plan(&state.outbox, partition)) {
-        let takeover = Takeover { manager: &manager, plan };
+/// Tries until this node is first keeper, or is no longer meant to be.
+pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
+    while let Some(plan) = node.with_newest_view(|state| state.keeper.plan(&state.post, partition)) {
+        let takeover = Takeover { node: &node, plan };
         let attempt = async {
             match takeover.attempt().await {
                 Ok(()) => {}
-                Err(TakeoverError::Overtaken) => reached("a takeover was overtaken"),
-                Err(TakeoverError::Refused) => sleep(RETRY_DELAY).await,
-                Err(TakeoverError::Disk(error)) => {
+                Err(Failure::Overtaken) => reached("a takeover was overtaken"),
+                Err(Failure::Refused) => sleep(RETRY_DELAY).await,
+                Err(Failure::Disk(error)) => {
                     tracing::warn!("cannot take over lock partition {}: {error}", partition.0);
                     sleep(RETRY_DELAY).await;
                 }
@@ -69,37 +69,34 @@ pub(crate) async fn run(manager: Rc<Manager>, partition: Partition) {
 }
 
 struct Takeover<'a> {
-    manager: &'a Manager,
-    plan: TakeoverPlan,
+    node: &'a Node,
+    plan: Plan,
 }
 
 impl Takeover<'_> {
-    /// Gets the table from the previous replicas or else from the holders, installs it on the new replicas,
+    /// Gets the table from the previous keepers or else from the holders, installs it on the new keepers,
     /// and records them on the disk.
-    async fn attempt(&self) -> Result<(), TakeoverError> {
-        let TakeoverPlan { partition, epoch, .. } = self.plan;
+    async fn attempt(&self) -> Result<(), Failure> {
+        let Plan { partition, epoch, .. } = self.plan;
         let sector = self.read_sector().await?;
-        let mut previous =
-            MasterRecord::decode(&sector, self.manager.cluster.superblock().volume, partition.0);
+        let mut previous = KeeperRecord::decode(&sector, self.node.cluster.superblock().volume, partition.0);
         if let Some(later) = previous.take_if(|previous| previous.epoch >= epoch.0) {
-            let newest = self.manager.cluster.read_view_number().await.map_err(|_| TakeoverError::Refused)?;
+            let newest = self.node.cluster.read_view_number().await.map_err(|_| Failure::Refused)?;
             if newest > epoch.0 && newest >= later.epoch {
-                self.manager.view_after(epoch.0).await;
-                return Err(TakeoverError::Overtaken);
+                self.node.view_after(epoch.0).await;
+                return Err(Failure::Overtaken);
             }
             // A view is durable before any record names it, so this record is damaged or left over, and
             // nobody grants under it. To wait for the view that outdates it might be to wait for ever.
-            reached("a master record named no later view that exists");
+            reached("a keepers' record named no later view that exists");
         }
 
         failpoint("locks.takeover.before_seal").await;
         let table = match self.seal(previous).await {
             Some(table) => table,
-            // The old replicas also drop their copies when somebody else has succeeded them.
-            None if self.read_sector().await? != sector => return Err(TakeoverError::Overtaken),
-            None => {
-                rebuild::gather_table(self.manager, partition, epoch).await.ok_or(TakeoverError::Refused)?
-            }
+            // The old keepers also drop their copies when somebody else has succeeded them.
+            None if self.read_sector().await? != sector => return Err(Failure::Overtaken),
+            None => census::rebuild(self.node, partition, epoch).await.ok_or(Failure::Refused)?,
         };
 
         failpoint("locks.takeover.after_seal").await;
@@ -109,92 +106,90 @@ impl Takeover<'_> {
         self.record(sector).await?;
 
         failpoint("locks.takeover.after_record").await;
-        self.manager.with_newest_view(|state| state.master.recorded(&mut state.outbox, partition, epoch));
+        self.node.with_newest_view(|state| state.keeper.recorded(&mut state.post, partition, epoch));
         Ok(())
     }
 
-    /// Returns once the view names other replicas than the plan does.
+    /// Returns once the view names other keepers than the plan does.
     async fn outdated(&self) {
-        while let placement = self.manager.placement()
-            && *placement.replica_set(self.plan.partition) == *self.plan.replica_set
+        while let placement = self.node.placement()
+            && *placement.keepers(self.plan.partition) == *self.plan.keepers
         {
-            self.manager.view_after(placement.view_number).await;
+            self.node.view_after(placement.view_number).await;
         }
     }
 
-    /// Seals any one of the previous replicas, which stops them all. Waits until one has answered or all
+    /// Seals any one of the previous keepers, which stops them all. Waits until one has answered or all
     /// are known to have nothing.
-    async fn seal(&self, previous: Option<MasterRecord>) -> Option<Bytes> {
-        let MasterRecord { epoch, replicas: mut replica_set, .. } = previous?;
-        let placement = self.manager.placement();
-        if replica_set.iter().any(|replica| placement.standing(*replica) == Some(Standing::Suspect)) {
-            reached("a suspected replica was replaced");
+    async fn seal(&self, previous: Option<KeeperRecord>) -> Option<Bytes> {
+        let KeeperRecord { epoch, mut keepers, .. } = previous?;
+        let placement = self.node.placement();
+        if keepers.iter().any(|keeper| placement.standing(*keeper) == Some(Standing::Suspect)) {
+            reached("a suspected keeper was replaced");
         }
-        replica_set.retain(|replica| placement.may_be_alive(*replica));
-        replica_set.sort_by_key(|replica| {
-            (*replica != self.manager.cluster.me(), !placement.is_responsive(*replica))
-        });
-        let mut answers: FuturesUnordered<_> = (replica_set.iter().copied().zip(0..))
-            .map(|(replica, turn)| async move {
+        keepers.retain(|keeper| placement.may_be_alive(*keeper));
+        keepers.sort_by_key(|keeper| (*keeper != self.node.cluster.me(), !placement.is_responsive(*keeper)));
+        let mut answers: FuturesUnordered<_> = (keepers.iter().copied().zip(0..))
+            .map(|(keeper, turn)| async move {
                 sleep(HEAD_START * turn).await;
-                (replica, self.manager.call(replica, Call::Seal(self.plan.partition, Epoch(epoch))).await)
+                (keeper, self.node.call(keeper, Call::Seal(self.plan.partition, Epoch(epoch))).await)
             })
             .collect();
         loop {
-            self.awaiting(Awaited::Any(replica_set.clone()));
+            self.awaiting(Awaited::Any(keepers.clone()));
             match answers.next().await {
                 Some((_, Some(Reply::Table(table)))) => return Some(table),
-                Some((unable, _)) => replica_set.retain(|replica| *replica != unable),
+                Some((unable, _)) => keepers.retain(|keeper| *keeper != unable),
                 None => {
-                    reached("all replicas of a partition were dead");
+                    reached("all keepers of a partition were dead");
                     return None;
                 }
             }
         }
     }
 
-    /// Gives `table` to every new replica.
-    async fn install(&self, table: Bytes) -> Result<(), TakeoverError> {
-        let TakeoverPlan { partition, epoch, ref replica_set } = self.plan;
-        self.awaiting(Awaited::All(replica_set.to_vec()));
+    /// Gives `table` to every new keeper.
+    async fn install(&self, table: Bytes) -> Result<(), Failure> {
+        let Plan { partition, epoch, ref keepers } = self.plan;
+        self.awaiting(Awaited::All(keepers.to_vec()));
         // The others first, so that they are at work while we are.
-        let calls = replica_set.iter().rev().map(|replica| {
-            self.manager.call(*replica, Call::Install(partition, epoch, replica_set.clone(), table.clone()))
+        let calls = keepers.iter().rev().map(|keeper| {
+            self.node.call(*keeper, Call::Install(partition, epoch, keepers.clone(), table.clone()))
         });
         let installed = join_all(calls).await.iter().all(|reply| matches!(reply, Some(Reply::Installed)));
-        installed.then_some(()).ok_or(TakeoverError::Refused)
+        installed.then_some(()).ok_or(Failure::Refused)
     }
 
-    /// Replaces `expected`, the record of the replicas from whom the table came, with this epoch's.
+    /// Replaces `expected`, the record of the keepers from whom the table came, with this epoch's.
     ///
     /// The read of `expected` needed no flush: this node acts only after a durable write of its own that
     /// compared against it.
-    async fn record(&self, mut expected: Sector) -> Result<(), TakeoverError> {
-        let TakeoverPlan { partition, epoch, ref replica_set } = self.plan;
-        let record = MasterRecord { epoch: epoch.0, attempt: random(), replicas: replica_set.to_vec() };
-        let ours = record.encode(self.manager.cluster.superblock().volume, partition.0);
-        while self.manager.cluster.disk().compare_and_write(self.offset(), &expected, &ours).await?
+    async fn record(&self, mut expected: Sector) -> Result<(), Failure> {
+        let Plan { partition, epoch, ref keepers } = self.plan;
+        let record = KeeperRecord { epoch: epoch.0, attempt: random(), keepers: keepers.to_vec() };
+        let ours = record.encode(self.node.cluster.superblock().volume, partition.0);
+        while self.node.cluster.disk().compare_and_write(self.offset(), &expected, &ours).await?
             == Swap::Miscompare
         {
             // A command that was sent twice miscompares against itself.
             expected = self.read_sector().await?;
             if expected != ours {
-                return Err(TakeoverError::Overtaken);
+                return Err(Failure::Overtaken);
             }
         }
         Ok(())
     }
 
-    async fn read_sector(&self) -> Result<Sector, TakeoverError> {
-        let bytes = self.manager.cluster.disk().read(self.offset(), SECTOR_BYTES as _).await?;
-        bytes[..].try_into().map_err(|_| TakeoverError::Refused)
+    async fn read_sector(&self) -> Result<Sector, Failure> {
+        let bytes = self.node.cluster.disk().read(self.offset(), SECTOR_BYTES as _).await?;
+        bytes[..].try_into().map_err(|_| Failure::Refused)
     }
 
     fn offset(&self) -> u64 {
-        self.manager.cluster.superblock().master_record_offset(self.plan.partition.0)
+        self.node.cluster.superblock().keepers_offset(self.plan.partition.0)
     }
 
     fn awaiting(&self, nodes: Awaited) {
-        self.manager.with(|state| state.master.awaiting(self.plan.partition, nodes));
+        self.node.with(|state| state.keeper.awaiting(self.plan.partition, nodes));
     }
 }

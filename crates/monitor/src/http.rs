@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::net::{Listener, Stream};
-use allmend_env::{PendingCallers, timeout, yield_now};
+use allmend_env::{Lobby, timeout, yield_now};
 use futures::future::LocalBoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -19,11 +19,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 type Page = Rc<dyn Fn() -> LocalBoxFuture<'static, Option<String>>>;
 
 pub(crate) async fn serve(listener: Listener, page: Page) {
-    let mut pending = PendingCallers::new(CLIENTS_MAX);
+    let mut lobby = Lobby::new(CLIENTS_MAX);
     loop {
         let (stream, _) = listener.accept().await;
         let page = page.clone();
-        pending.admit(async move { drop(timeout(PATIENCE, answer(stream, &page)).await) });
+        lobby.admit(async move { drop(timeout(PATIENCE, answer(stream, &page)).await) });
         // A client that has asked already is not to be turned out by those queued behind it.
         yield_now().await;
     }

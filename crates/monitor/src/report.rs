@@ -29,26 +29,26 @@ const CAPACITY_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct NodeReport {
+pub(crate) struct Report {
     /// The counters of every layer, with this crate's gauges under `node`.
     pub stats: Value,
     /// The longest first.
-    pub waits: Vec<LockWait>,
-    pub hot: Vec<HotLock>,
+    pub waits: Vec<Waiting>,
+    pub hot: Vec<Hot>,
 }
 
 /// What a lock covers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LockSubject {
+pub(crate) struct Subject {
     /// The same on every node.
     pub lock: String,
     pub path: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LockWait {
+pub(crate) struct Waiting {
     #[serde(flatten)]
-    pub subject: LockSubject,
+    pub subject: Subject,
     pub mode: String,
     pub waited_seconds: f64,
     /// The node that is in the way, if that is known yet.
@@ -58,9 +58,9 @@ pub(crate) struct LockWait {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct HotLock {
+pub(crate) struct Hot {
     #[serde(flatten)]
-    pub subject: LockSubject,
+    pub subject: Subject,
     pub handoffs_per_second: f64,
     /// For a directory whose lock stays with an owner: how often other nodes turn to it.
     pub asks_per_second: f64,
@@ -72,7 +72,7 @@ pub struct Reporter {
     stats: Box<dyn Fn() -> Value>,
     mounted: Instant,
     /// When the last window ended, and what was hot in it.
-    heat: RefCell<(Instant, Vec<HotLock>)>,
+    heat: RefCell<(Instant, Vec<Hot>)>,
     capacity: Cell<Option<Capacity>>,
     /// When to read that again. `None` while it is being read.
     capacity_due: Cell<Option<Instant>>,
@@ -124,9 +124,9 @@ impl Reporter {
         }
     }
 
-    fn report(&self, fs: &Fs) -> NodeReport {
+    fn report(&self, fs: &Fs) -> Report {
         let waits = fs.locks().waits().into_iter().take(LISTED_MAX).filter_map(|wait| {
-            Some(LockWait {
+            Some(Waiting {
                 subject: subject(fs, Lock::from_key(wait.key)?),
                 mode: wait.mode.to_string(),
                 waited_seconds: wait.waited.as_secs_f64(),
@@ -134,7 +134,7 @@ impl Reporter {
                 stalled: wait.stalled,
             })
         });
-        NodeReport { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs) }
+        Report { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs) }
     }
 
     fn stats(&self, fs: &Fs) -> Value {
@@ -152,14 +152,14 @@ impl Reporter {
             "mounted_seconds": self.mounted.elapsed().as_secs_f64(),
             "lease_seconds": fs.cluster().lease_end().saturating_duration_since(now()).as_secs_f64(),
             "members": view.members.len(),
-            "suspected_members": view.members.iter().filter(|member| member.standing.is_silent()).count(),
+            "doubted_members": view.members.iter().filter(|member| member.standing.is_silent()).count(),
             "waiting": waits.len(),
             "longest_wait_seconds": waits.first().map_or(0.0, |wait| wait.waited.as_secs_f64()),
         });
         stats
     }
 
-    fn hot(&self, fs: &Fs) -> Vec<HotLock> {
+    fn hot(&self, fs: &Fs) -> Vec<Hot> {
         let (ended, hot) = &mut *self.heat.borrow_mut();
         if ended.elapsed() >= WINDOW_MIN {
             let seconds = std::mem::replace(ended, now()).elapsed().as_secs_f64();
@@ -168,7 +168,7 @@ impl Reporter {
             let asked = fs.take_busy_owners().into_iter().map(|(dir, asks)| (Lock::File(dir), 0, asks));
             let mut counts: Vec<_> = handed_on.chain(asked).collect();
             counts.sort_by_key(|(_, handoffs, asks)| std::cmp::Reverse(handoffs + asks));
-            let rates = counts.into_iter().take(LISTED_MAX).map(|(lock, handoffs, asks)| HotLock {
+            let rates = counts.into_iter().take(LISTED_MAX).map(|(lock, handoffs, asks)| Hot {
                 subject: subject(fs, lock),
                 handoffs_per_second: handoffs as f64 / seconds,
                 asks_per_second: asks as f64 / seconds,
@@ -179,6 +179,6 @@ impl Reporter {
     }
 }
 
-fn subject(fs: &Fs, lock: Lock) -> LockSubject {
-    LockSubject { lock: lock.to_string(), path: fs.path_of_lock(lock) }
+fn subject(fs: &Fs, lock: Lock) -> Subject {
+    Subject { lock: lock.to_string(), path: fs.path_of_lock(lock) }
 }

@@ -1,4 +1,4 @@
-//! An [`Overview`] as tables of 80 columns, on a terminal or as plain text.
+//! A [`Picture`] as tables of 80 columns, on a terminal or as plain text.
 
 use std::io;
 
@@ -10,9 +10,9 @@ use ratatui::widgets::{Block, Paragraph};
 use ratatui::{DefaultTerminal, Frame};
 use tokio::sync::mpsc;
 
-use crate::Overview;
-use crate::overview::{DeadNode, NamedLockWait, NodeLoad, NodeSummary, UserLoad};
-use crate::report::{HotLock, LockSubject};
+use crate::Picture;
+use crate::picture::{Gone, Load, Node, User, Wait};
+use crate::report::{Hot, Subject};
 
 /// On a terminal, the other tables leave the rest of the height to the nodes.
 const LOCK_ROWS_MAX: usize = 8;
@@ -22,7 +22,7 @@ const NAME_COLUMNS: usize = 10;
 const PAGE_ROWS: usize = 10;
 const LONG_WAIT_SECONDS: f64 = 1.0;
 
-struct ScreenTable {
+struct Table {
     title: &'static str,
     heading: String,
     rows: Vec<Row>,
@@ -33,12 +33,10 @@ struct Row {
     is_alarming: bool,
 }
 
-/// The whole overview, with no row left out.
-pub fn as_text(overview: &Overview) -> String {
-    let mut lines = summary(overview).to_vec();
-    for ScreenTable { title, heading, rows } in
-        tables(overview).into_iter().filter(|table| !table.rows.is_empty())
-    {
+/// The whole picture, with no row left out.
+pub fn as_text(picture: &Picture) -> String {
+    let mut lines = summary(picture).to_vec();
+    for Table { title, heading, rows } in tables(picture).into_iter().filter(|table| !table.rows.is_empty()) {
         lines.extend([String::new(), title.to_owned(), heading]);
         lines.extend(rows.into_iter().map(|row| row.text));
     }
@@ -61,11 +59,11 @@ impl Screen {
         Ok(Self { terminal, events, first_node: 0 })
     }
 
-    /// Shows `overview` and follows the keys, until one of them says to quit. Cancel-safe.
-    pub async fn show(&mut self, overview: &Overview) -> io::Result<()> {
+    /// Shows `picture` and follows the keys, until one of them says to quit. Cancel-safe.
+    pub async fn show(&mut self, picture: &Picture) -> io::Result<()> {
         loop {
-            self.first_node = self.first_node.min(overview.nodes.len().saturating_sub(1));
-            self.terminal.draw(|frame| draw(frame, overview, self.first_node))?;
+            self.first_node = self.first_node.min(picture.nodes.len().saturating_sub(1));
+            self.terminal.draw(|frame| draw(frame, picture, self.first_node))?;
             let Some(event) = self.events.recv().await else { return Ok(()) };
             let Event::Key(KeyEvent { code, modifiers, .. }) = event else { continue };
             self.first_node = match code {
@@ -87,16 +85,16 @@ impl Drop for Screen {
     }
 }
 
-fn draw(frame: &mut Frame, overview: &Overview, first_node: usize) {
-    let [mut nodes, users, hot, waits] = tables(overview);
+fn draw(frame: &mut Frame, picture: &Picture, first_node: usize) {
+    let [mut nodes, users, hot, waits] = tables(picture);
     nodes.rows.drain(..first_node);
     let rows_max = LOCK_ROWS_MAX.min(usize::from(frame.area().height) / 10);
-    let height = |table: &ScreenTable| Constraint::Length(table.rows.len().min(rows_max) as u16 + 3);
+    let height = |table: &Table| Constraint::Length(table.rows.len().min(rows_max) as u16 + 3);
     let heights = [Constraint::Length(2), Constraint::Fill(1), height(&users), height(&hot), height(&waits)];
     let [top, areas @ ..] = Layout::vertical(heights).areas::<5>(frame.area());
-    let lines = summary(overview).map(|text| line(text, overview.trouble.is_some()).bold());
+    let lines = summary(picture).map(|text| line(text, picture.trouble.is_some()).bold());
     frame.render_widget(Paragraph::new(lines.to_vec()), top);
-    for (ScreenTable { title, heading, rows }, area) in [nodes, users, hot, waits].into_iter().zip(areas) {
+    for (Table { title, heading, rows }, area) in [nodes, users, hot, waits].into_iter().zip(areas) {
         let rows = rows.into_iter().map(|row| line(row.text, row.is_alarming));
         let lines: Vec<_> = [Line::from(heading).bold()].into_iter().chain(rows).collect();
         frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(title)), area);
@@ -108,9 +106,9 @@ fn line(text: String, is_alarming: bool) -> Line<'static> {
 }
 
 /// The two lines above the tables.
-fn summary(Overview { volume, trouble, nodes, gone, capacity, .. }: &Overview) -> [String; 2] {
+fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> [String; 2] {
     let sum =
-        |of: fn(&NodeLoad) -> f64| nodes.iter().flat_map(|node| &node.load).fold(0.0, |sum, it| sum + of(it));
+        |of: fn(&Load) -> f64| nodes.iter().flat_map(|node| &node.load).fold(0.0, |sum, it| sum + of(it));
     let load = format!(
         "{} of {} nodes well, {:.0} calls/s, {:.1} MB/s read, {:.1} MB/s written",
         nodes.iter().filter(|node| node.is_well()).count(),
@@ -123,9 +121,9 @@ fn summary(Overview { volume, trouble, nodes, gone, capacity, .. }: &Overview) -
     [load, format!("volume {volume:.8}: {state}")]
 }
 
-fn tables(Overview { nodes, gone, users, hot, waits, .. }: &Overview) -> [ScreenTable; 4] {
+fn tables(Picture { nodes, gone, users, hot, waits, .. }: &Picture) -> [Table; 4] {
     [
-        ScreenTable {
+        Table {
             title: "Nodes",
             heading: format!(
                 "{:NAME_COLUMNS$} NODE   STATE      CALLS/s    P99 WAITING JRNL RD MB/s WR MB/s PATHS",
@@ -133,17 +131,17 @@ fn tables(Overview { nodes, gone, users, hot, waits, .. }: &Overview) -> [Screen
             ),
             rows: gone.iter().map(gone_row).chain(nodes.iter().map(node_row)).collect(),
         },
-        ScreenTable {
+        Table {
             title: "Busiest users",
             heading: "       UID CALLS/s    MB/s".to_owned(),
             rows: users.iter().map(user_row).collect(),
         },
-        ScreenTable {
+        Table {
             title: "Hottest locks",
             heading: "HANDOFFS/s  ASKS/s  WHAT".to_owned(),
             rows: hot.iter().map(hot_row).collect(),
         },
-        ScreenTable {
+        Table {
             title: "Who waits for whom",
             heading: format!("  WAITED {:NAME_COLUMNS$} {:NAME_COLUMNS$} MODE      WHAT", "NAME", "FOR"),
             rows: waits.iter().map(wait_row).collect(),
@@ -151,7 +149,7 @@ fn tables(Overview { nodes, gone, users, hot, waits, .. }: &Overview) -> [Screen
     ]
 }
 
-fn gone_row(DeadNode { node, name, seconds_ago }: &DeadNode) -> Row {
+fn gone_row(Gone { node, name, seconds_ago }: &Gone) -> Row {
     let text = format!(
         "{} {node:6} dead       recovered {} min ago, and not back",
         name_cell(name),
@@ -160,7 +158,7 @@ fn gone_row(DeadNode { node, name, seconds_ago }: &DeadNode) -> Row {
     Row { text, is_alarming: true }
 }
 
-fn node_row(node: &NodeSummary) -> Row {
+fn node_row(node: &Node) -> Row {
     let load = node.load.as_ref().map_or("does not answer".to_owned(), |load| {
         format!(
             "{:7.0} {:>6} {:7} {:3.0}% {:7.1} {:7.1} {:3}/{}",
@@ -188,20 +186,20 @@ fn node_row(node: &NodeSummary) -> Row {
     }
 }
 
-fn user_row(UserLoad { uid, calls_per_second, bytes_per_second }: &UserLoad) -> Row {
+fn user_row(User { uid, calls_per_second, bytes_per_second }: &User) -> Row {
     Row {
         text: format!("{uid:10} {calls_per_second:7.0} {:7.1}", bytes_per_second / 1e6),
         is_alarming: false,
     }
 }
 
-fn hot_row(hot: &HotLock) -> Row {
+fn hot_row(hot: &Hot) -> Row {
     let rates = format!("{:10.0} {:7.0}  ", hot.handoffs_per_second, hot.asks_per_second);
     Row { text: followed_by(rates, &hot.subject), is_alarming: false }
 }
 
-fn wait_row(NamedLockWait { name, on_name, waiting }: &NamedLockWait) -> Row {
-    let on = on_name.as_deref().or(waiting.on.as_deref()).unwrap_or("its master");
+fn wait_row(Wait { name, on_name, waiting }: &Wait) -> Row {
+    let on = on_name.as_deref().or(waiting.on.as_deref()).unwrap_or("keepers");
     let (seconds, mode) = (waiting.waited_seconds, &waiting.mode);
     let note = if waiting.stalled { "stalled: " } else { "" };
     let start = format!("{seconds:7.3}s {} {} {mode:9} {note}", name_cell(name), name_cell(on));
@@ -212,7 +210,7 @@ fn wait_row(NamedLockWait { name, on_name, waiting }: &NamedLockWait) -> Row {
 }
 
 /// Ends a row with as much of `subject` as fits.
-fn followed_by(start: String, LockSubject { lock, path }: &LockSubject) -> String {
+fn followed_by(start: String, Subject { lock, path }: &Subject) -> String {
     let what = end_of(path.as_ref().unwrap_or(lock), COLUMNS.saturating_sub(start.chars().count()));
     start + &what
 }

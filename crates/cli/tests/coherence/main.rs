@@ -10,7 +10,6 @@ mod attributes;
 mod contents;
 mod names;
 mod stalls;
-mod walks;
 
 use std::fs::{File, FileTimes};
 use std::os::unix::fs::FileExt;

@@ -165,38 +165,6 @@ fn a_caller_that_moves_a_cached_name_is_sent_back_and_leaves_no_timeout_behind()
 }
 
 #[test]
-fn a_directory_that_was_moved_from_under_an_rmdir_stays_alive() {
-    let farm = Farm::new(2);
-    farm.shell("mkdir -m 700 0/top; mkdir 0/top/dir");
-    let (dir, kept) = (farm.path(1, "top/dir"), fs::File::open(farm.path(1, "top/dir")).unwrap());
-    let swap = || _ = farm.shell("mv 0/top/dir 0/moved; mkdir 0/top/dir");
-    farm.node(1).while_held("fuse.remove.begin", || fs::remove_dir(&dir), swap).unwrap();
-    rustix::fs::mkdirat(&kept, "alive", 0o777.into()).unwrap();
-    assert!(!dir.exists() && farm.path(0, "moved/alive").exists());
-    drop(kept);
-    farm.finish();
-}
-
-#[test]
-fn whoever_watches_a_trusted_directory_hears_of_its_removal() {
-    use rustix::fs::inotify;
-    let farm = Farm::new(1);
-    let dir = farm.path(0, "dir");
-    fs::create_dir(&dir).unwrap();
-    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
-    inotify::add_watch(&watcher, &dir, inotify::WatchFlags::DELETE_SELF).unwrap();
-    farm.node(0).wait_until_trusted(&dir);
-    fs::remove_dir(&dir).unwrap();
-    let mut buffer = [std::mem::MaybeUninit::uninit(); 256];
-    assert_eq!(
-        inotify::Reader::new(&watcher, &mut buffer).next().unwrap().events(),
-        inotify::ReadFlags::DELETE_SELF
-    );
-    drop(watcher);
-    farm.finish();
-}
-
-#[test]
 fn a_name_being_replaced_is_never_missing_or_old() {
     let farm = Farm::new(3);
     fs::write(farm.path(0, "asset"), "0").unwrap();

@@ -325,10 +325,7 @@ fn print_logs(dir: &Path) {
     for path in logs {
         let log = fs::read_to_string(&path).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
-        let (earlier, last) = lines.split_at(lines.len().saturating_sub(LINES));
-        // A hang is explained when it begins, long before the test gives up.
-        let waits = earlier.iter().filter(|line| line.contains(" has waited ")).take(LINES);
-        eprintln!("---- {}\n{}", path.display(), Vec::from_iter(waits.chain(last).copied()).join("\n"));
+        eprintln!("---- {}\n{}", path.display(), lines[lines.len().saturating_sub(LINES)..].join("\n"));
     }
 }
 

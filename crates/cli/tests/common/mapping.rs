@@ -32,12 +32,6 @@ impl Mapping {
         unsafe { self.start.add(offset).write_volatile(byte) }
     }
 
-    /// Has the kernel read the start of `file` straight into it.
-    pub fn read_from(&self, file: &File) -> isize {
-        // SAFETY: exactly the mapping.
-        unsafe { libc::pread(std::os::fd::AsRawFd::as_raw_fd(file), self.start.cast(), self.len, 0) }
-    }
-
     pub fn sync(&self) {
         self.try_sync().unwrap();
     }

@@ -75,9 +75,3 @@ pub fn contents(seed: u64, len: usize) -> Vec<u8> {
 pub fn waits_for_lock(thread: std::num::NonZeroI32) -> bool {
     std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).is_ok_and(|stat| stat.contains(") D "))
 }
-
-/// Whether the kernel is at least this version of Linux.
-pub fn has_linux(version: [u32; 2]) -> bool {
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    release.split(['.', '-']).take(2).map(|number| number.parse::<u32>().unwrap()).ge(version)
-}

@@ -63,23 +63,6 @@ impl Node {
         self.wait_for_log(&format!("failpoint {name}\n"));
     }
 
-    /// Starts `call`, and returns its result once `meanwhile` has run with the call held at `failpoint`.
-    pub fn while_held<T: Send>(
-        &self,
-        failpoint: &str,
-        call: impl FnOnce() -> T + Send,
-        meanwhile: impl FnOnce(),
-    ) -> T {
-        self.set_failpoints(&format!("{failpoint} hold"));
-        std::thread::scope(|scope| {
-            let call = scope.spawn(call);
-            self.wait_for_failpoint(failpoint);
-            meanwhile();
-            self.set_failpoints("");
-            call.join().unwrap()
-        })
-    }
-
     /// Its counters. Reading them walks to the mount's root, which may itself cost a call.
     pub fn stats(&self) -> Value {
         let mut buffer = vec![0; 64 << 10];

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use allmend_torture::calls::Way;
@@ -97,11 +98,15 @@ fn every_way_to_read_follows_a_log_that_nobody_stats() {
     });
 }
 
+/// The kernel reads a cached page and the size at different moments, so a cached read that overlaps a save can end
+/// in zeros (`docs/semantics.md`). Those reads are counted apart. No other read has zeros, and none fails.
 #[test]
 fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_file() {
     const LENS: [usize; 5] = [20_000, 700, 9000, 100_000, 5000];
     const SAVES_OF_A_FILE: usize = 100;
     judge(2, |rig| {
+        // How many saves have begun, and how many have ended.
+        let [begun, ended, excused] = [0; 3].map(AtomicUsize::new);
         let saves = tries(600, 30_000);
         for number in 0..saves / SAVES_OF_A_FILE {
             let name = format!("scene{number}");
@@ -110,20 +115,31 @@ fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_fi
                 File::options().read(true).custom_flags(flags).open(rig.path(0, &name)).unwrap()
             });
             let step = |thread: usize| {
-                let mut buffer = vec![0; 128 << 10];
-                let read = rustix::io::pread(&readers[thread], &mut buffer[..], 0);
-                rig.check_eq(
-                    read.map(|len| buffer[..len].contains(&0)),
-                    Ok(false),
-                    "whether a read had zeros",
-                );
+                let (mut buffer, ended_before) = (vec![0; 128 << 10], ended.load(SeqCst));
+                let read = rustix::io::pread(&readers[thread], &mut buffer[..], 0).map(|len| &buffer[..len]);
+                let zeros =
+                    read.map(|bytes| bytes.iter().position(|byte| *byte == 0).map(|first| &bytes[first..]));
+                let is_exposed = thread < 2 && begun.load(SeqCst) > ended_before;
+                match zeros {
+                    Ok(Some(rest)) if is_exposed && rest.iter().all(|byte| *byte == 0) => {
+                        _ = excused.fetch_add(1, SeqCst)
+                    }
+                    _ => {
+                        rig.check_eq(zeros.map(|rest| rest.is_some()), Ok(false), "whether a read had zeros")
+                    }
+                }
             };
             beside(readers.len(), step, || {
                 for save in 0..SAVES_OF_A_FILE {
+                    begun.fetch_add(1, SeqCst);
                     fs::write(rig.path(1, &name), vec![1 + save as u8; LENS[save % LENS.len()]]).unwrap();
+                    ended.fetch_add(1, SeqCst);
                     std::thread::sleep(Duration::from_micros(save as u64 % 7 * 100));
                 }
             });
         }
+        let excused = excused.into_inner();
+        println!("counted apart: {excused} cached reads that ended in zeros, under {saves} saves");
+        rig.check(excused <= saves / 50, || format!("{excused} reads that ended in zeros are not rare"));
     });
 }

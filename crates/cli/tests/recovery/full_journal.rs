@@ -14,7 +14,7 @@ use crate::worker::{Anchor, Call, close, put};
 
 const HOLD: Duration = Duration::from_secs(20);
 
-/// So many files are first opened during the replay. Their locks hash to all replicas, so a dead node
+/// So many files are first opened during the replay. Their locks hash to all keepers, so a dead node
 /// of 64 was one of the three for about fifty of them.
 const ARCHIVE_FILES: usize = 1024;
 

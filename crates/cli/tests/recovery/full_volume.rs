@@ -98,17 +98,17 @@ fn frames(life: &Life) -> impl Iterator<Item = (String, u64)> {
 #[test]
 fn the_starving_wait_for_the_space_of_the_dead() {
     let famine = Famine::new();
-    let reclaims = || famine.survivors.iter().map(|life| life.counter("/fs/reclaims")).sum::<u64>();
+    let call_ins = || famine.survivors.iter().map(|life| life.counter("/fs/call_ins")).sum::<u64>();
     // The directories that the writers need must not be among what the dead held.
     famine
         .survivors
         .iter()
         .for_each(|life| _ = fs::metadata(life.path(format!("frames{}", life.index))).unwrap());
-    let (before, trap) = (reclaims(), Trap::set(&famine.survivors, "cluster.recover.before_replay hold"));
+    let (before, trap) = (call_ins(), Trap::set(&famine.survivors, "cluster.recover.before_replay hold"));
     crash(&famine.victims);
     let writers = famine.start_writers();
     wait_until("both replays to be held", || trap.catches() >= 2);
-    wait_until("the survivors to starve", || reclaims() > before);
+    wait_until("the survivors to starve", || call_ins() > before);
     assert!(!writers.iter().all(Call::has_ended));
     trap.release();
     famine.finish(writers);
@@ -153,7 +153,7 @@ fn a_whole_farm_that_starves_is_refused_in_good_time() {
         }
     });
     let longest = waits.into_iter().max().unwrap();
-    let rounds: u64 = lives.iter().map(|life| life.counter("/fs/reclaim_rounds")).sum();
+    let rounds: u64 = lives.iter().map(|life| life.counter("/fs/call_in_rounds")).sum();
     eprintln!("{} writers were refused in {rounds} rounds; the longest write took {longest:?}", files.len());
     assert!(rounds < 2 * files.len() as u64, "a verdict takes two rounds, and none was shared");
     assert!(longest < RECOVERY_MAX, "a write waited for {longest:?}");

@@ -21,5 +21,4 @@ mod recoverer;
 mod remount;
 mod rolling;
 mod steps;
-mod streams;
 mod void_leases;

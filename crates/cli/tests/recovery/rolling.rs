@@ -36,7 +36,7 @@ fn a_node_may_die_at_any_step_of_leaving() {
     for step in [
         "fs.unmount.before_leave",
         "cluster.leave.after_begin",
-        "locks.leave.after_downconvert",
+        "locks.leave.after_surrender",
         "cluster.leave.before_free",
         "cluster.leave.before_view",
         "cluster.leave.before_unregister",

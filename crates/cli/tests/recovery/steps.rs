@@ -64,9 +64,9 @@ fn a_commit_or_a_free_that_is_cut_short_loses_and_leaks_nothing() {
 #[test]
 fn a_lock_that_is_being_given_up_takes_its_changes_along() {
     kill_at_each(&[
-        "locks.handoff.before_downconvert",
+        "locks.handoff.before_surrender",
         "fs.handoff.before_write_back",
-        "journal.revoke.before_home",
+        "journal.release.before_home",
         "journal.home.before_write",
         "journal.home.after_write",
     ]);
@@ -75,16 +75,16 @@ fn a_lock_that_is_being_given_up_takes_its_changes_along() {
 #[test]
 fn a_lock_that_has_been_given_up_is_not_replayed_over() {
     kill_at_each(&[
-        "journal.revoke.before_record",
-        "journal.revoke.after_record",
+        "journal.release.before_record",
+        "journal.release.after_record",
         "fs.handoff.after_release",
-        "locks.handoff.after_downconvert",
+        "locks.handoff.after_surrender",
         "locks.handoff.after_grant",
     ]);
 }
 
 #[test]
-fn a_prepared_link_is_resolved_when_its_requester_dies() {
+fn a_prepared_link_is_resolved_when_its_asker_dies() {
     kill_at_each(
         &["fs.update.before_prepare_is_durable", "fs.update.before_request", "fs.update.after_answer"]
             .repeat(2),
@@ -97,7 +97,7 @@ fn a_change_in_a_hot_directory_happens_once_when_its_owner_dies() {
 }
 
 #[test]
-fn a_prepared_link_is_resolved_when_its_requester_and_its_owner_die_together() {
+fn a_prepared_link_is_resolved_when_its_asker_and_its_owner_die_together() {
     let rig = Rig::new(5, setup());
     for step in ["fs.update.owner_before_durable", "fs.update.owner_before_answer"].repeat(2) {
         let trap = Trap::set(&rig.living(), &format!("{step} hold"));

@@ -213,9 +213,6 @@ fn a_node_that_pauses_again_and_again_keeps_its_mount_and_gives_no_old_answer() 
 fn only_a_change_of_contents_waits_for_a_stopped_node_that_had_merely_read() {
     let rig = Rig::unshared(4, Setup { mount_options: vec!["--fence-after", "10m"], ..setup() });
     let (sleeper, others) = rig.victim_and_survivors();
-    // All nodes have just made their homes in the root, so the sleeper may be its owner. This takes it away.
-    let root = others[0].path("");
-    fs::set_permissions(&root, fs::metadata(&root).unwrap().permissions()).unwrap();
     let scene = Scene::new("scene", &others[0], &sleeper, &others[1]);
     scene.expect_all(false);
     sleeper.pause();

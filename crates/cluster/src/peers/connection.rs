@@ -13,20 +13,20 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use allmend_env::net::{self, Listener, ReadHalf, Stream};
-use allmend_env::{PendingCallers, now, reached, sleep, timeout};
+use allmend_env::{Lobby, now, reached, sleep, timeout};
 use allmend_format::{NodeId, SLOTS_MAX};
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
 use super::frame::{Frame, Malformed};
-use super::handshake::{self, HandshakeError, Hello};
-use super::link::{ConnectionId, Dialer, Link, STALL};
+use super::handshake::{self, Failure, Hello};
+use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
 use super::visitor::VISITOR;
-use crate::detection::silence::Heard;
-use crate::membership::slots::ReadPurpose;
+use crate::silence::Heard;
+use crate::slots::Reading;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Room for every node of the largest cluster to call at once, and for tools.
@@ -40,11 +40,11 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 impl Peers {
     /// Takes connections from peers and visitors, for as long as the node runs.
     pub(super) async fn accept(self: Rc<Self>, listener: Listener) {
-        let mut pending = PendingCallers::new(HANDSHAKES_MAX);
+        let mut lobby = Lobby::new(HANDSHAKES_MAX);
         loop {
             let (stream, from) = listener.accept().await;
             let peers = self.clone();
-            pending.admit(async move { drop(peers.me.unless_stopped(peers.greet(stream, from)).await) });
+            lobby.admit(async move { drop(peers.me.unless_stopped(peers.greet(stream, from)).await) });
         }
     }
 
@@ -65,7 +65,7 @@ impl Peers {
                     self.adopt(peer, link, stream, peer);
                 }
             }
-            Ok(Err(HandshakeError::Io(_))) | Err(_) => {}
+            Ok(Err(Failure::Io(_))) | Err(_) => {}
             Ok(Err(failure)) => {
                 self.me.count(|stats| stats.strangers += 1);
                 // A scanner must not be able to fill the log.
@@ -101,14 +101,13 @@ impl Peers {
     }
 
     /// Makes one attempt to call `peer`, whose address is read from its slot the first time.
-    async fn connect(&self, peer: NodeId, link: &RefCell<Link>) -> Result<Stream, HandshakeError> {
+    async fn connect(&self, peer: NodeId, link: &RefCell<Link>) -> Result<Stream, Failure> {
         let known = link.borrow().address;
         let address = match known {
             Some(address) => address,
             None => {
-                let control =
-                    self.me.control(peer.slot, ReadPurpose::Hint).await.map_err(io::Error::other)?;
-                control.tenant_if(peer).ok_or(HandshakeError::AnotherNode)?.address
+                let control = self.me.control(peer.slot, Reading::Hint).await.map_err(io::Error::other)?;
+                control.tenant_if(peer).ok_or(Failure::AnotherNode)?.address
             }
         };
         link.borrow_mut().address = Some(address);
@@ -127,14 +126,14 @@ impl Peers {
     }
 
     /// Tells the watch if `failure` shows that the peer's process has ended.
-    fn note_failure(&self, peer: NodeId, link: &mut Link, failure: &HandshakeError) {
+    fn note_failure(&self, peer: NodeId, link: &mut Link, failure: &Failure) {
         let is_refused = match failure {
-            HandshakeError::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+            Failure::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
             _ => true,
         };
-        // Only the first refusal counts: a firewall may refuse for a node that lives.
+        // Only the first refusal is news: a firewall may refuse for a node that lives.
         if is_refused && !link.is_refused {
-            if let HandshakeError::Version { .. } = failure {
+            if let Failure::Version { .. } = failure {
                 tracing::warn!("cannot talk to node {peer}: {failure}");
             }
             self.refusals.borrow_mut().push(peer);
@@ -149,7 +148,7 @@ impl Peers {
             return;
         }
         self.me.count(|stats| stats.connections += 1);
-        let caller = if caller == peer.min(self.id) { Dialer::Lower } else { Dialer::Higher };
+        let caller = if caller == peer.min(self.id) { Caller::Lower } else { Caller::Higher };
         let (reader, writer) = stream.into_split();
         let outlet = Rc::new(Outlet::new(writer, self.me.timing.added_latency));
         let (connection, unwanted) = link.borrow_mut().adopt(caller, &outlet);

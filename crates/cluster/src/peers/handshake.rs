@@ -30,15 +30,15 @@ pub(super) struct Hello {
 }
 
 impl Hello {
-    fn agree(self, other: Self) -> Result<u16, HandshakeError> {
+    fn agree(self, other: Self) -> Result<u16, Failure> {
         let (ours, theirs) = (self.protocols, other.protocols);
-        ours.agree(theirs).ok_or(HandshakeError::Version { ours, theirs })
+        ours.agree(theirs).ok_or(Failure::Version { ours, theirs })
     }
 }
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum HandshakeError {
+pub(super) enum Failure {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("it is not an Allmend node")]
@@ -57,14 +57,14 @@ pub(super) async fn call(
     volume: &Superblock,
     me: Hello,
     peer: NodeId,
-) -> Result<u16, HandshakeError> {
+) -> Result<u16, Failure> {
     let ours = greeting(me);
     stream.write_all(&ours).await?;
     let (theirs, found) = read_greeting(stream).await?;
     let version = me.agree(found)?;
     check_proof(stream, proof(volume, b"answerer", &ours, &theirs)).await?;
     if found.node != peer {
-        return Err(HandshakeError::AnotherNode);
+        return Err(Failure::AnotherNode);
     }
     stream.write_all(&proof(volume, b"caller", &ours, &theirs).finalize().into_bytes()).await?;
     Ok(version)
@@ -75,7 +75,7 @@ pub(super) async fn answer(
     stream: &mut Stream,
     volume: &Superblock,
     me: Hello,
-) -> Result<(NodeId, u16), HandshakeError> {
+) -> Result<(NodeId, u16), Failure> {
     let (theirs, peer) = read_greeting(stream).await?;
     let ours = greeting(me);
     let version = me.agree(peer);
@@ -103,14 +103,14 @@ fn greeting(Hello { node, protocols }: Hello) -> Greeting {
     greeting
 }
 
-async fn read_greeting(stream: &mut Stream) -> Result<(Greeting, Hello), HandshakeError> {
+async fn read_greeting(stream: &mut Stream) -> Result<(Greeting, Hello), Failure> {
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await?;
     Ok((greeting, greeter(&greeting)?))
 }
 
-pub(super) fn greeter(greeting: &Greeting) -> Result<Hello, HandshakeError> {
-    let mut fields = greeting.strip_prefix(&MAGIC).ok_or(HandshakeError::NotANode)?;
+pub(super) fn greeter(greeting: &Greeting) -> Result<Hello, Failure> {
+    let mut fields = greeting.strip_prefix(&MAGIC).ok_or(Failure::NotANode)?;
     let protocols = Protocols { oldest: fields.get_u16_le(), newest: fields.get_u16_le() };
     let node = NodeId { slot: Slot(fields.get_u16_le()), generation: fields.get_u32_le() };
     Ok(Hello { node, protocols })
@@ -121,8 +121,8 @@ fn proof(volume: &Superblock, role: &[u8], caller: &Greeting, answerer: &Greetin
     mac.chain_update(volume.volume.0).chain_update(caller).chain_update(answerer).chain_update(role)
 }
 
-async fn check_proof(stream: &mut Stream, expected: Hmac<Sha256>) -> Result<(), HandshakeError> {
+async fn check_proof(stream: &mut Stream, expected: Hmac<Sha256>) -> Result<(), Failure> {
     let mut proof = [0; PROOF_BYTES];
     stream.read_exact(&mut proof).await?;
-    expected.verify_slice(&proof).map_err(|_| HandshakeError::WrongSecret)
+    expected.verify_slice(&proof).map_err(|_| Failure::WrongSecret)
 }

@@ -19,7 +19,7 @@ use super::frame::Item;
 use super::outlet::Outlet;
 use super::sequence::Sequence;
 use crate::Gone;
-use crate::detection::silence::Heard;
+use crate::silence::Heard;
 
 /// Two connections that are made within this time count as made at once. A connection that goes this long
 /// without an answer is taken to be broken.
@@ -35,7 +35,7 @@ const RIDE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Which end made a connection: the node with the lower id, or the one with the higher.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Dialer {
+pub(super) enum Caller {
     Lower,
     Higher,
 }
@@ -51,7 +51,7 @@ struct Connection {
 
 /// Names one connection of a link.
 #[derive(Clone, Copy)]
-pub(super) struct ConnectionId(Dialer, u64);
+pub(super) struct ConnectionId(Caller, u64);
 
 /// The conversation with one peer, which outlasts any one connection.
 #[derive(Default)]
@@ -82,12 +82,12 @@ pub(super) struct Link {
     pub heartbeat: Option<Heard>,
     /// When the first item was pushed that is not known to have reached the peer's machine.
     undelivered_since: Option<Duration>,
-    /// The connection that each end made, indexed by [`Dialer`].
+    /// The connection that each end made, indexed by [`Caller`].
     connections: [Option<Connection>; 2],
     /// Which of them is written to.
-    current: Option<Dialer>,
+    current: Option<Caller>,
     /// Set when this node's progress is to be written, even without an item.
-    has_progress: bool,
+    has_news: bool,
 }
 
 impl Link {
@@ -105,10 +105,10 @@ impl Link {
     }
 
     /// Takes on a new connection. The receiver resolves when it is no longer wanted.
-    pub fn adopt(&mut self, caller: Dialer, outlet: &Rc<Outlet>) -> (ConnectionId, oneshot::Receiver<()>) {
+    pub fn adopt(&mut self, caller: Caller, outlet: &Rc<Outlet>) -> (ConnectionId, oneshot::Receiver<()>) {
         let (alive, ended) = oneshot::channel();
-        let is_simultaneous = caller == Dialer::Higher
-            && self.current == Some(Dialer::Lower)
+        let is_simultaneous = caller == Caller::Higher
+            && self.current == Some(Caller::Lower)
             && self.connection_age().is_some_and(|age| age < STALL);
         self.serial += 1;
         self.is_refused = false;
@@ -125,12 +125,12 @@ impl Link {
     pub fn lose(&mut self, ConnectionId(caller, serial): ConnectionId) {
         let lost = self.connections[caller as usize].take_if(|connection| connection.serial == serial);
         if lost.is_some() && self.current == Some(caller) {
-            let mut callers = [Dialer::Lower, Dialer::Higher].into_iter();
+            let mut callers = [Caller::Lower, Caller::Higher].into_iter();
             self.switch_to(callers.find(|other| self.connections[*other as usize].is_some()));
         }
     }
 
-    fn switch_to(&mut self, caller: Option<Dialer>) {
+    fn switch_to(&mut self, caller: Option<Caller>) {
         self.current = caller;
         self.sequence.rewind();
         self.undelivered_since = Some(self.waiting_since);
@@ -181,7 +181,7 @@ impl Link {
 
     /// Has this node's progress written soon, even if no item is waiting.
     pub fn nudge(&mut self) {
-        self.has_progress = true;
+        self.has_news = true;
         self.wake_writer();
     }
 
@@ -198,8 +198,7 @@ impl Link {
         let Some(connection) = connection.filter(|connection| connection.serial == serial) else {
             return false;
         };
-        if self.current == Some(caller)
-            && (std::mem::take(&mut self.has_progress) || self.sequence.is_pressing())
+        if self.current == Some(caller) && (std::mem::take(&mut self.has_news) || self.sequence.is_pressing())
         {
             return true;
         }

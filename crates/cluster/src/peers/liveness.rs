@@ -13,9 +13,9 @@ use allmend_format::NodeId;
 use super::Peers;
 use super::frame::Item;
 use super::link::{Link, STALL};
-use crate::detection::ring::WatchRing;
-use crate::detection::silence::{Heard, PortState};
-use crate::membership::registrant::Tempo;
+use crate::registrant::Pace;
+use crate::ring::Ring;
+use crate::silence::{Heard, Port};
 
 impl Peers {
     pub(super) async fn tick(self: Rc<Self>) {
@@ -27,13 +27,13 @@ impl Peers {
                 next_beat = self.me.next_on_grid(now(), self.me.timing.beat) + self.me.timing.tick();
                 self.ring().watchers.iter().for_each(|watcher| self.reach(*watcher, Link::nudge));
             }
-            let pace = self.check_links();
+            let pace = self.tend_links();
             tokio::select! {
                 biased;
                 () = self.me.heartbeat_sent.notified() => {}
                 () = alarm.sleep_until(self.me.next_at(pace)) => {}
-                () = self.asked.notified(), if pace == Tempo::Idle => {
-                    alarm.sleep_until(self.me.next_at(Tempo::Busy)).await;
+                () = self.asked.notified(), if pace == Pace::Idle => {
+                    alarm.sleep_until(self.me.next_at(Pace::Busy)).await;
                 }
             }
         }
@@ -41,8 +41,8 @@ impl Peers {
 
     /// Sends the acknowledgements that found no ride, asks for those that are long in coming, and replaces
     /// connections that have stalled.
-    fn check_links(self: &Rc<Self>) -> Tempo {
-        let (time, mut pace) = (self.me.clock.now(), Tempo::Idle);
+    fn tend_links(self: &Rc<Self>) -> Pace {
+        let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
         for (peer, link) in self.links.borrow().iter() {
             if link.borrow().sequence.owes_acknowledgement() {
                 link.borrow_mut().nudge();
@@ -52,16 +52,16 @@ impl Peers {
                 self.dial(*peer, link);
             }
             if link.borrow().is_unsettled() {
-                pace = Tempo::Busy;
+                pace = Pace::Busy;
             }
         }
         pace
     }
 
     /// This node's place on the ring of the current view.
-    pub fn ring(&self) -> Rc<WatchRing> {
+    pub fn ring(&self) -> Rc<Ring> {
         if self.ring.borrow().view != self.me.views.number() {
-            self.ring.replace(Rc::new(WatchRing::new(&self.me.views.roster(), self.id)));
+            self.ring.replace(Rc::new(Ring::new(&self.me.views.roster(), self.id)));
         }
         self.ring.borrow().clone()
     }
@@ -113,15 +113,15 @@ impl Peers {
         self.ask(peer, |link| link.heartbeat).flatten()
     }
 
-    pub fn port(&self, peer: NodeId) -> PortState {
+    pub fn port(&self, peer: NodeId) -> Port {
         let port = |link: &Link| match link.last_heard {
-            _ if link.is_refused && !link.is_connected() => PortState::Refuses,
+            _ if link.is_refused && !link.is_connected() => Port::Refuses,
             Some(heard) if self.me.clock.since(heard) < self.me.timing.fence_after - self.me.timing.beat => {
-                PortState::Answers
+                Port::Answers
             }
-            _ => PortState::Silent,
+            _ => Port::Silent,
         };
-        self.ask(peer, port).unwrap_or(PortState::Silent)
+        self.ask(peer, port).unwrap_or(Port::Silent)
     }
 
     pub fn take_refusals(&self) -> Vec<NodeId> {

@@ -33,9 +33,9 @@ use self::link::Link;
 use self::router::{Arrival, Routed, Router};
 pub use self::visitor::Visit;
 use crate::Gone;
-use crate::detection::ring::WatchRing;
-use crate::membership::registrant::Registrant;
-use crate::view::store::Audience;
+use crate::registrant::Registrant;
+use crate::ring::Ring;
+use crate::view_store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -61,7 +61,7 @@ pub(crate) struct Peers {
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,
     pub router: Router,
-    ring: RefCell<Rc<WatchRing>>,
+    ring: RefCell<Rc<Ring>>,
     /// The id of the last call that was sent.
     last_call: Cell<u64>,
     /// The buffer through which all connections are read.

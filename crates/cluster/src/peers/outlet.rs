@@ -48,10 +48,6 @@ impl Outlet {
     pub async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
         match self {
             Self::Direct(socket) => {
-                let offloaded = socket.borrow_mut().offload(bytes);
-                if let Some(written) = offloaded {
-                    bytes = &bytes[written.await..];
-                }
                 while !bytes.is_empty() {
                     match poll_fn(|context| Pin::new(&mut *socket.borrow_mut()).poll_write(context, bytes))
                         .await?

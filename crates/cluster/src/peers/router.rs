@@ -31,13 +31,13 @@ pub(super) enum Routed {
 }
 
 #[derive(Default)]
-struct Endpoint {
+struct Route {
     handler: Option<Handler>,
     server: Option<Server>,
     kept: VecDeque<Arrival>,
 }
 
-impl Endpoint {
+impl Route {
     fn next(&mut self) -> Option<Routed> {
         Some(match self.kept.front()?.call {
             None => Routed::Message(self.handler.clone()?, self.kept.pop_front()?),
@@ -48,7 +48,7 @@ impl Endpoint {
 
 #[derive(Default)]
 pub(crate) struct Router {
-    routes: RefCell<BTreeMap<Channel, Endpoint>>,
+    routes: RefCell<BTreeMap<Channel, Route>>,
     pub for_visitors: RefCell<BTreeMap<Channel, Server>>,
     /// Signalled when something that was kept may be ready to hand over.
     pub(super) has_work: Notify,
@@ -75,7 +75,7 @@ impl Router {
 
     /// Something that was kept, and that someone now listens for.
     pub(super) fn next_kept(&self) -> Option<Routed> {
-        self.routes.borrow_mut().values_mut().find_map(Endpoint::next)
+        self.routes.borrow_mut().values_mut().find_map(Route::next)
     }
 
     /// Drops the listeners. They hold the cluster, which would otherwise never be freed.

@@ -91,11 +91,11 @@ impl Sequence {
             return Err(Malformed);
         }
         cursor.0 = Some(progress.next);
-        let newly_acknowledged = progress.received.saturating_sub(self.acknowledged);
-        self.unacknowledged.drain(..newly_acknowledged as usize);
-        self.acknowledged += newly_acknowledged;
+        let news = progress.received.saturating_sub(self.acknowledged);
+        self.unacknowledged.drain(..news as usize);
+        self.acknowledged += news;
         self.written = self.written.max(self.acknowledged);
-        Ok(newly_acknowledged > 0)
+        Ok(news > 0)
     }
 
     /// Counts an item that has arrived, and says whether it is new.

@@ -26,12 +26,12 @@ fn a_silent_node_is_void_once_its_lease_is_out_and_comes_back_by_itself() {
     });
 }
 
-/// Holds a recoverer at `step` while its suspect wakes, works and falls silent again.
+/// Holds a guardian at `step` while its ward wakes, works and falls silent again.
 async fn wake_at(step: &'static str) {
     let farm = Farm::start(8, 4).await;
     let (sleeper, caught) = (farm.node(1).me(), trap(step, Fault::Delay(ms(400 + random() % 600))));
     farm.host(1).pause();
-    until("its recoverer is held", || caught.get().is_some()).await;
+    until("its guardian is held", || caught.get().is_some()).await;
     farm.host(1).resume();
     until("it is back", || farm.all_see(sleeper, Some(Active))).await;
     sleep(ms(random() % 400)).await;
@@ -43,7 +43,7 @@ async fn wake_at(step: &'static str) {
 }
 
 #[test]
-fn a_recoverer_that_is_late_voids_no_lease_that_was_renewed_meanwhile() {
+fn a_guardian_that_is_late_voids_no_lease_that_was_renewed_meanwhile() {
     simulate(24, async || wake_at(pick(&["cluster.void.before_mark", "cluster.void.before_view"])).await);
 }
 

@@ -11,10 +11,10 @@ use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
 use allmend_iscsi::wire::number;
 use allmend_iscsi::wire::scsi::{FUA, Sense, op};
 
-use super::{Done, Outcome, ScsiFailure, ScsiTask, pause};
+use super::{Done, Failure, Outcome, Task, pause};
 use crate::SECTOR;
 use crate::faults::Halves;
-use crate::medium::{Medium, Tier};
+use crate::medium::{Depth, Medium};
 use crate::reservations::Access;
 use crate::store::{CHUNK_BYTES, pieces};
 
@@ -25,7 +25,7 @@ pub(super) const UNMAP_RANGES_MAX: u64 = 256;
 const SPLIT_RATE: f64 = 1.0 / 64.0;
 const TORN_READ_GAP_US: u64 = 1000;
 
-impl ScsiTask {
+impl Task {
     pub(super) async fn read(&self) -> Outcome {
         let range = self.transfer_range(Access::Read)?;
         let (faults, dice, tally) = (&self.faults, &self.session.dice, self.tally());
@@ -37,9 +37,8 @@ impl ScsiTask {
             tally.io_errors.add(1);
             return Err(Sense::READ_ERROR.into());
         }
-        let read = || {
-            self.medium().read(range.clone()).map_err(|error| ScsiFailure::host(&error, Sense::READ_ERROR))
-        };
+        let read =
+            || self.medium().read(range.clone()).map_err(|error| Failure::host(&error, Sense::READ_ERROR));
         let mut data = read()?;
         if data.len() > SECTOR_BYTES && dice.chance(faults.torn_read_rate) {
             pause(Duration::from_micros(1 + dice.up_to(TORN_READ_GAP_US))).await;
@@ -122,15 +121,15 @@ impl ScsiTask {
         if self.fails_writing(&range) {
             return Err(Sense::WRITE_ERROR.into());
         }
-        let tier = if self.faults.write_cache_us > 0 { Tier::Cache } else { Tier::Store };
-        let swap = || self.medium().swap(range.start, expected, new, tier);
+        let depth = if self.faults.write_cache_us > 0 { Depth::Cache } else { Depth::Store };
+        let swap = || self.medium().swap(range.start, expected, new, depth);
         let difference = self.change_medium(swap)?;
         self.tally().compare_and_writes.add(1);
         if let Some(offset) = difference {
             self.tally().miscompares.add(1);
-            return Err(ScsiFailure::Check(Sense::MISCOMPARE, Some(offset as u16)));
+            return Err(Failure::Check(Sense::MISCOMPARE, Some(offset as u16)));
         }
-        self.tally().cached_sectors.add((tier == Tier::Cache).into());
+        self.tally().cached_sectors.add((depth == Depth::Cache).into());
         self.finish_writing(range).await?;
         Ok(Done::took(data.len()))
     }
@@ -203,7 +202,7 @@ impl ScsiTask {
         }
     }
 
-    fn transfer_range(&self, needed: Access) -> Result<Range<u64>, ScsiFailure> {
+    fn transfer_range(&self, needed: Access) -> Result<Range<u64>, Failure> {
         self.check(needed)?;
         let range = self.named_range()?;
         if self.asks_for_protection() || range.end - range.start > SEGMENT_BYTES_MAX as u64 {
@@ -221,7 +220,7 @@ impl ScsiTask {
     }
 
     /// Delays a change. If its connection has ended meanwhile, the change is dropped or lands late.
-    async fn hold(&self, delay: Duration) -> Result<(), ScsiFailure> {
+    async fn hold(&self, delay: Duration) -> Result<(), Failure> {
         if self.faults.unabortable_writes && self.accepted.get().is_none() {
             // In this order, a preemption either finds the write in the back end, or has it refused here.
             let accepted = self.session.target.backend.accept(&self.session.nexus.port);
@@ -232,7 +231,7 @@ impl ScsiTask {
         if self.session.ended.get() {
             let (late_ms, dice) = (self.faults.late_writes_ms, &self.session.dice);
             if late_ms == 0 || dice.chance(0.25) {
-                return Err(ScsiFailure::Aborted);
+                return Err(Failure::Aborted);
             }
             // Short waits are the likelier, so that many get in just ahead of the fence.
             pause(Duration::from_millis(dice.up_to(dice.up_to(late_ms.into())))).await;
@@ -240,29 +239,29 @@ impl ScsiTask {
         Ok(())
     }
 
-    fn change_medium<T>(&self, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, ScsiFailure> {
-        let Some(accepted) = self.accepted.get() else { return self.session.nexus.land(self.epoch, change) };
-        let changed = accepted.land(change).ok_or(ScsiFailure::Aborted)?;
+    fn change_medium<T>(&self, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
+        let Some(accepted) = self.accepted.get() else { return self.session.nexus.land(self.ticket, change) };
+        let changed = accepted.land(change).ok_or(Failure::Aborted)?;
         self.tally().admitted.add(1);
-        changed.map_err(|error| ScsiFailure::host(&error, Sense::WRITE_ERROR))
+        changed.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
     }
 
     /// Lands runs of a write's data. With the cache on, some of their sectors reach only the cache.
-    fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), ScsiFailure> {
+    fn land(&self, offset: u64, data: &[u8], runs: &[Range<usize>]) -> Result<(), Failure> {
         let write =
-            |run: Range<usize>, tier| self.medium().write(offset + run.start as u64, &data[run], tier);
+            |run: Range<usize>, depth| self.medium().write(offset + run.start as u64, &data[run], depth);
         self.change_medium(|| {
             for run in runs {
                 if self.faults.write_cache_us == 0 {
-                    write(run.clone(), Tier::Store)?;
+                    write(run.clone(), Depth::Store)?;
                     continue;
                 }
                 let Halves { first, second } = self.session.dice.halve(run.len());
                 self.tally().cached_sectors.add(second.iter().map(|part| part.len() as u64 / SECTOR).sum());
-                for (parts, tier) in [(first, Tier::Store), (second, Tier::Cache)] {
+                for (parts, depth) in [(first, Depth::Store), (second, Depth::Cache)] {
                     parts
                         .iter()
-                        .try_for_each(|part| write(run.start + part.start..run.start + part.end, tier))?;
+                        .try_for_each(|part| write(run.start + part.start..run.start + part.end, depth))?;
                 }
             }
             Ok(())
@@ -270,7 +269,7 @@ impl ScsiTask {
     }
 
     /// What follows a change that has landed whole: with FUA, making it durable.
-    async fn finish_writing(&self, range: Range<u64>) -> Result<(), ScsiFailure> {
+    async fn finish_writing(&self, range: Range<u64>) -> Result<(), Failure> {
         if self.session.ended.get() {
             self.tally().late_writes.add(1);
         }
@@ -281,13 +280,13 @@ impl ScsiTask {
         // Nobody will hear that a dead initiator's write is durable, so it need not be. It stays readable
         // and volatile until someone flushes: the trap for a recoverer that forgets to.
         if self.session.ended.get() {
-            return Err(ScsiFailure::Aborted);
+            return Err(Failure::Aborted);
         }
         self.persist(range).await
     }
 
-    async fn persist(&self, range: Range<u64>) -> Result<(), ScsiFailure> {
-        self.medium().persist(range).await.map_err(|error| ScsiFailure::host(&error, Sense::WRITE_ERROR))
+    async fn persist(&self, range: Range<u64>) -> Result<(), Failure> {
+        self.medium().persist(range).await.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
     }
 }
 

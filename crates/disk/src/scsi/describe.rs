@@ -5,7 +5,7 @@ use allmend_iscsi::wire::put_number;
 use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
 
 use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
-use super::{Done, Outcome, ScsiFailure};
+use super::{Done, Failure, Outcome};
 use crate::SECTOR;
 use crate::controller::{self, Controller};
 use crate::store::Store;
@@ -195,7 +195,7 @@ pub(super) fn operations(cdb: Cdb) -> Outcome {
     let data = match (cdb.0[2] & 7, OPERATIONS.iter().find(|operation| operation.0 == code)) {
         (0, _) => all_operations(&timeouts),
         (1, Some(Operation(_, [_, ..], _))) | (2, Some(Operation(_, [], _))) | (4.., _) => {
-            return Err(ScsiFailure::Check(Sense::INVALID_FIELD, Some(2)));
+            return Err(Failure::Check(Sense::INVALID_FIELD, Some(2)));
         }
         (_, Some(Operation(_, actions, usage)))
             if actions.is_empty() || actions.iter().any(|&a| wanted == u64::from(a)) =>

@@ -20,14 +20,14 @@ use tokio::sync::oneshot;
 use crate::backend::Accepted;
 use crate::counters::Tally;
 use crate::faults::{Dice, Faults};
-use crate::nexus::{Nexus, TaskEpoch};
-use crate::reservations::{Access, InitiatorPort};
+use crate::nexus::{Nexus, Ticket};
+use crate::reservations::{Access, Port};
 use crate::target::Target;
 
 /// How often a stalled command looks whether the stall is over.
 const STALL_POLL: Duration = Duration::from_millis(10);
 
-pub(crate) type Outcome = Result<Done, ScsiFailure>;
+pub(crate) type Outcome = Result<Done, Failure>;
 
 /// A command that succeeded.
 #[derive(Default)]
@@ -52,7 +52,7 @@ impl Done {
 
 /// Why a command failed.
 #[derive(Debug, PartialEq)]
-pub(crate) enum ScsiFailure {
+pub(crate) enum Failure {
     /// With the offset of the byte at fault, if there is one.
     Check(Sense, Option<u16>),
     /// The host's own storage failed.
@@ -61,22 +61,22 @@ pub(crate) enum ScsiFailure {
     Aborted,
 }
 
-impl From<Sense> for ScsiFailure {
-    fn from(sense: Sense) -> ScsiFailure {
-        ScsiFailure::Check(sense, None)
+impl From<Sense> for Failure {
+    fn from(sense: Sense) -> Failure {
+        Failure::Check(sense, None)
     }
 }
 
-impl ScsiFailure {
-    pub fn host(error: &io::Error, otherwise: Sense) -> ScsiFailure {
+impl Failure {
+    pub fn host(error: &io::Error, otherwise: Sense) -> Failure {
         tracing::debug!("the host's storage failed: {error}");
         let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        ScsiFailure::Host(if is_full { Sense::NO_SPACE } else { otherwise })
+        Failure::Host(if is_full { Sense::NO_SPACE } else { otherwise })
     }
 }
 
 /// What the commands of one login share.
-pub(crate) struct TargetSession {
+pub(crate) struct Session {
     pub target: Arc<Target>,
     /// Whether the connection is gone.
     pub ended: Cell<bool>,
@@ -88,19 +88,15 @@ pub(crate) struct TargetSession {
     reported_host_error: Cell<bool>,
 }
 
-impl TargetSession {
+impl Session {
     /// Returns once nothing of the port's last session can still take effect.
-    pub fn begin(
-        target: &Arc<Target>,
-        port: InitiatorPort,
-        peer: SocketAddr,
-    ) -> (Rc<TargetSession>, oneshot::Receiver<()>) {
+    pub fn begin(target: &Arc<Target>, port: Port, peer: SocketAddr) -> (Rc<Session>, oneshot::Receiver<()>) {
         let nexus = target.nexus(port);
         let (number, hung_up) = nexus.begin_session(peer);
         if number > 1 {
             target.settle_reservations();
         }
-        let session = TargetSession {
+        let session = Session {
             target: target.clone(),
             ended: Cell::new(false),
             nexus,
@@ -112,14 +108,14 @@ impl TargetSession {
         (Rc::new(session), hung_up)
     }
 
-    pub fn task(self: &Rc<Self>, command: Header) -> ScsiTask {
+    pub fn task(self: &Rc<Self>, command: Header) -> Task {
         self.nexus.tally.commands.add(1);
-        let epoch = self.nexus.epoch(self.number);
-        ScsiTask {
+        let ticket = self.nexus.ticket(self.number);
+        Task {
             accepted: OnceCell::new(),
             session: self.clone(),
             faults: self.faults(),
-            epoch,
+            ticket,
             lun: command.lun(),
             cdb: command.cdb(),
         }
@@ -132,7 +128,7 @@ impl TargetSession {
     }
 
     pub fn keeps_quiet_about(&self, outcome: &Outcome) -> bool {
-        matches!(outcome, Err(ScsiFailure::Aborted)) && self.faults().silent_aborts
+        matches!(outcome, Err(Failure::Aborted)) && self.faults().silent_aborts
     }
 
     /// Decides whether the connection is to break instead of answering a command.
@@ -152,24 +148,26 @@ impl TargetSession {
 }
 
 /// One command, from its arrival on.
-pub(crate) struct ScsiTask {
-    session: Rc<TargetSession>,
+pub(crate) struct Task {
+    session: Rc<Session>,
     faults: Rc<Faults>,
-    epoch: TaskEpoch,
+    ticket: Ticket,
     lun: u64,
     cdb: Cdb,
     /// Set once it is a write that is past recall.
     accepted: OnceCell<Accepted>,
 }
 
-impl ScsiTask {
+impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
-        self.sit_out_stall().await;
+        if self.cdb.op() != op::TEST_UNIT_READY {
+            self.sit_out_stall().await;
+        }
         let outcome = self.dispatch(data).await;
         match &outcome {
-            Err(ScsiFailure::Conflict) => self.tally().conflicts.add(1),
-            Err(ScsiFailure::Aborted) => self.tally().aborted.add(1),
-            Err(ScsiFailure::Host(sense)) => {
+            Err(Failure::Conflict) => self.tally().conflicts.add(1),
+            Err(Failure::Aborted) => self.tally().aborted.add(1),
+            Err(Failure::Host(sense)) => {
                 self.tally().host_errors.add(1);
                 if !self.session.reported_host_error.replace(true) {
                     tracing::error!(
@@ -229,8 +227,8 @@ impl ScsiTask {
         &self.session.nexus.tally
     }
 
-    fn check(&self, needed: Access) -> Result<(), ScsiFailure> {
-        self.session.nexus.check(self.epoch, needed)
+    fn check(&self, needed: Access) -> Result<(), Failure> {
+        self.session.nexus.check(self.ticket, needed)
     }
 
     async fn sit_out_stall(&self) {

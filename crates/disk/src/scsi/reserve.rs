@@ -4,12 +4,12 @@ use allmend_iscsi::ReservationKind;
 use allmend_iscsi::wire::scsi::{APTPL, Sense, action};
 use allmend_iscsi::wire::{number, put_number};
 
-use super::{Done, Outcome, ScsiTask, pause};
-use crate::reservations::{InitiatorPort, ReservationChange, Reservations};
+use super::{Done, Outcome, Task, pause};
+use crate::reservations::{Change, Port, Reservations};
 
 const PARAMETER_BYTES: usize = 24;
 
-impl ScsiTask {
+impl Task {
     pub(super) async fn reserve_in(&self) -> Outcome {
         pause(self.delay(&(0..0))).await;
         let state = self.session.target.reservations();
@@ -44,7 +44,7 @@ impl ScsiTask {
         if data[20] & !known != 0 {
             return Err(Sense::INVALID_PARAMETER.into());
         }
-        let change = ReservationChange {
+        let change = Change {
             action,
             kind: ReservationKind::from_code(scope_and_kind),
             own_key: number(data, 0, 8),
@@ -52,8 +52,8 @@ impl ScsiTask {
             aptpl: data[20] & APTPL != 0,
         };
         pause(self.delay(&(0..0))).await;
-        let (target, nexus, epoch) = (self.session.target.clone(), self.session.nexus.clone(), self.epoch);
-        let apply = move || target.change_reservations(&nexus, epoch, &change);
+        let (target, nexus, ticket) = (self.session.target.clone(), self.session.nexus.clone(), self.ticket);
+        let apply = move || target.change_reservations(&nexus, ticket, &change);
         let preempted = if self.session.target.medium.store.syncs_slowly() {
             // A fencer's own heartbeats must go on meanwhile.
             tokio::task::spawn_blocking(apply).await.expect("a change of reservations does not panic")?
@@ -75,7 +75,7 @@ fn reservation(state: &Reservations) -> Vec<u8> {
     body
 }
 
-fn status(state: &Reservations, port: &InitiatorPort, key: u64) -> Vec<u8> {
+fn status(state: &Reservations, port: &Port, key: u64) -> Vec<u8> {
     const ISCSI_PORT_NAME: u8 = 0x45;
     let mut name = format!("{},i,0x{:012x}\0", port.name, port.isid).into_bytes();
     name.resize(name.len().next_multiple_of(4), 0);

@@ -31,7 +31,7 @@ const RECORD_FILE: &str = "reservations";
 
 /// What is decided when the disk is made. Only the capacity can change.
 #[derive(Serialize, Deserialize)]
-struct StoreLayout {
+struct Layout {
     capacity_bytes: u64,
     stripes: u64,
     serial: u64,
@@ -44,7 +44,7 @@ struct Stripe {
 }
 
 pub(crate) struct FileStore {
-    layout: StoreLayout,
+    layout: Layout,
     stripes: Vec<Stripe>,
     record: Mutex<RecordFile>,
     /// Locked for as long as the store is open.
@@ -58,9 +58,9 @@ impl FileStore {
         let directory = lock(dir)?;
         let in_memory = fstatfs(&directory)?.f_type as u64 == TMPFS_MAGIC;
         let layout = match fs::read(dir.join(LAYOUT_FILE)) {
-            Ok(text) => StoreLayout::read(&text)?.enlarge(dir, capacity_bytes)?,
+            Ok(text) => Layout::read(&text)?.enlarge(dir, capacity_bytes)?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                StoreLayout::make(dir, capacity_bytes, in_memory)?
+                Layout::make(dir, capacity_bytes, in_memory)?
             }
             Err(error) => return Err(error),
         };
@@ -93,8 +93,8 @@ impl FileStore {
     }
 }
 
-impl StoreLayout {
-    fn make(dir: &Path, capacity_bytes: Option<u64>, in_memory: bool) -> io::Result<StoreLayout> {
+impl Layout {
+    fn make(dir: &Path, capacity_bytes: Option<u64>, in_memory: bool) -> io::Result<Layout> {
         let capacity_bytes =
             capacity_bytes.ok_or_else(|| io::Error::other("it holds no disk yet; give a --size"))?;
         if !(SECTOR..=CAPACITY_BYTES_MAX).contains(&capacity_bytes) || !capacity_bytes.is_multiple_of(SECTOR)
@@ -114,10 +114,10 @@ impl StoreLayout {
         }
         // The layout comes last: once it is there, a file that is not has been lost.
         File::open(dir)?.sync_all()?;
-        StoreLayout { capacity_bytes, stripes, serial: allmend_env::random() }.save(dir)
+        Layout { capacity_bytes, stripes, serial: allmend_env::random() }.save(dir)
     }
 
-    fn save(self, dir: &Path) -> io::Result<StoreLayout> {
+    fn save(self, dir: &Path) -> io::Result<Layout> {
         let draft = dir.join("disk.json.new");
         let mut file = File::create(&draft)?;
         file.write_all(&serde_json::to_vec(&self)?)?;
@@ -127,17 +127,17 @@ impl StoreLayout {
         Ok(self)
     }
 
-    fn read(text: &[u8]) -> io::Result<StoreLayout> {
-        let layout = serde_json::from_slice(text).ok().filter(|layout: &StoreLayout| layout.stripes > 0);
+    fn read(text: &[u8]) -> io::Result<Layout> {
+        let layout = serde_json::from_slice(text).ok().filter(|layout: &Layout| layout.stripes > 0);
         layout.ok_or_else(|| io::Error::other(format!("{LAYOUT_FILE} is damaged; restore it")))
     }
 
-    fn enlarge(self, dir: &Path, wanted_bytes: Option<u64>) -> io::Result<StoreLayout> {
+    fn enlarge(self, dir: &Path, wanted_bytes: Option<u64>) -> io::Result<Layout> {
         let (bytes, most) = (self.capacity_bytes, self.stripes.saturating_mul(FILE_BYTES_MAX));
         match wanted_bytes.filter(|wanted| *wanted != bytes) {
             None => Ok(self),
             Some(wanted) if (bytes..=most).contains(&wanted) && wanted.is_multiple_of(SECTOR) => {
-                StoreLayout { capacity_bytes: wanted, ..self }.save(dir)
+                Layout { capacity_bytes: wanted, ..self }.save(dir)
             }
             Some(_) => Err(io::Error::other(format!(
                 "it holds a disk of {bytes} bytes, which can only grow, by whole sectors and to at most {most}; \

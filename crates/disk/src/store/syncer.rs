@@ -10,13 +10,13 @@ use tokio::sync::oneshot;
 type Outcome = Result<(), io::ErrorKind>;
 
 /// Changes to the file are numbered; these are the newest, and the newest that is durable.
-struct SyncProgress {
+struct Progress {
     changed: AtomicU64,
     synced: AtomicU64,
 }
 
 pub(super) struct Syncer {
-    progress: Arc<SyncProgress>,
+    progress: Arc<Progress>,
     requests: mpsc::Sender<(u64, oneshot::Sender<Outcome>)>,
 }
 
@@ -27,7 +27,7 @@ impl Syncer {
 
     fn with(mut sync: impl FnMut() -> io::Result<()> + Send + 'static) -> io::Result<Syncer> {
         // A killed predecessor may have left changes that were never synced.
-        let progress = Arc::new(SyncProgress { changed: AtomicU64::new(1), synced: AtomicU64::new(0) });
+        let progress = Arc::new(Progress { changed: AtomicU64::new(1), synced: AtomicU64::new(0) });
         let (requests, queue) = mpsc::channel();
         let syncer = Syncer { progress: progress.clone(), requests };
         std::thread::Builder::new().name("disk-sync".to_owned()).spawn(move || {

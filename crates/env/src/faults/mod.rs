@@ -57,7 +57,7 @@ bugs! {
     /// Commit a file's size before its data.
     SizeBeforeData = "size-before-data",
     /// Replay blocks that the dead node had given away.
-    ReplayOverRevoked = "replay-over-revoked",
+    ReplayOverReleased = "replay-over-released",
     /// Give a lock up without telling the kernel.
     NoInvalidation = "no-invalidation",
     /// Renew a lease that was declared void, without looking at the view.

@@ -44,7 +44,7 @@ impl Wake for TaskWaker {
     }
 }
 
-struct TaskEntry {
+struct Entry {
     id: TaskId,
     host: Host,
     /// Absent while it is being polled, and for the future given to `block_on`.
@@ -55,7 +55,7 @@ struct TaskEntry {
 
 #[derive(Default)]
 pub(super) struct Tasks {
-    entries: Vec<Option<TaskEntry>>,
+    entries: Vec<Option<Entry>>,
     vacant: Vec<usize>,
     ready: Vec<TaskId>,
     /// Ready, but on a paused host.
@@ -64,7 +64,7 @@ pub(super) struct Tasks {
 }
 
 impl Tasks {
-    fn get(&mut self, id: TaskId) -> Option<&mut TaskEntry> {
+    fn get(&mut self, id: TaskId) -> Option<&mut Entry> {
         self.entries.get_mut(id.index)?.as_mut().filter(|entry| entry.id == id)
     }
 
@@ -115,7 +115,7 @@ impl World {
             tasks.entries.len() - 1
         });
         let id = TaskId { serial, index };
-        tasks.entries[index] = Some(TaskEntry { id, host, body: None, queued: true, aborted: false });
+        tasks.entries[index] = Some(Entry { id, host, body: None, queued: true, aborted: false });
         tasks.ready.push(id);
         (id, Arc::new(TaskWaker(id, Run::current())).into())
     }
@@ -194,10 +194,10 @@ pub(super) fn run<F: Future>(main: F) -> F::Output {
 pub(crate) struct Join<T> {
     id: Option<TaskId>,
     run: Run,
-    outcome: Rc<TaskOutput<T>>,
+    outcome: Rc<Outcome<T>>,
 }
 
-struct TaskOutput<T> {
+struct Outcome<T> {
     output: Cell<Option<T>>,
     joiner: Cell<Option<Waker>>,
 }
@@ -227,7 +227,7 @@ pub(crate) fn spawn_here<T: 'static>(future: impl Future<Output = T> + 'static) 
 }
 
 pub(super) fn spawn_on<T: 'static>(host: Host, future: impl Future<Output = T> + 'static) -> Task<T> {
-    let outcome = Rc::new(TaskOutput { output: Cell::new(None), joiner: Cell::new(None) });
+    let outcome = Rc::new(Outcome { output: Cell::new(None), joiner: Cell::new(None) });
     let (future, shared) = (Box::pin(future), outcome.clone());
     let mut body: Option<BoxedFuture> = Some(Box::pin(async move {
         shared.output.set(Some(future.await));

@@ -1,7 +1,7 @@
 //! Ranges of bytes that may overlap, and the search for one that belongs to somebody else.
 //!
 //! Users choose the ranges, so every operation takes logarithmic time whatever they are. This is an interval
-//! tree, balanced as a treap. The usual kind would have to step over each of the requester's own ranges. Here a
+//! tree, balanced as a treap. The usual kind would have to step over each of the asker's own ranges. Here a
 //! subtree knows how far its ranges reach, and also how far they reach without those of the locker that
 //! reaches farthest, which answers the question for any one locker left out.
 
@@ -11,14 +11,14 @@ use std::ops::Range;
 use super::Locker;
 
 /// Names a range: its first byte, and whose it is.
-pub(super) type RangeKey = (u64, Locker);
+pub(super) type Key = (u64, Locker);
 
-/// A set of ranges, of which no two have the same [`RangeKey`].
+/// A set of ranges, of which no two have the same [`Key`].
 #[derive(Default)]
-pub(super) struct Intervals(Option<Box<Subtree>>);
+pub(super) struct Intervals(Option<Box<Node>>);
 
-struct Subtree {
-    key: RangeKey,
+struct Node {
+    key: Key,
     end: u64,
     /// At least that of any node below. It is random, so no order of insertion can deepen the tree.
     priority: u64,
@@ -48,7 +48,7 @@ impl Reach {
     }
 }
 
-impl Subtree {
+impl Node {
     /// The subtree under this node, whose children have just been set.
     fn into_tree(mut self: Box<Self>) -> Intervals {
         let own = Reach { farthest: self.end, by: self.key.1, of_others: 0 };
@@ -59,21 +59,21 @@ impl Subtree {
 }
 
 impl Intervals {
-    pub fn insert(&mut self, key: RangeKey, end: u64) {
+    pub fn insert(&mut self, key: Key, end: u64) {
         let (priority, reach) = (allmend_env::random(), Reach { farthest: end, by: key.1, of_others: 0 });
-        let node = Subtree { key, end, priority, reach, left: Self(None), right: Self(None) };
+        let node = Node { key, end, priority, reach, left: Self(None), right: Self(None) };
         let (before, after) = std::mem::take(self).split(key);
         *self = before.followed_by(Self(Some(Box::new(node)))).followed_by(after);
     }
 
-    pub fn remove(&mut self, key: RangeKey) {
+    pub fn remove(&mut self, key: Key) {
         let (before, after) = std::mem::take(self).split(key);
         *self = before.followed_by(after);
     }
 
     /// The first range that overlaps `bytes`, leaving out those of `except`.
-    pub fn first_overlap(&self, bytes: &Range<u64>, except: Option<Locker>) -> Option<RangeKey> {
-        let reaches = |node: &&Subtree| node.reach.without(except) > bytes.start;
+    pub fn first_overlap(&self, bytes: &Range<u64>, except: Option<Locker>) -> Option<Key> {
+        let reaches = |node: &&Node| node.reach.without(except) > bytes.start;
         let mut node = self.0.as_deref().filter(reaches)?;
         // Find the first that ends late enough. If that one begins too late, so do all after it.
         loop {
@@ -88,7 +88,7 @@ impl Intervals {
     }
 
     /// The ranges before `key` and those after it. One with that very key is dropped.
-    fn split(self, key: RangeKey) -> (Self, Self) {
+    fn split(self, key: Key) -> (Self, Self) {
         let Some(mut node) = self.0 else { return Default::default() };
         match node.key.cmp(&key) {
             Ordering::Equal => (node.left, node.right),

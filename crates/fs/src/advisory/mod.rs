@@ -12,7 +12,7 @@
 
 mod intervals;
 mod queue;
-mod range_counts;
+mod quota;
 mod table;
 
 use std::cell::{Cell, RefCell};
@@ -27,10 +27,10 @@ use futures::future::join_all;
 use rustc_hash::FxHashMap;
 
 use self::queue::Queue;
-pub use self::range_counts::LOCKS_PER_USER_MAX;
-use self::range_counts::RangeCounts;
-pub use self::table::{AdvisoryLock, Locker};
-use self::table::{ClaimTable, HandleId, Locality};
+pub use self::quota::LOCKS_PER_USER_MAX;
+use self::quota::Quota;
+pub use self::table::{Claim, Locker};
+use self::table::{Origin, Table, Ticket};
 use crate::peers::{OBSTACLE, OBSTACLE_GONE};
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
@@ -41,14 +41,14 @@ const WATCH_MAX: Duration = Duration::from_secs(5);
 /// The files on which this node holds locks.
 #[derive(Default)]
 pub(crate) struct Advisory {
-    files: RefCell<FxHashMap<FileId, LockedFile>>,
-    counts: RefCell<RangeCounts>,
-    last_ticket: Cell<HandleId>,
+    files: RefCell<FxHashMap<FileId, Locked>>,
+    quota: RefCell<Quota>,
+    last_ticket: Cell<Ticket>,
 }
 
 /// One file on which this node holds locks.
-struct LockedFile {
-    table: ClaimTable,
+struct Locked {
+    table: Table,
     waiters: Rc<Queue>,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
@@ -58,31 +58,27 @@ struct LockedFile {
 pub(crate) struct Locking {
     fs: Weak<Fs>,
     file: FileId,
-    ticket: HandleId,
+    ticket: Ticket,
 }
 
 impl Drop for Locking {
     fn drop(&mut self) {
         if let Some(fs) = self.fs.upgrade() {
-            fs.advisory.change(self.file, |table, counts| table.close(self.ticket, counts));
+            fs.advisory.change(self.file, |table, quota| table.close(self.ticket, quota));
         }
     }
 }
 
 /// A lock in the way, and the node that has it if that is another.
-struct Conflict(AdvisoryLock, Option<NodeId>);
+struct Obstacle(Claim, Option<NodeId>);
 
 impl Advisory {
     /// Changes the table of `file`, and wakes those who wait on it. An empty table is dropped with its pin.
     /// `None` if the file has no table.
-    fn change<T>(
-        &self,
-        file: FileId,
-        change: impl FnOnce(&mut ClaimTable, &mut RangeCounts) -> T,
-    ) -> Option<T> {
+    fn change<T>(&self, file: FileId, change: impl FnOnce(&mut Table, &mut Quota) -> T) -> Option<T> {
         let mut files = self.files.borrow_mut();
         let locked = files.get_mut(&file)?;
-        let outcome = change(&mut locked.table, &mut self.counts.borrow_mut());
+        let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
         locked.waiters.note_change();
         if locked.table.is_empty() {
             files.remove(&file);
@@ -90,16 +86,16 @@ impl Advisory {
         Some(outcome)
     }
 
-    fn covers(&self, file: FileId, wanted: &AdvisoryLock) -> bool {
+    fn covers(&self, file: FileId, wanted: &Claim) -> bool {
         self.files.borrow().get(&file).is_some_and(|locked| locked.table.covers(wanted))
     }
 
-    fn obstacle(&self, file: FileId, wanted: &AdvisoryLock, origin: Locality) -> Option<AdvisoryLock> {
+    fn obstacle(&self, file: FileId, wanted: &Claim, origin: Origin) -> Option<Claim> {
         self.files.borrow().get(&file)?.table.obstacle(wanted, origin).cloned()
     }
 
     /// Waits until nothing on this node is in the way of `wanted`.
-    async fn cleared(&self, file: FileId, wanted: &AdvisoryLock, origin: Locality) {
+    async fn cleared(&self, file: FileId, wanted: &Claim, origin: Origin) {
         while self.obstacle(file, wanted, origin).is_some() {
             let waiters = self.files.borrow()[&file].waiters.clone();
             waiters.next_change().await;
@@ -110,19 +106,17 @@ impl Advisory {
 impl Fs {
     /// Takes a lock, or changes the mode of one, unless another locker is in the way. It waits only for
     /// a silent node that may hold a lock on the file. Unlike most calls, it may be cancelled.
-    pub async fn try_lock(&self, handle: &Handle, claim: &AdvisoryLock) -> Result<bool> {
+    pub async fn try_lock(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
         Ok(self.unless_stopped(self.attempt(handle, claim)).await?.is_none())
     }
 
     /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
-    pub async fn lock(&self, handle: &Handle, claim: &AdvisoryLock) -> Result<()> {
+    pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
         let wait = async {
-            while let Some(Conflict(_, node)) = self.attempt(handle, claim).await? {
+            while let Some(Obstacle(_, node)) = self.attempt(handle, claim).await? {
                 match node {
-                    Some(node) => {
-                        _ = self.volume.ask::<()>(node, OBSTACLE_GONE, &(handle.file(), claim)).await
-                    }
-                    None => self.advisory.cleared(handle.file(), claim, Locality::Here).await,
+                    Some(node) => _ = self.ask::<()>(node, OBSTACLE_GONE, &(handle.file(), claim)).await,
+                    None => self.advisory.cleared(handle.file(), claim, Origin::Here).await,
                 }
             }
             Ok(())
@@ -131,72 +125,67 @@ impl Fs {
     }
 
     /// A lock that is in the way of `claim`, if any is.
-    pub async fn test_lock(&self, handle: &Handle, claim: &AdvisoryLock) -> Result<Option<AdvisoryLock>> {
+    pub async fn test_lock(&self, handle: &Handle, claim: &Claim) -> Result<Option<Claim>> {
         let survey = self.unless_stopped(self.survey(handle.file(), claim)).await?;
-        Ok(survey.err().map(|Conflict(held, _)| held))
+        Ok(survey.err().map(|Obstacle(held, _)| held))
     }
 
     /// Ends the locks of `locker` on these bytes, through whichever handle they were taken. It fails only if
     /// it would split a lock of a user who has [`LOCKS_PER_USER_MAX`], so never for the whole file.
     pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) -> Result<()> {
-        self.advisory
-            .change(handle.file(), |table, counts| table.cut(locker, &bytes, counts))
-            .unwrap_or(Ok(()))
+        self.advisory.change(handle.file(), |table, quota| table.cut(locker, &bytes, quota)).unwrap_or(Ok(()))
     }
 
     /// Takes the lock and returns `None`, or returns what is in its way.
-    async fn attempt(&self, handle: &Handle, claim: &AdvisoryLock) -> Result<Option<Conflict>> {
+    async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
         let file = handle.file();
         if claim.bytes.is_empty() {
             return Err(Error::Invalid);
         }
-        self.volume.cluster.lease().await?;
+        self.cluster.lease().await?;
         // A caller that was killed during a wait has closed its files, so nothing would end its lock.
         interrupt::check()?;
         if !self.advisory.covers(file, claim) {
             if let Locker::Flock(_) = claim.locker {
                 // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
-                self.unlock(handle, claim.locker, AdvisoryLock::WHOLE_FILE)?;
+                self.unlock(handle, claim.locker, Claim::WHOLE_FILE)?;
             }
             let turn = match self.survey(file, claim).await? {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let new =
-                || LockedFile { table: ClaimTable::default(), waiters: Rc::default(), _turn: turn.pin() };
+            let new = || Locked { table: Table::default(), waiters: Rc::default(), _turn: turn.pin() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         }
         let locking = handle.locking.get_or_init(|| {
             self.advisory.last_ticket.update(|ticket| ticket + 1);
             Locking { fs: self.this.clone(), file, ticket: self.advisory.last_ticket.get() }
         });
-        let add = |table: &mut ClaimTable, counts: &mut RangeCounts| {
-            table.add(claim.clone(), locking.ticket, counts)
-        };
+        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket, quota);
         self.advisory.change(file, add).expect("nothing has been awaited since the table was seen")?;
         Ok(None)
     }
 
     /// Asks every node that has locks on `file` whether one is in the way of `claim`. If none is, returns
     /// the file's turn, and this node's lease is valid at that moment.
-    async fn survey(&self, file: FileId, claim: &AdvisoryLock) -> Result<Result<Guard, Conflict>> {
-        let here = || self.advisory.obstacle(file, claim, Locality::Here).map(|held| Conflict(held, None));
-        self.volume.cluster.lease().await?;
+    async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
+        let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
+        self.cluster.lease().await?;
         if let Some(obstacle) = here() {
             return Ok(Err(obstacle));
         }
-        let turn = self.volume.locks.lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
+        let turn = self.locks.lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
         let ask = async |node| {
-            let answer: Option<Option<AdvisoryLock>> = self.volume.ask(node, OBSTACLE, &(file, claim)).await;
+            let answer: Option<Option<Claim>> = self.ask(node, OBSTACLE, &(file, claim)).await;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }
-            answer.flatten().map(|held| Conflict(AdvisoryLock { pid: 0, ..held }, Some(node)))
+            answer.flatten().map(|held| Obstacle(Claim { pid: 0, ..held }, Some(node)))
         };
-        let elsewhere = join_all(self.volume.locks.pinners(&turn).await?.into_iter().map(ask)).await;
+        let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
         failpoint("fs.advisory.after_survey").await;
-        self.volume.cluster.lease().await?;
+        self.cluster.lease().await?;
         Ok(here().or_else(|| elsewhere.into_iter().flatten().next()).map_or(Ok(turn), Err))
     }
 
@@ -205,23 +194,23 @@ impl Fs {
         tokio::select! {
             biased;
             done = work => done,
-            _ = self.volume.cluster.stopped() => Err(Error::Stopped),
+            _ = self.cluster.stopped() => Err(Error::Stopped),
         }
     }
 
     /// Answers other nodes' questions about the locks that are held here.
     pub(crate) fn serve_advisory_locks(&self) {
-        self.serve(OBSTACLE, async |fs, _, (file, claim): (FileId, AdvisoryLock)| {
-            fs.advisory.obstacle(file, &claim, Locality::Elsewhere)?;
-            // The program that holds the lock may have closed the file already, and told the requester so. The
+        self.serve(OBSTACLE, async |fs, _, (file, claim): (FileId, Claim)| {
+            fs.advisory.obstacle(file, &claim, Origin::Elsewhere)?;
+            // The program that holds the lock may have closed the file already, and told the asker so. The
             // kernel reports a close a little later, so wait for that and look again.
-            if let Some(kernel) = fs.inodes.kernel_cache() {
+            if let Some(kernel) = fs.kernel_cache() {
                 kernel.closes_heard().await;
             }
-            fs.advisory.obstacle(file, &claim, Locality::Elsewhere)
+            fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
         });
-        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, AdvisoryLock)| {
-            _ = timeout(WATCH_MAX, fs.advisory.cleared(file, &claim, Locality::Elsewhere)).await;
+        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, Claim)| {
+            _ = timeout(WATCH_MAX, fs.advisory.cleared(file, &claim, Origin::Elsewhere)).await;
         });
     }
 }

@@ -1,120 +1,122 @@
-//! Telling every kernel that has a file open that it is about to grow.
+//! Telling the other nodes that have a file open that it has grown.
 //!
-//! Kernels compare with `i_size` and never ask, in `splice`, in asynchronous reads and at a page fault. So a file is
-//! extended only once each of them has raised that size. The other nodes are found by their pins, and need no lock
-//! for it. The writer keeps the lock meanwhile, so their reads wait for it, and the size that they hear is not an old
-//! one. If the writer then fails or dies, they have too large a size, which only makes them ask.
+//! Their kernels compare with `i_size` and never ask, in `splice`, in asynchronous reads and at a page fault.
+//! So a call that extends a file returns only once each of them has raised that size. They are found by their
+//! pins, and need no lock for it.
+//!
+//! The lock may move on while an announcement is on its way. A write by the next holder can then lie past the size
+//! that some kernel has, though it extends nothing. So the lock says whether the size has been announced, and a
+//! holder that is not told so announces it with its first write.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
-use allmend_cluster::Standing;
-use allmend_env::{Bug, planted, reached, timeout};
 use allmend_format::{FileId, NodeId};
-use futures::future::try_join_all;
+use futures::future::join_all;
 
-use super::FileData;
-use crate::inode::Exclusive;
-use crate::space::Reservation;
-use crate::{Error, Lock, Result, peers};
+use crate::inode::{Exclusive, Inode};
+use crate::{Fs, Result, peers};
 
-/// How often a writer that has no answer looks whether the other node has fallen silent.
-const PATIENCE: Duration = Duration::from_millis(100);
+const CATCH_UP_BATCH: usize = 64;
 
 /// The other nodes that may have a file open. None can be added while its lock stays here exclusively.
 pub(crate) struct Openers {
     nodes: RefCell<Vec<NodeId>>,
-    /// The size that all of them are known to have reached. None can lower it without the lock.
+    /// The size that all of them are known to have reached. It lags while an announcement is on its way, and
+    /// after a call that extended the file has failed.
     size: Cell<u64>,
 }
 
-impl FileData {
-    /// Must directly precede whatever extends `file` to `size`. It fails in ways that
-    /// [`FileData::with_growth`] sees to.
-    pub(super) async fn announce_growth(&self, file: &Exclusive, size: u64) -> Result<()> {
+/// A new size that other nodes have yet to hear of.
+#[derive(Default)]
+#[must_use = "the call may not return before the growth is announced"]
+pub struct Growth(Option<(FileId, u64, Rc<Openers>)>);
+
+impl Growth {
+    /// To be taken before `file` is extended to `size`, so that nothing has to wait after the change.
+    pub(crate) async fn prepare(fs: &Fs, file: &Exclusive, size: u64) -> Result<Self> {
         let known = file.openers.borrow().clone();
+        let announced = if file.was_announced.get() { file.size() } else { 0 };
         let openers = match known {
             Some(openers) => openers,
+            None if size <= announced => return Ok(Self::default()),
             None => {
-                let nodes = Box::pin(self.volume.locks.pinners(file.guard())).await?.into();
-                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: file.size().into() })).clone()
+                let nodes = Box::pin(fs.locks.pinners(file.guard())).await?.into();
+                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: announced.into() })).clone()
             }
         };
-        if size > openers.size.get() && !openers.nodes.borrow().is_empty() && !planted(Bug::SizeNotRaised) {
-            let tell = async |node| {
-                if !self.tell_opener(node, file.id, size, true).await? {
-                    openers.nodes.borrow_mut().retain(|opener| *opener != node);
-                }
-                Ok::<_, Error>(())
-            };
-            let nodes = openers.nodes.borrow().clone();
-            // Nobody is told of growth that is likely to be put off.
-            for &node in nodes.iter().filter(|node| self.is_silent(**node)) {
-                Box::pin(self.tell_opener(node, file.id, 0, true)).await?;
-            }
-            Box::pin(try_join_all(nodes.into_iter().map(tell))).await?;
-            openers.size.set(size);
-        }
-        match self.inodes.kernel_cache() {
-            Some(kernel) if !kernel.grow(file.id, size, true).await => Err(Error::KernelBusy),
-            _ => Ok(()),
-        }
+        openers.size.update(|reached| reached.min(file.size()));
+        let is_followed = size > openers.size.get() && !openers.nodes.borrow().is_empty();
+        Ok(Self(is_followed.then_some((file.id, size, openers))))
     }
 
-    /// Runs an `attempt` that may extend `file`, and so may need space. It waits for a silent node that has the file
-    /// open between two attempts, so that those who only read the file do not wait for that node too.
-    pub(crate) async fn with_growth<T>(
-        &self,
-        file: FileId,
-        mut attempt: impl AsyncFnMut(&Reservation) -> Result<T>,
-    ) -> Result<T> {
-        loop {
-            match self.allocator.with_space(&mut attempt).await {
-                Err(Error::SilentOpener(node)) => {
-                    reached("a writer let go of a file to wait for a silent node that had it open");
-                    Box::pin(self.tell_opener(node, file, 0, false)).await?;
-                }
-                outcome => return outcome,
+    /// Whether nobody needs to be told.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Returns once every node that has the file open has raised its size, or has been fenced. The caller must
+    /// hold no lock, since those nodes may first have to finish a read.
+    pub async fn announce(self, fs: &Fs) -> Result<()> {
+        let Some((file, size, openers)) = self.0 else { return Ok(()) };
+        let tell = async |node| {
+            if fs.ask::<bool>(node, peers::EXTENDED, &(file, size)).await != Some(true) {
+                openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
+        };
+        let nodes = openers.nodes.borrow().clone();
+        tokio::select! {
+            biased;
+            _ = join_all(nodes.into_iter().map(tell)) => {}
+            stopped = fs.cluster.stopped() => return Err(stopped.into()),
+        }
+        openers.size.update(|reached| reached.max(size));
+        Ok(())
+    }
+}
+
+impl Inode {
+    /// The lock is ceasing to be exclusive, so other nodes can open the file.
+    pub(crate) fn forget_openers(&self) {
+        if let Some(openers) = self.openers.take() {
+            self.was_announced.set(openers.nodes.borrow().is_empty() || openers.size.get() >= self.size());
         }
     }
+}
 
-    /// Returns whether `node` still has the file open, once it has raised its size or has been fenced.
-    async fn tell_opener(&self, node: NodeId, file: FileId, size: u64, is_locked: bool) -> Result<bool> {
-        let (cluster, question) = (&self.volume.cluster, (file, size));
-        let mut answer = pin!(self.volume.ask::<bool>(node, peers::EXTENDED, &question));
-        loop {
-            if let Ok(is_open) = timeout(PATIENCE, &mut answer).await {
-                return Ok(is_open == Some(true));
-            }
-            cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))?;
-            cluster.suspect(node);
-            if is_locked && self.is_silent(node) {
-                return Err(Error::SilentOpener(node));
-            }
-        }
-    }
-
-    fn is_silent(&self, node: NodeId) -> bool {
-        self.volume.cluster.views().borrow().standing(node).is_some_and(Standing::is_silent)
-    }
-
+impl Fs {
     /// Hears of growth elsewhere, and answers whether the file is still open here.
     pub(crate) fn serve_extensions(&self) {
-        self.volume.serve(
-            self.this.clone(),
-            peers::EXTENDED,
-            async |data: Rc<Self>, _, (file, size): (FileId, u64)| {
-                // A node that has been silent may have the lock again by the time it hears.
-                let is_current = data.volume.locks.holds(Lock::File(file).key()).is_none();
-                if let Some(kernel) = data.inodes.kernel_cache().filter(|_| data.is_open(file) && is_current)
-                {
-                    kernel.grow(file, size, false).await;
+        self.serve(peers::EXTENDED, async |fs, _, (file, size): (FileId, u64)| {
+            if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file)) {
+                kernel.extended(file, size).await;
+            }
+            fs.is_open(file)
+        });
+    }
+
+    /// A node may die between extending a file and saying so. So whenever one has gone, this looks at the open
+    /// files whose locks are elsewhere. It runs for as long as the node does.
+    pub(crate) async fn catch_up_on_extensions(self: Rc<Self>) {
+        let mut views = self.cluster.views();
+        let mut before = views.borrow_and_update().clone();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            let has_lost_one = before.members.iter().any(|member| view.standing(member.node).is_none());
+            before = view;
+            let Some(kernel) = self.kernel_cache().filter(|_| has_lost_one) else { continue };
+            let is_elsewhere =
+                |file: &FileId| !file.is_directory() && !self.inodes.borrow().contains_key(file);
+            let files: Vec<_> = self.open_files.borrow().keys().copied().filter(is_elsewhere).collect();
+            let catch_up = async |file| {
+                if let Ok(attr) = self.getattr(file).await {
+                    kernel.extended(file, attr.size).await;
                 }
-                data.is_open(file)
-            },
-        );
+            };
+            let Some(_turn) = self.background_turn() else { return };
+            for batch in files.chunks(CATCH_UP_BATCH) {
+                join_all(batch.iter().copied().map(&catch_up)).await;
+            }
+        }
     }
 }

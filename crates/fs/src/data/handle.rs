@@ -2,14 +2,6 @@
 //!
 //! While a file is open this node pins its lock. The pin conflicts with nothing and outlives the
 //! lock, and no node frees an unlinked file that is pinned.
-//!
-//! There are three ways to make writes durable, each built on the one before:
-//!
-//! | call              | for      | which failed write-backs it reports    |
-//! |-------------------|----------|----------------------------------------|
-//! | `flush`           | `close`  | this node's, again at every call       |
-//! | `sync_local`      | `O_SYNC` | this node's, once                      |
-//! | `sync_and_report` | `fsync`  | also other nodes', which are *losses*  |
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
@@ -18,17 +10,15 @@ use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
-use super::FileData;
-use super::read_ahead::ReadAhead;
 use crate::advisory::Locking;
-use crate::inode::{Exclusive, Shared};
+use crate::inode::Shared;
 use crate::silent::restart_if_void;
-use crate::{Attr, Caller, Error, Result};
+use crate::{Attr, Caller, Error, Fs, Result};
 
 /// What all handles on one file share.
 pub(crate) struct OpenFile {
     file: FileId,
-    data: Weak<FileData>,
+    fs: Weak<Fs>,
     /// How many write-backs have failed, and the last one's reason.
     pub(super) failures: RefCell<(u32, Option<Error>)>,
     /// Whether it was made without a name, and has never had one.
@@ -38,13 +28,13 @@ pub(crate) struct OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        if let Some(data) = self.data.upgrade() {
-            data.open_files.borrow_mut().remove(&self.file);
+        if let Some(fs) = self.fs.upgrade() {
+            fs.open_files.borrow_mut().remove(&self.file);
         }
     }
 }
 
-/// An open file. Dropping it closes the file, without the promises of [`crate::Fs::flush`].
+/// An open file. Dropping it closes the file, without the promises of [`Fs::flush`].
 pub struct Handle {
     file: FileId,
     /// `None` for a directory that another node holds. It has no contents to keep alive.
@@ -53,56 +43,52 @@ pub struct Handle {
     failures_seen: Cell<u32>,
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
-    pub(super) read_ahead: ReadAhead,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Locking>,
 }
 
 impl Handle {
-    /// A handle on a directory that another node holds.
-    pub(crate) fn unpinned(file: FileId) -> Self {
-        Self {
-            file,
-            open: None,
-            failures_seen: 0.into(),
-            losses_seen: 0.into(),
-            read_ahead: ReadAhead::default(),
-            locking: OnceCell::new(),
-        }
-    }
-
     /// The file that is open.
     pub fn file(&self) -> FileId {
         self.file
     }
 }
 
-impl FileData {
-    /// See [`crate::Fs::open_for`].
+impl Fs {
+    /// Opens `file`, which from now on survives its last unlink on any node.
+    pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
+        let (attr, locked) = self.stat(file).await?;
+        let unpinned = || Handle {
+            file,
+            open: None,
+            failures_seen: Cell::new(0),
+            losses_seen: Cell::new(0),
+            locking: OnceCell::new(),
+        };
+        Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
+    }
+
+    /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
         restart_if_void(async || {
-            let locked = self.inodes.shared(file).await?;
-            locked.permissions(&self.volume).await?.check(caller, rights)?;
-            Ok((self.handle(&locked), self.inodes.attr(&locked)))
+            let locked = self.shared(file).await?;
+            locked.permissions(self).await?.check(caller, rights)?;
+            Ok((self.handle(&locked), self.attr(&locked)))
         })
         .await
     }
 
-    /// See [`crate::Fs::flush`].
+    /// What `close` does: returns once all that this node has written to the file or seen of it, and
+    /// the names that lead to it, are durable. Fails if a write was lost since the last sync, however
+    /// often it has said so: any close may be that of a copy of the descriptor, whose outcome nobody looks at.
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
-        let (written, is_committed) = match self.commit_first_contents(handle.file()).await {
-            Some(written) => (written.clone(), written.is_ok()),
-            None => (self.write_back_if_buffered(handle.file()).await, false),
-        };
+        let written = self.write_back_if_buffered(handle.file()).await;
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
-        match is_committed {
-            true => self.volume.expect_running()?,
-            false => self.volume.commit_all().await?,
-        }
+        self.commit_all().await?;
         let Some(open) = &handle.open else { return Ok(()) };
         let (count, reason) = &*open.failures.borrow();
         match reason {
@@ -111,8 +97,8 @@ impl FileData {
         }
     }
 
-    /// See [`crate::Fs::sync_local`].
-    pub async fn sync_local(&self, handle: &Handle) -> Result<()> {
+    /// What `O_SYNC` does after a write: a [`Fs::flush`] that reports each loss only once.
+    pub async fn sync_own(&self, handle: &Handle) -> Result<()> {
         let flushed = self.flush(handle).await;
         if let Some(open) = &handle.open {
             handle.failures_seen.set(open.failures.borrow().0);
@@ -120,10 +106,10 @@ impl FileData {
         flushed
     }
 
-    /// A [`crate::Fs::sync_local`] that also reports the `losses` that the inode counts, whichever node had
-    /// them.
-    pub(crate) async fn sync_and_report(&self, handle: &Handle, losses: Option<u32>) -> Result<()> {
-        let flushed = self.sync_local(handle).await;
+    /// What `fsync` does: a [`Fs::sync_own`] that also covers what other nodes have written to the file.
+    pub async fn fsync(&self, handle: &Handle) -> Result<()> {
+        let losses = self.call_for_changes(handle.file()).await?;
+        let flushed = self.sync_own(handle).await;
         if flushed.is_ok() && losses.is_none_or(|losses| losses == handle.losses_seen.get()) {
             return Ok(());
         }
@@ -131,12 +117,41 @@ impl FileData {
         flushed.and(noted).and(Err(Error::WritesLost))
     }
 
+    /// What `fsync` does on a directory: makes its names durable, whichever node changed them.
+    pub async fn fsync_directory(&self, dir: FileId) -> Result<()> {
+        self.call_for_changes(dir).await?;
+        self.sync().await
+    }
+
+    /// Makes any other node that has changed `file` commit the change. Looking at the file is enough, since
+    /// no node may show a change before it is durable. Returns the inode's count of losses, if that is here.
+    async fn call_for_changes(&self, file: FileId) -> Result<Option<u32>> {
+        match self.stat(file).await {
+            // A directory can be deleted while it is open.
+            Err(Error::Stale) => Ok(None),
+            seen => Ok(seen?.1.map(|locked| locked.fields().losses.get())),
+        }
+    }
+
+    /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
+    pub(super) async fn commit_all(&self) -> Result<()> {
+        self.journal.durable(self.journal.last()).await?;
+        self.expect_unfenced()?;
+        self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
+    }
+
+    /// Fails once the fence has cost this node a buffer. Its files then lack writes that have returned, and it
+    /// may be a moment before the cluster's layer hears of the fence and stops the node.
+    pub(crate) fn expect_unfenced(&self) -> Result<()> {
+        if self.buffered.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
+    }
+
     /// Opens the file that is `locked`.
     pub(crate) fn handle(&self, locked: &Shared) -> Handle {
         let open = self.open_file(locked.id).unwrap_or_else(|| {
             let open = Rc::new(OpenFile {
                 file: locked.id,
-                data: self.this.clone(),
+                fs: self.this.clone(),
                 failures: RefCell::default(),
                 is_linkable: Cell::new(false),
                 _pin: locked.guard().pin(),
@@ -146,14 +161,7 @@ impl FileData {
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
         let losses_seen = Cell::new(locked.fields().reported_losses.get());
-        Handle {
-            file: locked.id,
-            open: Some(open),
-            failures_seen,
-            losses_seen,
-            read_ahead: ReadAhead::default(),
-            locking: OnceCell::new(),
-        }
+        Handle { file: locked.id, open: Some(open), failures_seen, losses_seen, locking: OnceCell::new() }
     }
 
     pub(crate) fn is_linkable(&self, file: FileId) -> bool {
@@ -162,21 +170,6 @@ impl FileData {
 
     pub(crate) fn set_linkable(&self, file: FileId, is_linkable: bool) {
         self.open_file(file).inspect(|open| open.is_linkable.set(is_linkable));
-    }
-
-    /// Restarts a call that would take the last name of `file`, if that is open and there may be too many
-    /// such orphans.
-    pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive) -> Result<()> {
-        let room = self.allocator.expect_room_for_open_orphan();
-        if room.is_err() && Box::pin(self.is_open_anywhere(file)).await? { room } else { Ok(()) }
-    }
-
-    pub(crate) async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
-        Ok(self.is_open(file.id) || self.volume.locks.pinned_elsewhere(file.guard()).await?)
-    }
-
-    pub(crate) fn open_files(&self) -> usize {
-        self.open_files.borrow().len()
     }
 
     pub(crate) fn is_open(&self, file: FileId) -> bool {

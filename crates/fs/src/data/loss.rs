@@ -4,11 +4,12 @@
 //! the loss before the lock can go, which makes an `fsync` on any node fail: once through each handle that was
 //! opened before the loss was first reported. Handles on this node also hear the reason when they are closed.
 
-use super::FileData;
 use crate::inode::{Exclusive, now};
-use crate::{Error, Handle, Result};
+use crate::space::Reservation;
+use crate::txn::Edit;
+use crate::{Error, Fs, Handle, Result};
 
-impl FileData {
+impl Fs {
     /// Records that the file's buffer could not be written back.
     pub(super) async fn record_loss(&self, locked: &Exclusive, error: &Error) {
         tracing::error!("buffered writes to inode {} are lost: {error}", locked.id);
@@ -16,29 +17,29 @@ impl FileData {
             open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
         }
         if matches!(error, Error::Stopped | Error::Disk(allmend_device::Error::Fenced)) {
-            return self.volume.note_fenced();
+            return self.buffered.met_fence.set(true);
         }
-        let space = self.allocator.empty_reservation();
-        let mut edit = self.inodes.edit(locked, &space).non_restartable();
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, locked, &space).owed();
         edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
         // Some of an overwrite may have landed, so no node may keep its old pages.
         edit.touch(now());
         // Only a journal that has failed refuses this, and then the lock waits for the replay.
-        if self.inodes.commit([edit]).await.is_err() {
-            self.volume.note_fenced();
+        if self.commit([edit]).await.is_err() {
+            self.buffered.met_fence.set(true);
         }
     }
 
     /// Notes that an `fsync` through `handle` is about to report every loss so far.
     pub(super) async fn note_losses_reported(&self, handle: &Handle) -> Result<()> {
-        let locked = self.inodes.exclusive(handle.file()).await?;
+        let locked = self.exclusive(handle.file()).await?;
         let fields = locked.fields();
         handle.losses_seen.set(fields.losses.get());
         if fields.reported_losses != fields.losses {
-            let space = self.allocator.empty_reservation();
-            let mut edit = self.inodes.edit(&locked, &space);
+            let space = Reservation::empty(&self.pool);
+            let mut edit = Edit::new(self, &locked, &space);
             edit.fields().reported_losses = fields.losses;
-            self.inodes.commit([edit]).await?;
+            self.commit([edit]).await?;
         }
         Ok(())
     }

@@ -3,12 +3,13 @@
 use std::ops::{ControlFlow, Range};
 
 use allmend_format::inode::{FileKind, Flag};
-use allmend_format::item::{COMPLETIONS, CONTENT, Mapping, XATTR_PLACE_KEYS, XATTRS};
+use allmend_format::item::{CONTENT, Mapping, RECEIPTS, XATTR_PLACE_KEYS, XATTRS};
 use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
 use crate::Result;
-use crate::inode::{Edit, Fate, Tree};
+use crate::tree::Tree;
+use crate::txn::{Edit, Fate};
 
 impl Tree<'_> {
     /// Shows `visit` the whole of each mapping that ends past block `from`, in order, until it breaks.
@@ -22,7 +23,7 @@ impl Tree<'_> {
         }
         let mut end = 0;
         let decode = |key, value: &[u8]| {
-            let mapping = Mapping::decode(key, value, &self.volume.superblock)?;
+            let mapping = Mapping::decode(key, value, &self.fs.superblock)?;
             if mapping.index < std::mem::replace(&mut end, mapping.end()) {
                 return Err(Damage::Malformed("its mappings overlap"));
             }
@@ -137,7 +138,7 @@ impl Edit<'_> {
             match self.tree.first(XATTRS).await? {
                 Some(_) if self.is_full() => return Ok(false),
                 Some(key) => self.remove_all(key..=key | (XATTR_PLACE_KEYS - 1)).await?,
-                None => match self.tree.first(COMPLETIONS).await? {
+                None => match self.tree.first(RECEIPTS).await? {
                     Some(_) if self.is_full() => return Ok(false),
                     Some(key) => self.remove(key).await?,
                     None => self.remove_all(CONTENT).await?,

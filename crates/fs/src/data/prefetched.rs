@@ -1,4 +1,4 @@
-//! The contents of small files, prefetched for a walk that reads what it finds.
+//! The contents of small files, read ahead of a walk that reads what it finds.
 //!
 //! They lie in the inode, so they go with the lock, and they are dropped as soon as anybody here may write
 //! (see `Exclusive::new`). Once they have been read the kernel has them, and they are dropped too.
@@ -12,9 +12,8 @@ use allmend_env as env;
 use allmend_format::inode::{FileKind, Flag};
 use bytes::Bytes;
 
-use super::FileData;
-use crate::Result;
 use crate::inode::{Inode, Shared};
+use crate::{Fs, Result};
 
 /// A larger file takes longer to use than to wait for.
 const FILE_BYTES_MAX: u64 = 64 << 10;
@@ -26,11 +25,11 @@ const FILES_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Prefetched(RefCell<VecDeque<Weak<Inode>>>);
 
-impl FileData {
+impl Fs {
     /// Reads the whole of a small file into memory.
     pub(crate) async fn prefetch_contents(&self, locked: &Shared) -> Result<()> {
         let is_small = locked.kind() == FileKind::Regular && (1..=FILE_BYTES_MAX).contains(&locked.size());
-        if !is_small || locked.fields().has(Flag::Inline) || locked.has_buffered() {
+        if !is_small || locked.fields().has(Flag::Inline) || locked.has_unwritten() {
             return Ok(());
         }
         locked.prefetched.set(Some(self.read_stored(locked, 0..locked.size()).await?));
@@ -50,7 +49,7 @@ impl Shared {
     pub(super) fn read_prefetched(&self, bytes: Range<u64>) -> Option<Bytes> {
         let whole = self.prefetched.take()?;
         assert!(
-            whole.len() as u64 == self.size() && !self.has_buffered(),
+            whole.len() as u64 == self.size() && !self.has_unwritten(),
             "a write drops what was prefetched"
         );
         env::reached("a read was answered from prefetched contents");

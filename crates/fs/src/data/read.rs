@@ -2,90 +2,91 @@
 
 use std::ops::{ControlFlow, Range};
 
-use allmend_env::pool;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::read_ahead::ReadAhead;
-use super::{BLOCK, FileData, blocks_of};
-use crate::inode::{Shared, Tree};
+use super::growth::Growth;
+use super::{BLOCK, blocks_of, overlay};
+use crate::inode::Shared;
 use crate::silent::restart_if_void;
-use crate::{Error, Handle, Result, Seek};
+use crate::tree::Tree;
+use crate::{Error, Fs, Handle, Result, Seek};
 
-impl FileData {
-    /// See [`crate::Fs::read`].
+impl Fs {
+    /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        restart_if_void(async || {
-            let locked = self.inodes.shared(handle.file()).await?;
-            self.read_locked(&locked, offset, length, Some(&handle.read_ahead)).await
-        })
-        .await
+        restart_if_void(async || self.read_locked(&self.shared(handle.file()).await?, offset, length).await)
+            .await
     }
 
-    /// See [`crate::Fs::read_to_modify`].
+    /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively. Such a change is a
+    /// write, so every node that has the file open first hears of its size.
     pub async fn read_to_modify(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
-        self.read_locked(&*self.inodes.exclusive_contents(handle.file()).await?, offset, length, None).await
+        let mut announced = 0;
+        loop {
+            let locked = self.exclusive_contents(handle.file()).await?;
+            let growth = Growth::prepare(self, &locked, locked.size()).await?;
+            if growth.is_empty() || locked.size() <= announced {
+                return self.read_locked(&locked, offset, length).await;
+            }
+            announced = locked.size();
+            drop(locked);
+            Box::pin(growth.announce(self)).await?;
+        }
     }
 
-    async fn read_locked(
-        &self,
-        locked: &Shared,
-        offset: u64,
-        length: usize,
-        ahead: Option<&ReadAhead>,
-    ) -> Result<Bytes> {
+    async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
         locked.expect_regular()?;
         let end = offset.saturating_add(length as u64).min(locked.size());
         if offset >= end {
             return Ok(Bytes::new());
         }
+        if offset == 0 {
+            self.directories.walks.read(locked.id);
+        }
         if let Some(bytes) = locked.read_prefetched(offset..end) {
             return Ok(bytes);
         }
-        if let Some(state) = ahead
-            && let Some(bytes) = self.read_ahead(state, locked, offset..end).await?
-        {
-            return Ok(bytes);
-        }
         let stored = self.read_stored(locked, offset..end).await?;
-        if locked.buffer.borrow().is_none() {
-            return Ok(stored);
-        }
-        let mut bytes = Vec::from(stored);
-        Box::pin(self.overlay_sent(locked, &mut bytes, offset)).await?;
-        locked.buffer.borrow().iter().for_each(|buffer| buffer.overlay(&mut bytes, offset));
-        Ok(bytes.into())
+        Ok(match &*locked.buffer.borrow() {
+            None => stored,
+            Some(buffer) => {
+                let mut bytes = Vec::from(stored);
+                buffer.overlay(&mut bytes, offset);
+                bytes.into()
+            }
+        })
     }
 
-    /// See [`crate::Fs::readlink`].
+    /// Where the symbolic link `file` points.
     pub async fn readlink(&self, file: FileId) -> Result<Bytes> {
         restart_if_void(async || {
-            let locked = self.inodes.shared(file).await?;
+            let locked = self.shared(file).await?;
             if locked.kind() != FileKind::Symlink || !locked.fields().has(Flag::Inline) {
                 return Err(Error::Invalid);
             }
-            Ok(Tree::of(&self.volume, &locked).inline_bytes().await?.into())
+            Ok(Tree::of(self, &locked).inline_bytes().await?.into())
         })
         .await
     }
 
-    /// See [`crate::Fs::seek`].
+    /// The first offset from `offset` on that is data, or that is in a hole.
     pub async fn seek(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
         restart_if_void(async || self.seek_once(handle, seek, offset).await).await
     }
 
     async fn seek_once(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
-        let mut locked = self.inodes.shared(handle.file()).await?;
+        let mut locked = self.shared(handle.file()).await?;
         if locked.buffer.borrow().is_some() {
             drop(locked);
             locked = self.written_back(handle.file()).await?.into();
         }
         locked.expect_regular()?;
         let size = locked.size();
-        let (tree, mut block) = (Tree::of(&self.volume, &locked), offset / BLOCK);
+        let (tree, mut block) = (Tree::of(self, &locked), offset / BLOCK);
         let found = match seek {
             _ if offset >= size => None,
             Seek::Data if !locked.fields().has(Flag::Sparse) => Some(offset),
@@ -114,51 +115,34 @@ impl FileData {
 
     /// `bytes` of the file as of its last transaction, with zeros in holes and past its size.
     pub(super) async fn read_stored(&self, locked: &Shared, bytes: Range<u64>) -> Result<Bytes> {
-        let (tree, size) = (Tree::of(&self.volume, locked), locked.fields().size.get());
-        if bytes.start >= bytes.end.min(size) {
-            return Ok(assemble(Vec::new(), bytes, size));
+        let tree = Tree::of(self, locked);
+        let stored = bytes.start..bytes.end.min(locked.fields().size.get());
+        let pieces = if stored.is_empty() {
+            Vec::new()
         } else if locked.fields().has(Flag::Inline) {
-            return Ok(assemble(vec![(0, tree.inline_bytes().await?.into())], bytes, size));
-        }
-        let mappings = tree.mappings(blocks_of(bytes.start..bytes.end.min(size))).await?;
-        let read = self.read_mapped(mappings, bytes, size).await?;
-        self.volume.expect_not_void(locked.id)?;
-        Ok(read)
-    }
-
-    /// The `bytes` of a file of `size` that has these `mappings` for them.
-    pub(super) async fn read_mapped(
-        &self,
-        mappings: Vec<Mapping>,
-        bytes: Range<u64>,
-        size: u64,
-    ) -> Result<Bytes> {
-        let disk = self.disk_for(bytes.end - bytes.start);
-        let read = async |mapping: Mapping| {
-            self.volume.read_from(disk, mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
+            vec![(0, Bytes::from(tree.inline_bytes().await?))]
+        } else {
+            let written =
+                tree.mappings(blocks_of(stored.clone())).await?.into_iter().filter(|mapping| mapping.written);
+            let read = async |mapping: Mapping| {
+                self.read_extent(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
+            };
+            let pieces = try_join_all(written.map(read)).await?;
+            self.expect_not_void(locked.id)?;
+            pieces
         };
-        let pieces = try_join_all(mappings.into_iter().filter(|mapping| mapping.written).map(read)).await?;
-        Ok(assemble(pieces, bytes, size))
-    }
-}
-
-/// What the `pieces`, which are in order and have their offsets, have of `bytes` below `size`, with zeros for the rest.
-fn assemble(pieces: Vec<(u64, Bytes)>, bytes: Range<u64>, size: u64) -> Bytes {
-    // If a single read covers the whole range, it is returned without a copy.
-    if let [(offset, data)] = &pieces[..]
-        && *offset <= bytes.start
-        && bytes.end <= size.min(offset + data.len() as u64)
-    {
-        return data.slice((bytes.start - offset) as usize..(bytes.end - offset) as usize);
-    }
-    let mut whole = pool::with_capacity((bytes.end - bytes.start) as usize);
-    for (offset, data) in pieces {
-        let (start, end) = (offset.max(bytes.start), bytes.end.min(size).min(offset + data.len() as u64));
-        if start < end {
-            whole.resize((start - bytes.start) as usize, 0);
-            whole.extend_from_slice(&data[(start - offset) as usize..(end - offset) as usize]);
+        // If a single read covers the whole range, it is returned without a copy.
+        if let [(offset, data)] = &pieces[..]
+            && stored == bytes
+            && *offset <= bytes.start
+            && bytes.end <= offset + data.len() as u64
+        {
+            return Ok(data.slice((bytes.start - offset) as usize..(bytes.end - offset) as usize));
         }
+        let mut whole = vec![0; (bytes.end - bytes.start) as usize];
+        for (offset, data) in pieces {
+            overlay(&mut whole[..(stored.end - stored.start) as usize], bytes.start, &data, offset);
+        }
+        Ok(whole.into())
     }
-    whole.resize((bytes.end - bytes.start) as usize, 0);
-    whole.freeze()
 }

@@ -5,19 +5,30 @@ use std::ops::Range;
 use allmend_env::failpoint;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
-use allmend_format::quota::Amount;
-use bytes::Bytes;
 
-use super::{BLOCK, FileData, blocks_of};
-use crate::inode::{Edit, Exclusive, now};
+use super::{BLOCK, blocks_of};
+use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::{Allocate, Caller, Error, Handle, Result, interrupt};
+use crate::txn::Edit;
+use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt};
 
-/// The most that one step of a preallocation asks for, so that a local allocation need not hold all of it.
+/// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
 const STEP_BLOCKS: u64 = 32 * 1024;
 
-impl FileData {
-    /// See [`crate::Fs::allocate_for`].
+impl Fs {
+    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. A crash, an interrupt or
+    /// a full volume may leave a part of the range done; the size changes only at the end.
+    pub async fn allocate(
+        &self,
+        handle: &Handle,
+        allocate: Allocate,
+        offset: u64,
+        length: u64,
+    ) -> Result<()> {
+        self.allocate_for(handle, allocate, offset, length, &Root).await
+    }
+
+    /// [`Fs::allocate`], for a `caller` that may cost the file its set-ID bits.
     pub async fn allocate_for(
         &self,
         handle: &Handle,
@@ -27,33 +38,34 @@ impl FileData {
         caller: &dyn Caller,
     ) -> Result<()> {
         let end = offset.checked_add(length).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
-        if matches!(allocate, Allocate::Reserve { .. })
-            && length / BLOCK > self.volume.superblock.space_blocks()
-        {
+        if matches!(allocate, Allocate::Reserve { .. }) && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        let mut from = Some(offset);
+        let new_size = if allocate == (Allocate::Reserve { keep_size: false }) { end } else { 0 };
+        let (mut from, mut growth) = (Some(offset), Growth::default());
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file()).await?;
                 self.write_back(&locked).await?;
                 self.drop_privileges(&locked, caller, space).await?;
-                match allocate {
+                let growth = Growth::prepare(self, &locked, new_size).await?;
+                let next = match allocate {
                     Allocate::Reserve { keep_size } => {
                         self.reserve_step(&locked, start..end, keep_size, space).await
                     }
                     Allocate::Punch => self.punch_step(&locked, start..end, space).await,
-                }
+                };
+                Ok((next?, growth))
             };
             if allocate != Allocate::Punch {
-                self.allocator.stock_runs_for(end).await?;
+                self.stock_runs_for(end).await?;
             }
-            from = self.with_growth(handle.file(), step).await?;
+            (from, growth) = self.with_space(step).await?;
             if from.is_some() {
                 interrupt::between_steps().await?;
             }
         }
-        Ok(())
+        growth.announce(self).await
     }
 
     /// Sets the size of a file with an empty buffer, and lets `finish` add to the same transaction.
@@ -66,10 +78,10 @@ impl FileData {
     ) -> Result<()> {
         let old_size = locked.size();
         if size > old_size {
-            self.stage(locked, size, &Bytes::new(), space).await?;
+            self.stage(locked, size, &[], space).await?;
             self.write_back(locked).await?;
         }
-        let mut edit = self.inodes.edit(locked, space);
+        let mut edit = Edit::new(self, locked, space);
         if size < old_size && edit.fields().has(Flag::Inline) {
             let bytes = edit.tree.inline_bytes().await?;
             edit.set_inline_bytes(&bytes[..size as usize]).await?;
@@ -80,9 +92,9 @@ impl FileData {
         edit.touch(now());
         finish(&mut edit).await?;
         failpoint("fs.truncate.before_commit").await;
-        let lsn = self.inodes.commit([edit]).await?;
+        let lsn = self.commit([edit]).await?;
         if size < old_size && size > 0 {
-            locked.data_waits_for.set(Some(lsn));
+            locked.shortened.set(Some(lsn));
         }
         failpoint("fs.truncate.after_commit").await;
         Ok(())
@@ -99,7 +111,7 @@ impl FileData {
         if locked.fields().has(Flag::Inline) {
             self.move_out_of_line(locked, space).await?;
         }
-        let mut edit = self.inodes.edit(locked, space);
+        let mut edit = Edit::new(self, locked, space);
         let Range { start: mut index, end } = blocks_of(bytes.clone());
         let mut next = edit.tree.next_mapping(index).await?;
         while let Some(mapping) = next.filter(|mapping| mapping.index <= index && index < end) {
@@ -113,10 +125,9 @@ impl FileData {
             return Ok(None);
         }
         let hole_end = next.map_or(end, |next| next.index.min(end));
-        // The step is kept small, because each block that is gathered for it may take a cell of the slot
-        // list, and cannot be given back while it is reserved.
-        let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.allocator.slot_list_capacity() as u64 / 8);
-        edit.charge(Amount::of_blocks(blocks))?;
+        // The step is kept small, because each block that is gathered for it may take a cell of the ledger,
+        // and cannot be given back while it is reserved.
+        let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
         space.ensure(blocks)?;
         // The step uses every piece that was gathered. If it used only the first, each step would have to
         // gather again, and would advance by just one piece.
@@ -131,27 +142,24 @@ impl FileData {
             (index, goal) = (mapping.end(), Some(mapping.extent.end()));
         }
         edit.fields().changed = now();
-        self.inodes.commit([edit]).await?;
+        self.commit([edit]).await?;
         Ok(Some(bytes.end.min(index * BLOCK)))
     }
 
     /// Gives an inline file's bytes a block, so that it can have mappings.
     async fn move_out_of_line(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
-        let mut edit = self.inodes.edit(locked, space);
+        let mut edit = Edit::new(self, locked, space);
         let size = locked.size();
         edit.set_inline_bytes(&[]).await?;
         edit.fields().size = size.into();
         edit.fields().set(Flag::Inline, false);
         if size > 0 {
             let claim = space.claim_run(1, None)?;
-            self.volume
-                .disk
-                .write(claim.extent().start.offset(), self.read_stored(locked, 0..BLOCK).await?)
-                .await?;
+            self.disk.write(claim.extent().start.offset(), self.read_stored(locked, 0..BLOCK).await?).await?;
             edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
             edit.take(claim);
         }
-        self.inodes.commit([edit]).await.map(drop)
+        self.commit([edit]).await.map(drop)
     }
 
     /// Frees whole blocks of `bytes` for one transaction, and at the last zeroes the edges. Returns
@@ -165,11 +173,11 @@ impl FileData {
         let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
         let is_inline = locked.fields().has(Flag::Inline);
         if !inner.is_empty() && !is_inline {
-            let mut edit = self.inodes.edit(locked, space);
+            let mut edit = Edit::new(self, locked, space);
             let done = edit.free_blocks(inner.clone()).await?;
             edit.fields().set(Flag::Sparse, true);
             edit.touch(now());
-            self.inodes.commit([edit]).await?;
+            self.commit([edit]).await?;
             if !done {
                 return Ok(Some(bytes.start));
             }
@@ -185,7 +193,7 @@ impl FileData {
         {
             let old = self.read_stored(locked, edge.clone()).await?;
             if old.iter().any(|byte| *byte != 0) {
-                self.stage(locked, edge.start, &vec![0; old.len()].into(), space).await?;
+                self.stage(locked, edge.start, &vec![0; old.len()], space).await?;
             }
         }
         self.write_back(locked).await?;

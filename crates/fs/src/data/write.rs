@@ -5,57 +5,70 @@ use std::ops::Range;
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
-use allmend_format::quota::Amount;
-use bytes::Bytes;
 
-use super::{BLOCK, FileData, blocks_of};
-use crate::inode::{Exclusive, Tree, now};
+use super::{BLOCK, blocks_of};
+use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Handle, Result, WriteAt, interrupt};
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
+
+/// A writer writes its file back once that file has buffered this much.
+const FILE_BLOCKS_MAX: u64 = 1024;
+/// A writer also does so once all files together have buffered this much.
+const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
 /// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
 const MAPPINGS_PER_SPLIT: u64 = 32;
 
-const CAPABILITIES: &[u8] = b"security.capability";
+impl Fs {
+    /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
+    /// now on; it is durable after [`Fs::flush`].
+    pub async fn write(&self, handle: &Handle, at: WriteAt, data: &[u8]) -> Result<u64> {
+        let (offset, growth) = self.write_for(handle, at, data, &Root).await?;
+        growth.announce(self).await.map(|()| offset)
+    }
 
-impl FileData {
-    /// See [`crate::Fs::write_for`].
+    /// [`Fs::write`], for a `caller` that may cost the file its set-ID bits, and that announces the growth itself.
     pub async fn write_for(
         &self,
         handle: &Handle,
         at: WriteAt,
-        data: &Bytes,
+        data: &[u8],
         caller: &dyn Caller,
-    ) -> Result<u64> {
-        let size = self.inodes.get(handle.file()).map_or(0, |inode| inode.size());
-        self.allocator.stock_runs_for(size + data.len() as u64).await?;
+    ) -> Result<(u64, Growth)> {
+        let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
+        self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = self.growable(handle.file()).await?;
             let (offset, data) = match at {
-                WriteAt::Offset(offset) => (offset, data.clone()),
-                WriteAt::End => (locked.size(), data.clone()),
-                WriteAt::Within(offset) => (
-                    offset,
-                    data.slice(..locked.size().saturating_sub(offset).min(data.len() as u64) as usize),
-                ),
+                WriteAt::Offset(offset) => (offset, data),
+                WriteAt::End => (locked.size(), data),
+                WriteAt::Within(offset) => {
+                    (offset, &data[..locked.size().saturating_sub(offset).min(data.len() as u64) as usize])
+                }
             };
             if data.is_empty() {
-                return Ok(offset);
+                return Ok((offset, Growth::default()));
             }
             self.drop_privileges(&locked, caller, space).await?;
+            let growth =
+                Growth::prepare(self, &locked, locked.size().max(offset.saturating_add(data.len() as u64)))
+                    .await?;
             if is_last {
-                return Box::pin(self.write_unwritten(&locked, offset, &data)).await.map(|()| offset);
+                return Box::pin(self.write_set_aside(&locked, offset, data))
+                    .await
+                    .map(|()| (offset, growth));
             }
-            self.stage(&locked, offset, &data, space).await?;
-            if locked.buffer.borrow().as_ref().is_some_and(|buffer| self.is_due(buffer)) {
-                Box::pin(self.write_behind(&locked, offset + data.len() as u64)).await?;
+            self.stage(&locked, offset, data, space).await?;
+            let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
+            if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
+                Box::pin(self.write_back(&locked)).await?;
             }
-            Ok(offset)
+            Ok((offset, growth))
         };
-        match self.with_growth(handle.file(), async |space| attempt(space, false).await).await {
-            Err(Error::NoSpace) => {
-                Box::pin(self.with_growth(handle.file(), async |space| attempt(space, true).await)).await
-            }
+        match self.with_space(async |space| attempt(space, false).await).await {
+            Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
             written => written,
         }
     }
@@ -67,12 +80,12 @@ impl FileData {
         caller: &dyn Caller,
         space: &Reservation,
     ) -> Result<()> {
-        let old = locked.permissions(&self.volume).await?;
+        let old = locked.permissions(self).await?;
         let mode = old.mode_after_write(caller);
         if mode != old.mode {
-            let mut edit = self.inodes.edit(locked, space);
+            let mut edit = Edit::new(self, locked, space);
             edit.set_permissions(mode);
-            Box::pin(self.inodes.commit([edit])).await?;
+            Box::pin(self.commit([edit])).await?;
         }
         if !locked.lacks_capabilities.get() {
             Box::pin(self.drop_capabilities(locked, space)).await?;
@@ -80,34 +93,22 @@ impl FileData {
         Ok(())
     }
 
-    /// A program that is written to loses its capabilities, whoever the writer is.
-    async fn drop_capabilities(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
-        if Tree::of(&self.volume, locked).xattr_place(CAPABILITIES).await?.is_some() {
-            self.write_back(locked).await?;
-            let mut edit = self.inodes.edit(locked, space);
-            edit.remove_xattr(CAPABILITIES).await?;
-            self.inodes.commit([edit]).await?;
-        }
-        locked.lacks_capabilities.set(true);
-        Ok(())
-    }
-
     /// Locks a regular file, and sees to it that no old contents lie past its size.
     pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
         loop {
-            let locked = self.inodes.exclusive_contents(file).await?;
+            let locked = self.exclusive_contents(file).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
             if !locked.fields().has(Flag::Trimming) {
                 return Ok(locked);
             }
-            let space = self.allocator.empty_reservation();
-            let mut edit = self.inodes.edit(&locked, &space);
+            let space = Reservation::empty(&self.pool);
+            let mut edit = Edit::new(self, &locked, &space);
             Box::pin(edit.trim()).await?;
-            Box::pin(self.inodes.commit([edit])).await?;
+            Box::pin(self.commit([edit])).await?;
             drop(locked);
-            self.allocator.room_to_free().await?;
+            self.room_to_free().await?;
             interrupt::between_steps().await?;
         }
     }
@@ -118,16 +119,15 @@ impl FileData {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &Bytes,
+        data: &[u8],
         space: &Reservation,
     ) -> Result<()> {
         let end =
             offset.checked_add(data.len() as u64).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
         let blocks = if data.is_empty() { 0..0 } else { blocks_of(offset..end) };
-        self.write_back_if_sent(locked, blocks.clone()).await?;
         let merged = self.blocks_to_merge(locked, offset..end).await?;
 
-        let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(&self.volume, locked), 0, 0);
+        let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(self, locked), 0, 0);
         let apart = merged.iter().filter(|block| !blocks.contains(block)).map(|block| *block..block + 1);
         for stretch in apart.chain([blocks.clone()]).filter(|stretch| !stretch.is_empty()) {
             let cost = self.cost_of(locked, &tree, stretch).await?;
@@ -142,13 +142,10 @@ impl FileData {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
-        let charge =
-            self.allocator.quotas.charge(locked.fields().quota.get(), Amount::of_blocks(new_blocks))?;
         space.ensure(new_blocks + tree_blocks)?;
         self.put_in_buffer(locked, offset, data, merged).await?;
         self.change_buffer(locked, |buffer| {
             buffer.new_blocks += new_blocks;
-            buffer.charge.absorb(charge);
             space.transfer(new_blocks + tree_blocks, &buffer.space);
         });
         Ok(())
@@ -159,22 +156,16 @@ impl FileData {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &Bytes,
+        data: &[u8],
         merged: Vec<u64>,
     ) -> Result<()> {
         let mut old = Vec::new();
         for block in merged {
             old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
         }
-        if offset + data.len() as u64 > locked.size() {
-            self.announce_growth(locked, offset + data.len() as u64).await?;
-        }
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
-            match data.len() as u64 >= self.streaming.kept_bytes_min() {
-                true => buffer.keep(offset, data),
-                false => buffer.put(offset, data),
-            }
+            buffer.put(offset, data);
             (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
         });
         Ok(())
@@ -194,7 +185,7 @@ impl FileData {
         let last = stored / BLOCK;
         if bytes.end > stored && stored % BLOCK != 0 {
             let is_written = |found: Vec<Mapping>| found.iter().any(|mapping| mapping.written);
-            if is_inline || is_written(Tree::of(&self.volume, locked).mappings(last..last + 1).await?) {
+            if is_inline || is_written(Tree::of(self, locked).mappings(last..last + 1).await?) {
                 blocks.push(last);
             }
         }

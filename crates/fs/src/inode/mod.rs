@@ -1,20 +1,11 @@
 //! Inodes in memory, and the guards through which they are reached.
 //!
-//! An inode is in the table from its first use under a lock until that lock leaves the node, so whatever the
-//! table holds is current. [`Shared`] proves that it may be read, [`Exclusive`] that it may be changed. A
-//! change is an [`Edit`] of the file's [`Tree`], and takes effect when the [`InodeCache`] commits it.
-//!
-//! An [`Inode`] also has room for what the parts above keep for each file, such as its buffered writes,
-//! because all of that must go when the lock does.
+//! An inode is in the table from its first use under a lock until that lock leaves the node, so
+//! whatever the table holds is current. [`Shared`] proves that it may be read, [`Exclusive`] that
+//! it may be changed.
 
-mod brief;
-mod cache;
-mod chain;
 mod load;
-mod lvb;
 mod provisional;
-mod tree;
-mod txn;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Deref;
@@ -31,14 +22,10 @@ use bytes::Bytes;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use zerocopy::FromBytes;
 
-pub(crate) use self::brief::BRIEFLY;
-pub(crate) use self::cache::{InodeCache, Namespace};
 pub(crate) use self::provisional::Provisional;
-pub(crate) use self::tree::Tree;
-pub(crate) use self::txn::{Edit, Fate};
 use crate::data::{Buffer, Openers};
-use crate::names::{KnownNames, Name, Ownership};
-use crate::{Attr, Error, Result};
+use crate::names::{KnownNames, Name, Tenure};
+use crate::{Attr, Error, Fs, Result};
 
 /// A file whose lock this node holds.
 pub(crate) struct Inode {
@@ -50,28 +37,24 @@ pub(crate) struct Inode {
     pub writing_back: Cell<bool>,
     /// Keeps readers out of the buffer while a handoff writes it back. The lock cache cannot, since it
     /// admits readers during the handoff of an exclusive lock.
-    buffer_latch: OnceCell<Arc<RwLock<()>>>,
-    /// All of a small file's bytes, if they were prefetched for a walk.
+    buffer_gate: OnceCell<Arc<RwLock<()>>>,
+    /// All of a small file's bytes, if they were read ahead of a walk.
     pub prefetched: Cell<Option<Bytes>>,
-    /// How often it has been locked exclusively here. What was read ahead is good only while this stands still.
-    pub exclusive_uses: Cell<u64>,
     /// The tree nodes changed last, which the next holder is likely to want.
     pub recent_nodes: RefCell<Vec<Block>>,
     /// The last transaction that changed it on this node.
     pub last_change: Cell<Lsn>,
-    /// The last one that a crash could lose to any effect. One that only confirms durable contents is not such.
-    pub last_vital_change: Cell<Lsn>,
     /// The last transaction for another node that its state depends on (see `provisional`).
     pub rests_on: Cell<Lsn>,
-    /// The transaction that must be durable before the file's blocks are written: one that has shortened it, or
-    /// has said whether its unconfirmed contents landed.
-    pub data_waits_for: Cell<Option<Lsn>>,
+
+    /// The last transaction that shortened the file.
+    pub shortened: Cell<Option<Lsn>>,
     /// Until when the file counts as contended.
     contended_until: Instant,
     /// Set when the kernel is given an answer that it may cache, and cleared when it has been recalled.
     pub is_cached_above: Cell<bool>,
     /// For a directory: what this node has done as its owner.
-    pub ownership: Ownership,
+    pub tenure: Tenure,
     /// Its names in directories that other nodes own, as far as they are known.
     pub names: KnownNames,
     /// Set once the file is known to have no capabilities, so that a write need not look for any to remove.
@@ -80,8 +63,8 @@ pub(crate) struct Inode {
     pub acl: RefCell<Option<Option<Bytes>>>,
     /// The other nodes that have the file open, once that has been asked, and while the lock stays exclusive.
     pub openers: RefCell<Option<Rc<Openers>>>,
-    /// Set while a task waits to downgrade the lock (see `brief`).
-    is_held_briefly: Cell<bool>,
+    /// Whether, when the lock last moved, all of those had heard of the file's size. See `data/growth.rs`.
+    pub was_announced: Cell<bool>,
     /// Set once the lock is on its way out. No answer may be cached from then on.
     pub is_recalled: Cell<bool>,
     /// Set once the lock has gone. Somebody may still have the inode in hand.
@@ -95,22 +78,21 @@ impl Inode {
             block: RefCell::new(block),
             buffer: RefCell::default(),
             writing_back: Cell::new(false),
-            buffer_latch: OnceCell::new(),
+            buffer_gate: OnceCell::new(),
             prefetched: Cell::default(),
-            exclusive_uses: Cell::new(0),
             recent_nodes: RefCell::default(),
             last_change: Cell::default(),
-            last_vital_change: Cell::default(),
             rests_on: Cell::default(),
-            data_waits_for: Cell::default(),
+
+            shortened: Cell::default(),
             contended_until,
             is_cached_above: Cell::new(false),
-            ownership: Ownership::default(),
+            tenure: Tenure::default(),
             names: KnownNames::new(names),
             lacks_capabilities: Cell::new(false),
             acl: RefCell::default(),
             openers: RefCell::default(),
-            is_held_briefly: Cell::new(false),
+            was_announced: Cell::new(true),
             is_recalled: Cell::new(false),
             evicted: Cell::new(false),
         })
@@ -140,12 +122,12 @@ impl Inode {
     }
 
     /// Whether writes that have returned are still short of their transaction.
-    pub fn has_buffered(&self) -> bool {
+    pub fn has_unwritten(&self) -> bool {
         self.writing_back.get() || self.buffer.borrow().is_some()
     }
 
-    pub fn buffer_latch(&self) -> Arc<RwLock<()>> {
-        self.buffer_latch.get_or_init(Arc::default).clone()
+    pub fn buffer_gate(&self) -> Arc<RwLock<()>> {
+        self.buffer_gate.get_or_init(Arc::default).clone()
     }
 
     /// Whether another node has changed it lately.
@@ -157,11 +139,6 @@ impl Inode {
     /// change, so it is good only for guesses.
     pub fn unchanged_for(&self) -> Duration {
         age(self.fields().changed)
-    }
-
-    /// When its contents last changed, with buffered writes counted in.
-    fn last_written(&self) -> Time {
-        self.buffer.borrow().as_ref().map_or_else(|| self.fields().modified, |buffer| buffer.modified)
     }
 
     /// Whether it is part of a change that a directory's owner decides (see `names::owner`).
@@ -224,7 +201,6 @@ pub(crate) struct Exclusive(Shared);
 impl Exclusive {
     fn new(locked: Shared) -> Self {
         locked.prefetched.take();
-        locked.exclusive_uses.update(|uses| uses + 1);
         Self(locked)
     }
 
@@ -249,6 +225,40 @@ impl Deref for Exclusive {
 
     fn deref(&self) -> &Shared {
         &self.0
+    }
+}
+
+impl Fs {
+    /// Whether an id from the disk could be a file's at all.
+    pub(crate) fn is_plausible(&self, file: FileId) -> bool {
+        self.superblock.group_of(file.block().into()).is_some()
+            && (file.creator().is_some() || file == FileId::offline(file.block()))
+    }
+
+    /// How long an answer that rests on the lock of `inode` may be repeated.
+    pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
+        let is_provisional = !self.journal.is_durable(inode.rests_on.get());
+        let is_gone =
+            inode.is_recalled.get() || inode.evicted.get() || self.expect_not_void(inode.id).is_err();
+        if is_gone || is_provisional || inode.tenure.is_serving() {
+            return Instant::ZERO;
+        }
+        inode.is_cached_above.set(true);
+        self.cluster.lease_end()
+    }
+
+    /// The attributes of `inode`, with buffered writes counted in.
+    pub(crate) fn attr(&self, inode: &Inode) -> Attr {
+        let mut attr = Attr {
+            contended: inode.is_contended(),
+            valid_until: self.valid_until(inode),
+            ..fleeting_attr(inode.id, &inode.fields())
+        };
+        if let Some(buffer) = &*inode.buffer.borrow() {
+            (attr.size, attr.modified, attr.changed) = (buffer.size, buffer.modified, buffer.modified);
+            attr.blocks = attr.blocks.saturating_add(buffer.new_blocks);
+        }
+        attr
     }
 }
 

@@ -1,27 +1,26 @@
 //! Nothing that was done for another node is shown before it is durable.
 //!
 //! A directory's owner commits many nodes' changes at once, so it unlocks the directory while they are still
-//! in memory. If it died then, the requesters would live on and ask again. Nobody may have seen the first
-//! attempt, not even the owner's own callers.
+//! in memory. If it died then, the askers would live on and ask again. Nobody may have seen the first attempt,
+//! not even the owner's own callers.
 //!
 //! So each inode remembers the last such transaction that it [rests on](super::Inode::rests_on), and the
 //! ordinary ways to lock one wait for that. To wait with a busy directory locked would end the batching. The
-//! calls that mind run in [`InodeCache::provisionally`], which waits afterwards. There is no third way to an
-//! inode.
+//! calls that mind run in [`Fs::provisionally`], which waits afterwards. There is no third way to an inode.
 
 use std::cell::Cell;
 
+use allmend_env as env;
 use allmend_format::FileId;
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 
-use super::{Exclusive, Inode, InodeCache, Shared};
-use crate::Result;
+use super::{Exclusive, Inode, Shared};
+use crate::{Fs, Result};
 
-/// The right to use inodes whose state a crash could still undo. It exists only within
-/// [`InodeCache::provisionally`].
+/// The right to use inodes whose state a crash could still undo. It exists only within [`Fs::provisionally`].
 pub(crate) struct Provisional<'a> {
-    inodes: &'a InodeCache,
+    fs: &'a Fs,
     /// The last transaction that the outcome depends on.
     rests_on: Cell<Lsn>,
 }
@@ -39,7 +38,7 @@ impl Provisional<'_> {
         guard: Guard,
         last_change: impl FnOnce(&Inode) -> Lsn,
     ) -> Result<Shared> {
-        let locked = self.inodes.load_at_once(file, guard).await?;
+        let locked = self.fs.load_at_once(file, guard).await?;
         self.rest_on(locked.rests_on.get().min(last_change(&locked)));
         Ok(locked)
     }
@@ -56,13 +55,24 @@ impl Provisional<'_> {
     }
 }
 
-impl InodeCache {
+impl Fs {
     /// Runs `work`, and returns its outcome once all that it has seen is durable. That includes an error, which
     /// can tell as much about a directory as an answer does.
-    pub async fn provisionally<T>(&self, work: impl AsyncFnOnce(&Provisional<'_>) -> Result<T>) -> Result<T> {
-        let provisional = Provisional { inodes: self, rests_on: Cell::default() };
+    pub(crate) async fn provisionally<T>(
+        &self,
+        work: impl AsyncFnOnce(&Provisional<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let provisional = Provisional { fs: self, rests_on: Cell::default() };
         let outcome = work(&provisional).await;
-        self.volume.await_durable(provisional.rests_on.get()).await?;
+        self.await_durable(provisional.rests_on.get()).await?;
         outcome
+    }
+
+    pub(super) async fn await_durable(&self, lsn: Lsn) -> Result<()> {
+        if !self.journal.is_durable(lsn) {
+            env::reached("an answer waited for a change to be durable");
+            Box::pin(self.journal.durable(lsn)).await?;
+        }
+        Ok(())
     }
 }

@@ -10,11 +10,12 @@ use allmend_format::inode::FileKind;
 use allmend_locks::Mode;
 use rustc_hash::FxHashSet;
 
-use super::entries::{LockedTarget, Target};
-use crate::inode::{Provisional, Tree, now};
-use crate::names::Directories;
+use super::entries::Target;
+use crate::inode::{Provisional, now};
 use crate::space::Reservation;
-use crate::{Caller, Capability, EXECUTE, Error, Lock, Result};
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
 
 /// The files that root has been shown although their inodes are damaged. Any other id that leads to no inode is
 /// taken for a deleted file's.
@@ -34,7 +35,7 @@ impl Error {
     }
 }
 
-impl Directories {
+impl Fs {
     /// What `name` in `dir` stands for, if its inode is damaged and `caller` may discard it.
     pub async fn find_damaged(
         &self,
@@ -46,21 +47,21 @@ impl Directories {
             return Ok(None);
         }
         let found = {
-            let locked = self.inodes.shared(dir).await?;
+            let locked = self.shared(dir).await?;
             locked.expect_directory()?;
-            locked.permissions(&self.volume).await?.check(caller, EXECUTE)?;
-            Tree::of(&self.volume, &locked).find(name).await?
+            locked.permissions(self).await?.check(caller, EXECUTE)?;
+            Tree::of(self, &locked).find(name).await?
         };
         let Some(Target { file, kind }) = found else { return Ok(None) };
         // A file that is deleted loses its name first, so one that still has it afterwards was not.
         if !is_unreadable(self.getattr(file).await)? || self.resolve(dir, name).await?.0 != Some(file) {
             return Ok(None);
         }
-        self.damaged.0.borrow_mut().insert(file);
+        self.directories.damaged.0.borrow_mut().insert(file);
         Ok(Some((file, kind)))
     }
 
-    /// Removes `name` from `dir` if [`Directories::find_damaged`] finds it, and returns its file.
+    /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it, and returns its file.
     pub async fn discard_damaged(
         &self,
         dir: FileId,
@@ -69,11 +70,9 @@ impl Directories {
     ) -> Result<Option<FileId>> {
         let Some((file, _)) = self.find_damaged(dir, name, caller).await? else { return Ok(None) };
         let attempt = async |space: &Reservation| {
-            self.inodes
-                .provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await)
-                .await
+            self.provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await).await
         };
-        Ok(self.allocator.with_space(attempt).await?.then_some(file))
+        Ok(self.with_space(attempt).await?.then_some(file))
     }
 
     /// False if the name no longer stands for `file`.
@@ -89,16 +88,16 @@ impl Directories {
         let locks = [Lock::Access(file.block()), Lock::File(file), Lock::File(dir)];
         let mut guards = self.lock_inodes(&locks.map(|lock| (lock.key(), Mode::Exclusive))).await?;
         let parent = provisional.load_exclusive(dir, guards.pop().expect("one for each key")).await?;
-        parent.permissions(&self.volume).await?.check_change(caller)?;
-        let found = Tree::of(&self.volume, &parent).find(name).await?;
-        let Some(target) = found.filter(|it| it.file == file && !parent.is_prepared()) else {
+        parent.permissions(self).await?.check_change(caller)?;
+        if parent.is_prepared() || Tree::of(self, &parent).find(name).await?.is_none_or(|it| it.file != file)
+        {
             return Ok(false);
-        };
-        let mut edit = self.inodes.edit(&parent, space);
-        edit.set_entry(name, Some(LockedTarget::damaged(target, &guards[1])), None, now()).await?;
-        self.inodes.commit([edit]).await?;
-        self.accesses.forget(file.block());
-        self.hints.note(dir, name, None);
+        }
+        let mut edit = Edit::new(self, &parent, space);
+        edit.set_entry(name, None, now()).await?;
+        self.commit([edit]).await?;
+        self.directories.accesses.forget(file.block());
+        self.directories.hints.note(dir, name, None);
         tracing::warn!(
             "removed a name of the damaged inode {file}; its space stays taken until `allmend fsck --repair`"
         );

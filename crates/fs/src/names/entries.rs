@@ -1,21 +1,16 @@
 //! A directory's entries, as items of its tree.
-//!
-//! A name is given to a file, or taken from it, only under that file's exclusive lock. Other nodes' caches of
-//! names and the recovery of prepared links rely on that, so an entry can be changed only with a
-//! [`LockedTarget`].
 
-use std::marker::PhantomData;
 use std::ops::ControlFlow;
 
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::item::{DirEntry, NAME_BYTES_MAX};
 use allmend_format::{Damage, FileId};
-use allmend_locks::{Guard, Mode};
+
 use serde::{Deserialize, Serialize};
 
-use super::owner::Deadline;
-use crate::inode::{Edit, Exclusive, Tree};
-use crate::{Error, Lock, Result};
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Error, Result};
 
 /// What a name stands for.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,37 +22,6 @@ pub struct Target {
 impl Target {
     pub fn is_directory(self) -> bool {
         self.kind == FileKind::Directory
-    }
-}
-
-/// A target whose file is locked exclusively, here or by the node that has asked for the change.
-#[derive(Clone, Copy)]
-pub struct LockedTarget<'a>(Target, PhantomData<&'a Guard>);
-
-impl<'a> LockedTarget<'a> {
-    pub fn of(file: &'a Exclusive) -> Self {
-        Self(Target { file: file.id, kind: file.kind() }, PhantomData)
-    }
-
-    /// The file that `edit` creates. Its lock is this node's from birth.
-    pub fn newborn(edit: &'a Edit<'_>) -> Self {
-        Self(Target { file: edit.file(), kind: edit.tree.root.inode().kind() }, PhantomData)
-    }
-
-    /// A file whose inode cannot be loaded.
-    pub fn damaged(target: Target, guard: &'a Guard) -> Self {
-        assert!(guard.key() == Lock::File(target.file).key() && guard.mode() == Mode::Exclusive);
-        Self(target, PhantomData)
-    }
-
-    /// A file in another node's request. That node keeps it locked until it is answered, or else past the
-    /// deadline.
-    pub fn at_requester(target: Target, _: &'a Deadline) -> Self {
-        Self(target, PhantomData)
-    }
-
-    pub fn target(self) -> Target {
-        self.0
     }
 }
 
@@ -78,7 +42,7 @@ impl Tree<'_> {
 
     /// The key of the entry `name` and its target; or, if there is none, a key that it could have.
     pub async fn locate(&self, name: &[u8]) -> Result<(u64, Option<Target>)> {
-        let keys = DirEntry::keys(name, &self.volume.superblock);
+        let keys = DirEntry::keys(name, &self.fs.superblock);
         let mut vacant = *keys.start();
         let visit = |key: u64, value: &[u8]| {
             let entry = DirEntry::decode(value)?;
@@ -86,7 +50,7 @@ impl Tree<'_> {
                 vacant += u64::from(key == vacant);
                 return Ok(ControlFlow::Continue(()));
             }
-            if !self.volume.is_plausible(entry.file) || entry.file == self.root.owner().as_file() {
+            if !self.fs.is_plausible(entry.file) || entry.file == self.root.owner().as_file() {
                 return Err(Damage::Malformed("it names a file that cannot be there"));
             }
             Ok(ControlFlow::Break((key, Some(Target { file: entry.file, kind: entry.kind }))))
@@ -97,20 +61,9 @@ impl Tree<'_> {
 }
 
 impl Edit<'_> {
-    /// Takes `name` from the file `old` and gives it to `new`, and keeps the directory's counts and times.
-    /// `None` stands for an absent name.
-    pub async fn set_entry(
-        &mut self,
-        name: &[u8],
-        old: Option<LockedTarget<'_>>,
-        new: Option<LockedTarget<'_>>,
-        time: Time,
-    ) -> Result<()> {
-        let (old, target) = (old.map(LockedTarget::target), new.map(LockedTarget::target));
-        let (key, found) = self.tree.locate(name).await?;
-        if found != old {
-            return Err(Error::corrupt(self.tree.root.addr(), Damage::Malformed("it has one name twice")));
-        }
+    /// Makes `name` stand for `target`, or for nothing, and keeps the directory's counts and times.
+    pub async fn set_entry(&mut self, name: &[u8], target: Option<Target>, time: Time) -> Result<()> {
+        let (key, old) = self.tree.locate(name).await?;
         match target {
             Some(Target { file, kind }) => self.insert(key, &DirEntry { file, kind, name }.encode()).await?,
             None => self.remove(key).await?,

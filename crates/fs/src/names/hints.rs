@@ -1,6 +1,6 @@
 //! What some names stood for when they were last looked up.
 //!
-//! A change of names must lock the files before it has read their directory (see `locking`), and this
+//! A change of names must lock the files before it has read their directory (see `scope`), and this
 //! is where it finds out which. A hint is only ever a guess, and is checked under the locks.
 
 use std::cell::Cell;
@@ -52,11 +52,11 @@ impl Hints {
 
     /// What `name` stood for. `None` if it was absent, or has not been looked up.
     pub(super) fn guess(&self, dir: FileId, name: &[u8]) -> Option<Target> {
-        self.last_lookup(dir, name).flatten()
+        self.recall(dir, name).flatten()
     }
 
     /// What was found under `name`, if it has been looked up.
-    pub(super) fn last_lookup(&self, dir: FileId, name: &[u8]) -> Option<Option<Target>> {
+    pub(super) fn recall(&self, dir: FileId, name: &[u8]) -> Option<Option<Target>> {
         self.hint(dir, name).map(|hint| hint.target)
     }
 

@@ -7,13 +7,12 @@ use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_format::item::{CONTENT, DirEntry};
 
-use crate::inode::{Shared, Tree};
-use crate::names::Directories;
+use crate::inode::Shared;
 use crate::silent::restart_if_void;
-use crate::volume::Volume;
-use crate::{Listed, Result};
+use crate::tree::Tree;
+use crate::{Fs, Listed, Result};
 
-impl Directories {
+impl Fs {
     /// Shows `take` the names in `dir` from position `from` on, until it returns false, and says how
     /// long the listing may be repeated. A name that is there throughout a listing shows exactly once.
     pub async fn list(
@@ -42,25 +41,23 @@ impl Directories {
         from: u64,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Instant> {
-        self.inodes
-            .provisionally(async |provisional| {
-                let Some((locked, reached)) = self.list_owned(provisional, dir, from, &mut take).await?
-                else {
-                    return Ok(Instant::ZERO);
-                };
-                if reached == 0 {
-                    self.note_listing(&locked);
-                }
-                list_locked(&self.volume, &locked, reached, take).await?;
-                Ok(if reached == from { self.inodes.valid_until(&locked) } else { Instant::ZERO })
-            })
-            .await
+        self.provisionally(async |provisional| {
+            let Some((locked, reached)) = self.list_owned(provisional, dir, from, &mut take).await? else {
+                return Ok(Instant::ZERO);
+            };
+            if reached == 0 {
+                self.note_listing(&locked);
+            }
+            list_locked(self, &locked, reached, take).await?;
+            Ok(if reached == from { self.valid_until(&locked) } else { Instant::ZERO })
+        })
+        .await
     }
 }
 
 /// Shows `take` the names from position `from` on, of a directory that is locked here.
 pub(super) async fn list_locked(
-    volume: &Volume,
+    fs: &Fs,
     dir: &Shared,
     from: u64,
     mut take: impl FnMut(Listed<'_>) -> bool,
@@ -69,7 +66,7 @@ pub(super) async fn list_locked(
     let dots = [(&b"."[..], dir.id, 1), (b"..", dir.fields().parent, 2)];
     let mut dots = dots.into_iter().filter(|(_, _, next)| from < *next);
     if dots.all(|(name, file, next)| take(Listed { name, file, kind: FileKind::Directory, next })) {
-        let tree = Tree::of(volume, dir);
+        let tree = Tree::of(fs, dir);
         tree.read_ahead(from).await?;
         let visit = |key: u64, value: &[u8]| {
             let DirEntry { file, kind, name } = DirEntry::decode(value)?;

@@ -4,7 +4,6 @@
 //! both rest on the file's (see `owner::known`). No lock is waited for while another is held.
 
 use std::borrow::Cow;
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,16 +18,14 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::entries::{Target, check_name};
-use super::owner::{ChangeLog, DirQuery};
-use super::prefetch::Intent;
-use crate::inode::{Inode, InodeCache, Shared, Tree, told_attr};
-use crate::names::Directories;
-use crate::volume::Volume;
-use crate::{Attr, Caller, EXECUTE, Error, Lock, Lookup, LookupEntry, Result, peers};
+use super::owner::{ChangeLog, Question};
+use crate::inode::{Inode, Shared, told_attr};
+use crate::tree::Tree;
+use crate::{Attr, Caller, EXECUTE, Entry, Error, Fs, Lock, Lookup, Result, peers};
 
 /// How long a lookup waits for the attributes of the file that it found. The file's lock may be a dead
 /// node's, and the kernel keeps the whole directory locked until the lookup is answered.
-const ATTR_TIMEOUT: Duration = Duration::from_millis(30);
+const PATIENCE: Duration = Duration::from_millis(30);
 
 /// Other nodes must have left a directory alone for this long before the kernel may keep any of its names.
 const QUIET_MIN: Duration = Duration::from_millis(500);
@@ -56,38 +53,36 @@ impl<'a> Find<'a> {
     }
 }
 
-impl DirQuery for Find<'_> {
+impl Question for Find<'_> {
     const CHANNEL: Channel = peers::FIND;
     type Answer = Option<Found>;
 
-    async fn answer(&self, volume: &Volume, inodes: &InodeCache, dir: &Shared) -> Result<Option<Found>> {
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Found>> {
         dir.expect_directory()?;
-        let Some(target) = Tree::of(volume, dir).find(&self.name).await? else { return Ok(None) };
+        let Some(target) = Tree::of(fs, dir).find(&self.name).await? else { return Ok(None) };
         if !self.wants_details || target.is_directory() {
             return Ok(Some(Found { target, fields: None, is_for_owner: false }));
         }
-        let file = inodes
-            .shared_at_once(target.file)
-            .filter(|file| volume.journal.is_durable(file.last_change.get()));
-        let is_for_owner = volume.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive)
-            || dir.ownership.log(|log| log.is_contended(DirEntry::keys(&self.name, &volume.superblock)))
+        let file =
+            fs.shared_at_once(target.file).filter(|file| fs.journal.is_durable(file.last_change.get()));
+        let is_for_owner = fs.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive)
+            || dir.tenure.log(|log| log.is_contended(DirEntry::keys(&self.name, &fs.superblock)))
                 == Some(true);
         let fields =
             file.filter(|_| is_for_owner).map(|file| Bytes::copy_from_slice(file.fields().as_bytes()));
         Ok(Some(Found { target, fields, is_for_owner }))
     }
 
-    fn last_change(&self, volume: &Volume, dir: &Inode) -> Lsn {
-        let of_name = |log: &ChangeLog| {
-            log.last_of_entries(DirEntry::keys(&self.name, &volume.superblock), &volume.journal)
-        };
-        dir.ownership.log(of_name).unwrap_or(dir.last_change.get())
+    fn last_change(&self, fs: &Fs, dir: &Inode) -> Lsn {
+        let of_name =
+            |log: &ChangeLog| log.last_of_entries(DirEntry::keys(&self.name, &fs.superblock), &fs.journal);
+        dir.tenure.log(of_name).unwrap_or(dir.last_change.get())
     }
 }
 
 /// How long the kernel may go through a name in `dir` without asking. It then checks no permission, and a change
 /// to the directory may have to wait for the timeout. So that is short next to the time since the last change.
-pub(super) fn dentry_life(dir: &Inode) -> Duration {
+fn dentry_life(dir: &Inode) -> Duration {
     let is_public = dir.known_permissions().is_some_and(|permissions| permissions.grants_everyone(EXECUTE));
     match dir.unchanged_for() {
         _ if !is_public => Duration::ZERO,
@@ -98,31 +93,23 @@ pub(super) fn dentry_life(dir: &Inode) -> Duration {
     }
 }
 
-impl Directories {
+impl Fs {
     /// What `name` in `dir` stands for.
     pub async fn lookup(&self, dir: FileId, name: &[u8]) -> Result<Lookup> {
         self.lookup_noting(dir, name, |_| {}).await
     }
 
-    /// [`Directories::lookup`], for `caller`. The name has validity only if it may be repeated to any other
-    /// caller too.
-    pub async fn lookup_for(
-        &self,
-        dir: FileId,
-        name: &[u8],
-        caller: &dyn Caller,
-    ) -> Result<Option<LookupEntry>> {
+    /// [`Fs::lookup`], for `caller`. The name has validity only if it may be repeated to any other caller too.
+    pub async fn lookup_for(&self, dir: FileId, name: &[u8], caller: &dyn Caller) -> Result<Option<Entry>> {
         self.permissions(dir).await?.check(caller, EXECUTE)?;
-        self.expect_create(dir, name, caller);
         let mut life = Duration::ZERO;
         let Lookup::Found(entry) = self.lookup_noting(dir, name, |dir| life = dentry_life(dir)).await? else {
             return Ok(None);
         };
-        Ok(Some(LookupEntry { valid_until: entry.valid_until.min(env::now() + life), ..entry }))
+        Ok(Some(Entry { valid_until: entry.valid_until.min(env::now() + life), ..entry }))
     }
 
-    /// [`Directories::lookup`], which shows `rests_on` the directory if a name that it has found has any
-    /// validity.
+    /// [`Fs::lookup`], which shows `rests_on` the directory if a name that it has found has any validity.
     async fn lookup_noting(&self, dir: FileId, name: &[u8], rests_on: impl FnOnce(&Inode)) -> Result<Lookup> {
         check_name(name)?;
         let mut vanished = None;
@@ -130,46 +117,40 @@ impl Directories {
             let (found, parent) = self.find(dir, name).await?;
             let Some(found @ Found { target, .. }) = found else {
                 return Ok(Lookup::Absent {
-                    valid_until: parent.map_or(Instant::ZERO, |parent| self.inodes.valid_until(&parent)),
+                    valid_until: parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
                 });
             };
             self.note_lookup(dir, target.file);
-            self.follow_sequence(dir, name, target.file, Intent::Stat);
             let version = parent.as_ref().map(|parent| parent.block().version());
-            let attr = match self.inodes.shared_at_once(target.file) {
-                Some(locked) => Some(self.inodes.attr(&locked)),
+            let attr = match self.shared_at_once(target.file) {
+                Some(locked) => Some(self.attr(&locked)),
                 // A walk that only passes through a hot directory does not need them.
                 None if self.remembered_permissions(target.file).is_some() => None,
-                None => match Box::pin(env::timeout(ATTR_TIMEOUT, self.fetch_attr(dir, &found))).await {
+                None => match Box::pin(env::timeout(PATIENCE, self.fetch_attr(dir, &found))).await {
                     // The file was deleted since the directory was read, so look again. If the name still
                     // stands for the same file then, its inode is damaged.
                     Ok(Err(Error::Stale)) if vanished.replace(target) != Some(target) => continue,
-                    Ok(Err(Error::Stale)) => return Err(self.inodes.diagnose(target.file).await),
+                    Ok(Err(Error::Stale)) => return Err(self.diagnose(target.file).await),
                     Ok(attr) => Some(attr?),
                     Err(_) => None,
                 },
             };
             if attr.is_some_and(|attr| attr.kind != target.kind) {
-                return Err(self.inodes.diagnose(target.file).await);
+                return Err(self.diagnose(target.file).await);
             }
             let unchanged =
                 parent.filter(|parent| !parent.evicted.get() && Some(parent.block().version()) == version);
             if let Some(parent) = &unchanged {
                 rests_on(parent);
             }
-            let valid_until = unchanged.map_or(Instant::ZERO, |parent| self.inodes.valid_until(&parent));
-            return Ok(Lookup::Found(LookupEntry {
-                file: target.file,
-                kind: target.kind,
-                attr,
-                valid_until,
-            }));
+            let valid_until = unchanged.map_or(Instant::ZERO, |parent| self.valid_until(&parent));
+            return Ok(Lookup::Found(Entry { file: target.file, kind: target.kind, attr, valid_until }));
         }
     }
 
     /// What `name` stands for, and the directory if that was read here and the answer may be cached.
-    pub(super) async fn find(&self, dir: FileId, name: &[u8]) -> Result<(Option<Found>, Option<Rc<Inode>>)> {
-        let hints = &self.hints;
+    async fn find(&self, dir: FileId, name: &[u8]) -> Result<(Option<Found>, Option<Rc<Inode>>)> {
+        let hints = &self.directories.hints;
         if !self.is_owned_elsewhere(dir) {
             let (found, parent) = self.answer(dir, &Find::new(name)).await?;
             hints.note(dir, name, found.as_ref().map(|found| found.target));
@@ -179,40 +160,27 @@ impl Directories {
             return Ok((Some(Found { target, fields: None, is_for_owner: false }), None));
         }
         let asked_at = env::now();
-        let query = Find { name: name.into(), wants_details: true };
-        let (found, parent) = tokio::select! {
-            biased;
-            answer = self.answer(dir, &query) => answer?,
-            never = self.fetch_listed(dir, name) => match never {},
-        };
+        let (found, parent) = self.answer(dir, &Find { name: name.into(), wants_details: true }).await?;
         let target = found.as_ref().map(|found| found.target);
         hints.note_from_owner(dir, name, target, found.as_ref().is_some_and(|found| found.is_for_owner));
         self.learn_name(dir, name, target, asked_at);
         Ok((found, parent))
     }
 
-    /// Asks for the lock of the file that a listing has just shown under `name`, so that it is on its way while the
-    /// owner of `dir` is asked whether the name still stands for it.
-    async fn fetch_listed(&self, dir: FileId, name: &[u8]) -> Infallible {
-        let listed = self.listings.just_listed(dir, name);
-        if let Some(file) = listed.filter(|file| !file.is_directory() && !self.routes.expects_removal(dir)) {
-            _ = Box::pin(self.volume.locks.lock(Lock::File(file).key(), Mode::Shared)).await;
-        }
-        std::future::pending().await
-    }
-
     /// The attributes of what a lookup has found in `dir`, if they cannot be had at once.
     async fn fetch_attr(&self, dir: FileId, found: &Found) -> Result<Attr> {
         let file = found.target.file;
-        if file.is_directory() || self.volume.locks.holds(Lock::File(file).key()).is_some() {
+        if file.is_directory() || self.locks.holds(Lock::File(file).key()).is_some() {
             return self.getattr(file).await;
         }
         // The kernel's size of an open file follows news that the owner's answer could have crossed.
-        let told = found.fields.as_deref().filter(|_| !self.data.is_open(file));
+        let told = found.fields.as_deref().filter(|_| !self.is_open(file));
         match told.and_then(|fields| told_attr(file, fields)) {
             Some(attr) => Ok(attr),
-            None if self.routes.mode_to_fetch(dir, file) == Mode::Shared => self.getattr(file).await,
-            None => self.inodes.exclusive(file).await.map(|locked| self.inodes.attr(&locked)),
+            None if self.directories.routes.mode_to_fetch(dir, file) == Mode::Shared => {
+                self.getattr(file).await
+            }
+            None => self.exclusive(file).await.map(|locked| self.attr(&locked)),
         }
     }
 
@@ -221,17 +189,17 @@ impl Directories {
         let (found, parent) = self.answer(dir, &Find::new(name)).await?;
         Ok((
             found.map(|found| found.target.file),
-            parent.map_or(Instant::ZERO, |parent| self.inodes.valid_until(&parent)),
+            parent.map_or(Instant::ZERO, |parent| self.valid_until(&parent)),
         ))
     }
 
     /// The answer for an entry of `parent` that has just been made.
-    pub(super) fn entry(&self, parent: &Shared, child: &Shared) -> LookupEntry {
-        LookupEntry {
+    pub(super) fn entry(&self, parent: &Shared, child: &Shared) -> Entry {
+        Entry {
             file: child.id,
             kind: child.kind(),
-            attr: Some(self.inodes.attr(child)),
-            valid_until: self.inodes.valid_until(parent),
+            attr: Some(self.attr(child)),
+            valid_until: self.valid_until(parent),
         }
     }
 }

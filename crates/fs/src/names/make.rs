@@ -2,26 +2,151 @@
 
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Flag, PERMISSION_BITS};
-use allmend_format::quota::{Amount, QuotaId};
 use allmend_format::{BLOCK_BYTES, FileId};
 use allmend_locks::Mode;
 
-use super::entries::{LockedTarget, Target, check_name};
-use super::owner::{Description, LockOrOwner, Requester};
-use crate::inode::{Edit, Exclusive, Provisional, Shared, Tree, now};
-use crate::names::Directories;
+use super::entries::{Target, check_name};
+use super::owner::{Asker, Description, Reach};
+use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Lock, LookupEntry, NewFile, Permissions, Result};
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{
+    Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
+};
 
-impl Directories {
-    /// Makes a file of any kind as `name` in `dir`, and returns it still locked.
-    pub async fn make(
+impl Fs {
+    /// Makes a file of any kind as `name` in `dir`.
+    pub async fn make(&self, dir: FileId, name: &[u8], new: NewFile<'_>) -> Result<Entry> {
+        self.make_for(dir, name, new, &Root).await
+    }
+
+    /// [`Fs::make`], for `caller`.
+    pub async fn make_for(
         &self,
         dir: FileId,
         name: &[u8],
         new: NewFile<'_>,
         caller: &dyn Caller,
-    ) -> Result<(LookupEntry, Exclusive)> {
+    ) -> Result<Entry> {
+        self.make_then(dir, name, new, caller, |entry, _| entry).await
+    }
+
+    /// Makes a regular file as `name` in `dir`, and opens it.
+    pub async fn create(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        if_exists: IfExists,
+    ) -> Result<(Entry, Handle)> {
+        self.create_for(dir, name, new, if_exists, &Root).await
+    }
+
+    /// [`Fs::create`], for `caller`.
+    pub async fn create_for(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        if_exists: IfExists,
+        caller: &dyn Caller,
+    ) -> Result<(Entry, Handle)> {
+        loop {
+            let made = self.make_then(dir, name, new, caller, |entry, file| (entry, self.handle(file))).await;
+            let (Err(Error::Exists), IfExists::Open { rights, truncate }) = (&made, if_exists) else {
+                return made;
+            };
+            // Another node made it after the kernel's lookup, and yet another may remove it again.
+            if let Some(opened) = Box::pin(self.open_existing(dir, name, rights, truncate, caller)).await? {
+                return Ok(opened);
+            }
+        }
+    }
+
+    /// Gives `file` another name.
+    pub async fn link(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<Entry> {
+        self.link_for(file, dir, name, &Root).await
+    }
+
+    /// [`Fs::link`], for `caller`.
+    pub async fn link_for(
+        &self,
+        file: FileId,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Entry> {
+        check_name(name)?;
+        if file == dir {
+            return Err(Error::NotPermitted);
+        }
+        self.with_space(async |space| {
+            let mut tries = 0;
+            while let Some(owner) = self.owner_of(dir, tries).await? {
+                let ask = async { Asker::new(self, dir, owner, caller, space).await?.link(file, name).await };
+                if let Some(entry) = Box::pin(ask).await? {
+                    return Ok(entry);
+                }
+                tries += 1;
+            }
+            let (child, parent) = self.lock_pair(file, dir).await?;
+            self.expect_vacant(&parent, name).await?;
+            self.before_linking(&child, &parent.permissions(self).await?, caller).await?;
+            child.names.changed();
+            let (time, mut edits) =
+                (now(), [Edit::new(self, &child, space), Edit::new(self, &parent, space)]);
+            edits[0].add_links(1, time)?;
+            edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
+            self.commit(edits).await?;
+            Ok(self.entry(&parent, &child))
+        })
+        .await
+        .inspect(|_| self.set_linkable(file, false))
+    }
+
+    /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`.
+    pub(super) async fn before_linking(
+        &self,
+        file: &Exclusive,
+        permissions: &Permissions,
+        caller: &dyn Caller,
+    ) -> Result<()> {
+        file.permissions(self).await?.check_link(caller)?;
+        permissions.check_change(caller)?;
+        match file.kind() {
+            FileKind::Directory => Err(Error::NotPermitted),
+            _ if file.fields().links == 0 && !self.is_linkable(file.id) => Err(Error::NotFound),
+            _ => self.write_back(file).await,
+        }
+    }
+
+    /// Locks `file` and `dir` in their order, with nothing prepared in either.
+    async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
+        loop {
+            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
+            let [child, parent] =
+                <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
+            let child = self.load_exclusive(file, child).await?;
+            let parent = self.load_exclusive(dir, parent).await?;
+            let Some(prepared) = [&child, &parent].into_iter().find(|inode| inode.is_prepared()) else {
+                return Ok((child, parent));
+            };
+            let prepared = prepared.id;
+            drop((child, parent));
+            self.resolve_prepared(prepared).await?;
+        }
+    }
+
+    /// Makes the file, and calls `answer` while it is still locked.
+    async fn make_then<T>(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        new: NewFile<'_>,
+        caller: &dyn Caller,
+        answer: impl Fn(Entry, &Shared) -> T,
+    ) -> Result<T> {
         check_name(name)?;
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
@@ -29,17 +154,17 @@ impl Directories {
         let make = async |provisional: &Provisional<'_>, space: &Reservation| {
             let mut tries = 0;
             let parent = loop {
-                match self.lock_or_owner(dir, Mode::Exclusive, tries).await? {
-                    LockOrOwner::Lock(guard) => match provisional.load_exclusive(dir, guard).await? {
+                match self.reach(dir, Mode::Exclusive, tries).await? {
+                    Reach::Here(guard) => match provisional.load_exclusive(dir, guard).await? {
                         parent if !parent.is_prepared() => break parent,
                         parent => {
                             drop(parent);
-                            self.inodes.resolve_prepared(dir).await?;
+                            self.resolve_prepared(dir).await?;
                         }
                     },
-                    LockOrOwner::Owner(owner) => {
+                    Reach::There(owner) => {
                         let ask = async {
-                            Requester::new(self, dir, owner, caller, space).await?.make(name, new).await
+                            Asker::new(self, dir, owner, caller, space).await?.make(name, new).await
                         };
                         if let Some(made) = Box::pin(ask).await? {
                             return Ok(made);
@@ -49,27 +174,26 @@ impl Directories {
                 tries += 1;
             };
             self.expect_vacant(&parent, name).await?;
-            let description = Description::of(&self.volume, &parent).await?;
+            let description = Description::of(self, &parent).await?;
             let mut child = self.new_inode(dir, &description, new, caller, space).await?;
             let (file, time) = (child.file(), child.fields().born);
-            let mut edit = self.inodes.edit(&parent, space);
-            edit.set_entry(name, None, Some(LockedTarget::newborn(&child)), time).await?;
+            let mut edit = Edit::new(self, &parent, space);
+            edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
             failpoint("fs.create.before_commit").await;
-            self.inodes.commit([child, edit]).await?;
-            let child = self.inodes.newborn(file);
+            self.commit([child, edit]).await?;
+            let child = self.newborn(file);
             failpoint("fs.create.after_commit").await;
-            self.hints.note(dir, name, Some(Target { file, kind: new.kind }));
+            self.directories.hints.note(dir, name, Some(Target { file, kind: new.kind }));
             Ok((self.entry(&parent, &child), child))
         };
-        let attempt =
-            async |space: &Reservation| self.inodes.provisionally(async |it| make(it, space).await).await;
-        let (entry, child) = self.allocator.with_space(attempt).await?;
-        Ok((LookupEntry { attr: Some(self.inodes.attr(&child)), ..entry }, child))
+        let attempt = async |space: &Reservation| self.provisionally(async |it| make(it, space).await).await;
+        let (entry, child) = self.with_space(attempt).await?;
+        Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
     }
 
     async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {
         dir.expect_directory()?;
-        Tree::of(&self.volume, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
+        Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
     }
 
     /// An edit that creates the inode for `new` in `dir`, if `caller` may. Nothing names the file yet.
@@ -90,7 +214,11 @@ impl Directories {
         let (permissions, gid) =
             (new.permissions & PERMISSION_BITS & !umask | set_gid, inherited_gid.unwrap_or(new.gid));
 
-        let mut edit = self.inodes.create(new.kind.mode_bits() | permissions, space)?;
+        let claim = space.claim_block()?;
+        let next = &self.serials[usize::from(!is_directory)];
+        let serial = next.replace(next.get().wrapping_add(2));
+        let file = FileId::new(claim.extent().start, self.cluster.me(), serial);
+        let mut edit = Edit::create(self, file, new.kind.mode_bits() | permissions, claim, space);
         let (time, fields) = (now(), edit.fields());
         (fields.uid, fields.gid, fields.device) = (new.uid.into(), gid.into(), new.device.into());
         (fields.born, fields.accessed, fields.links) = (time, time, (1 + u32::from(is_directory)).into());
@@ -98,8 +226,6 @@ impl Directories {
         if is_directory {
             fields.parent = dir;
         }
-        fields.quota = description.quota.into();
-        edit.charge(Amount::INODE)?;
         edit.touch(time);
         if new.kind == FileKind::Symlink {
             Box::pin(edit.set_inline_bytes(new.target)).await?;
@@ -110,91 +236,36 @@ impl Directories {
         Ok(edit)
     }
 
-    /// Gives `file` another name.
-    pub async fn link(
+    /// Opens the file that a create has found under `name`, as [`IfExists::Open`] describes. `None` if the
+    /// name has gone again.
+    async fn open_existing(
         &self,
-        file: FileId,
         dir: FileId,
         name: &[u8],
+        rights: u32,
+        truncate: bool,
         caller: &dyn Caller,
-    ) -> Result<LookupEntry> {
-        check_name(name)?;
-        if file == dir {
-            return Err(Error::NotPermitted);
+    ) -> Result<Option<(Entry, Handle)>> {
+        let Lookup::Found(entry) = self.lookup(dir, name).await? else { return Ok(None) };
+        if entry.kind != FileKind::Regular {
+            return Err(Error::Stale);
         }
-        self.allocator
-            .with_space(async |space| {
-                let mut tries = 0;
-                while let Some(owner) = self.owner_of(dir, tries).await? {
-                    let ask = async {
-                        Requester::new(self, dir, owner, caller, space).await?.link(file, name).await
-                    };
-                    if let Some(entry) = Box::pin(ask).await? {
-                        return Ok(entry);
-                    }
-                    tries += 1;
-                }
-                let (child, parent) = self.lock_pair(file, dir).await?;
-                self.expect_vacant(&parent, name).await?;
-                let (permissions, quota) =
-                    (parent.permissions(&self.volume).await?, parent.fields().handed_down());
-                self.before_linking(&child, &permissions, quota, caller).await?;
-                child.names.changed();
-                let (time, mut edits) =
-                    (now(), [self.inodes.edit(&child, space), self.inodes.edit(&parent, space)]);
-                edits[0].add_links(1, time)?;
-                edits[1].set_entry(name, None, Some(LockedTarget::of(&child)), time).await?;
-                self.inodes.commit(edits).await?;
-                Ok(self.entry(&parent, &child))
-            })
-            .await
-    }
-
-    /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`,
-    /// which hands down `quota`.
-    pub(super) async fn before_linking(
-        &self,
-        file: &Exclusive,
-        permissions: &Permissions,
-        quota: Option<QuotaId>,
-        caller: &dyn Caller,
-    ) -> Result<()> {
-        file.permissions(&self.volume).await?.check_link(caller)?;
-        permissions.check_change(caller)?;
-        match file.kind() {
-            FileKind::Directory => Err(Error::NotPermitted),
-            _ if file.fields().links == 0 && !self.data.is_linkable(file.id) => Err(Error::NotFound),
-            _ if file.fields().quota.get() != quota => Err(Error::OtherQuota),
-            _ => {
-                // The directory may need a block. Without this, links alone could fill the volume.
-                drop(self.allocator.quotas.charge(quota, Amount::of_blocks(1))?);
-                self.data.write_back(file).await
-            }
+        let (handle, mut attr) = match self.open_for(entry.file, rights, caller).await {
+            Err(Error::Stale) => return Ok(None),
+            opened => opened?,
+        };
+        if truncate {
+            attr =
+                self.setattr_for(attr.file, SetAttr { size: Some(0), ..SetAttr::default() }, caller).await?;
         }
-    }
-
-    /// Locks `file` and `dir` in their order, with nothing prepared in either.
-    async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
-        loop {
-            let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
-            let [child, parent] =
-                <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
-            let child = self.inodes.load_exclusive(file, child).await?;
-            let parent = self.inodes.load_exclusive(dir, parent).await?;
-            let Some(prepared) = [&child, &parent].into_iter().find(|inode| inode.is_prepared()) else {
-                return Ok((child, parent));
-            };
-            let prepared = prepared.id;
-            drop((child, parent));
-            self.inodes.resolve_prepared(prepared).await?;
-        }
+        Ok(Some((Entry { attr: Some(attr), valid_until: allmend_env::Instant::ZERO, ..entry }, handle)))
     }
 }
 
 impl NewFile<'_> {
     /// The file as `caller` may make it in a directory that has these permissions. As in `mode_strip_sgid`,
     /// nobody gets a set-group-ID program of a group that he is not in.
-    pub(super) fn as_allowed(mut self, dir: &Permissions, caller: &dyn Caller) -> Result<Self> {
+    fn as_allowed(mut self, dir: &Permissions, caller: &dyn Caller) -> Result<Self> {
         const SET_GID_PROGRAM: u32 = libc::S_ISGID | libc::S_IXGRP;
         dir.check_change(caller)?;
         if self.kind != FileKind::Directory

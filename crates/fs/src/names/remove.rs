@@ -4,18 +4,26 @@ use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::{FileId, NodeId};
 
-use super::entries::{LockedTarget, check_name};
-use super::locking::Origin;
-use super::owner::{Call, Requester};
-use super::prefetch::Intent;
-use crate::inode::{Edit, Exclusive, Provisional, Shared, now};
-use crate::names::Directories;
+use super::entries::check_name;
+use super::owner::{Asker, Call, CallId};
+use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Renamed, Result};
+use crate::txn::Edit;
+use crate::{Caller, Error, Fs, Renamed, Result, Root};
 
-impl Directories {
-    /// Removes `name` from `dir`, and returns the file or the empty directory that it stood for.
-    pub async fn remove(
+impl Fs {
+    /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
+    pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
+        self.remove_for(dir, name, false, &Root).await
+    }
+
+    /// Removes the empty directory `name` from `dir`, and returns it.
+    pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
+        self.remove_for(dir, name, true, &Root).await
+    }
+
+    /// [`Fs::rmdir`] or [`Fs::unlink`], for `caller`.
+    pub async fn remove_for(
         &self,
         dir: FileId,
         name: &[u8],
@@ -23,29 +31,22 @@ impl Directories {
         caller: &dyn Caller,
     ) -> Result<FileId> {
         check_name(name)?;
-        self.walks.removed_from(dir);
-        if let Some(target) = self.hints.guess(dir, name) {
-            self.follow_sequence(dir, name, target.file, Intent::Remove);
-        }
-        self.allocator
-            .with_space(async |space| {
-                let mut tries = 0;
-                while let Some(owner) = self.owner_of(dir, tries).await? {
-                    let ask =
-                        self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
-                    if let Some(file) = Box::pin(ask).await? {
-                        return Ok(file);
-                    }
-                    tries += 1;
+        self.directories.walks.removed_from(dir);
+        self.with_space(async |space| {
+            let mut tries = 0;
+            while let Some(owner) = self.owner_of(dir, tries).await? {
+                let ask = self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
+                if let Some(file) = Box::pin(ask).await? {
+                    return Ok(file);
                 }
-                self.inodes
-                    .provisionally(async |it| {
-                        self.remove_here(it, (dir, name), is_directory, caller, space, Origin::insisting())
-                            .await
-                    })
-                    .await
+                tries += 1;
+            }
+            self.provisionally(async |it| {
+                self.remove_here(it, (dir, name), is_directory, caller, space, None).await
             })
             .await
+        })
+        .await
     }
 
     /// One try at a removal from a directory that `owner` is thought to own.
@@ -59,21 +60,21 @@ impl Directories {
         tries: &mut u32,
     ) -> Result<Option<FileId>> {
         if *tries == 0 && !self.is_for_owner(dir, name) {
-            return Requester::new(self, dir, owner, caller, space).await?.remove(name, is_directory).await;
+            return Asker::new(self, dir, owner, caller, space).await?.remove(name, is_directory).await;
         }
         let call = Call::Remove { name: (dir, name.into()), is_directory };
         let removed = self.forward((dir, owner), &call, caller, tries).await?;
-        Ok(removed.inspect(|_| self.hints.note(dir, name, None)).map(|files| files.moved))
+        Ok(removed.inspect(|_| self.directories.hints.note(dir, name, None)).map(|files| files.moved))
     }
 
     /// Whether to leave it to the owner of `dir` to take `name` from its file, rather than fetch the file.
     pub(super) fn is_for_owner(&self, dir: FileId, name: &[u8]) -> bool {
-        let hints = &self.hints;
+        let hints = &self.directories.hints;
         hints.is_for_owner(dir, name)
             || hints.guess(dir, name).is_some_and(|it| self.is_owned_elsewhere(it.file))
     }
 
-    /// Removes a name in one transaction here, for this node or another.
+    /// Removes a name in one transaction here, for this node or as a call that was `forwarded` to it.
     pub(super) async fn remove_here(
         &self,
         provisional: &Provisional<'_>,
@@ -81,25 +82,20 @@ impl Directories {
         is_directory: bool,
         caller: &dyn Caller,
         space: &Reservation,
-        origin: Origin,
+        forwarded: Option<CallId>,
     ) -> Result<FileId> {
-        let scope = self.lock_names(provisional, [(dir, name)], origin).await?;
+        let scope = self.lock_names(provisional, [(dir, name)]).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
-        scope
-            .inode(dir)
-            .permissions(&self.volume)
-            .await?
-            .check_removal(caller, &child.permissions(&self.volume).await?)?;
+        scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
         self.before_losing_name(child).await?;
         let time = now();
-        let mut edits = vec![self.inodes.edit(scope.inode(dir), space), self.inodes.edit(child, space)];
-        edits[0].set_entry(name, Some(LockedTarget::of(child)), None, time).await?;
+        let mut edits = vec![Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
+        edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         failpoint("fs.unlink.before_commit").await;
-        self.commit_call(provisional, origin, &scope.inodes, edits, Renamed { moved: child.id, other: None })
-            .await?;
-        self.hints.note(dir, name, None);
+        self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
+        self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)
     }
@@ -107,10 +103,10 @@ impl Directories {
     /// What must be seen to before a transaction takes a name of `file`, or prepares to.
     pub(super) async fn before_losing_name(&self, file: &Exclusive) -> Result<()> {
         if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
-            return self.data.expect_room_for_orphan(file).await;
+            return self.expect_room_for_orphan(file).await;
         }
         // A later write-back would stamp its own, older time over that of this change.
-        self.data.write_back(file).await
+        self.write_back(file).await
     }
 }
 
@@ -118,9 +114,9 @@ impl Directories {
 pub fn expect_removable(file: &Shared, as_directory: bool, caller: &dyn Caller) -> Result<()> {
     match (file.kind() == FileKind::Directory, as_directory) {
         (true, true) if file.fields().size != 0 => Err(Error::NotEmpty),
+        (true, true) if !caller.may_remove(Some(file.id)) => Err(Error::Displaced),
         (true, false) => Err(Error::IsDirectory),
         (false, true) => Err(Error::NotDirectory),
-        _ if !caller.may_remove(Some(file.id)) => Err(Error::Displaced),
         _ => Ok(()),
     }
 }

@@ -1,164 +1,120 @@
 //! Renaming.
 //!
 //! A rename is one transaction under the locks of both names. Those include what it takes to know that no
-//! directory ends up below itself: see `ancestors`.
+//! directory ends up below itself: see `lineage`.
 
-use allmend_env::{self as env, failpoint};
+use allmend_env::failpoint;
 use allmend_format::{FileId, NodeId};
-use allmend_locks::Mode;
-use futures::future::try_join_all;
 
-use super::entries::{LockedTarget, Target, check_name};
-use super::locking::Origin;
-use super::owner::{Call, Requester, TRIES_MAX};
+use super::entries::check_name;
+use super::owner::{Asker, Call, CallId, TRIES_MAX};
 use super::remove::expect_removable;
 use crate::inode::{Provisional, now};
-use crate::names::Directories;
 use crate::space::Reservation;
-use crate::{Caller, Error, Lock, Rename, Renamed, Result, WRITE};
+use crate::txn::Edit;
+use crate::{Caller, Error, Fs, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.
-type NamePair<'a> = [(FileId, &'a [u8]); 2];
+type Names<'a> = [(FileId, &'a [u8]); 2];
 
-impl Directories {
-    /// Gives the file that has the first of `names` the second instead.
-    pub async fn rename(&self, names: NamePair<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
+impl Fs {
+    /// Renames `from` in `from_dir` to `to` in `to_dir`.
+    pub async fn rename(
+        &self,
+        from_dir: FileId,
+        from: &[u8],
+        to_dir: FileId,
+        to: &[u8],
+        rule: Rename,
+    ) -> Result<Renamed> {
+        self.rename_for([(from_dir, from), (to_dir, to)], rule, &Root).await
+    }
+
+    /// [`Fs::rename`], for `caller`.
+    pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
-        let (began, mut tries) = (env::now(), 0);
-        loop {
-            let attempt = async |space: &Reservation| {
-                let owners = self.owners_of(names, tries).await?;
-                if owners != [None; 2] {
-                    return Box::pin(self.rename_through(owners, names, rule, caller, space, &mut tries))
-                        .await;
+        self.with_space(async |space| {
+            let mut tries = 0;
+            while let owners @ ([Some(_), _] | [_, Some(_)]) = self.owners_of(names, tries).await? {
+                let ask = self.rename_through(owners, names, rule, caller, space, &mut tries);
+                if let Some(renamed) = Box::pin(ask).await? {
+                    return Ok(renamed);
                 }
-                let is_owned = |(dir, _)| self.volume.locks.is_sticky(Lock::File(dir).key());
-                if self.moves_directory(names) && names.into_iter().any(is_owned) {
-                    Box::pin(self.own_together(names)).await?;
-                }
-                let origin = Origin::Local { began, insists: tries >= TRIES_MAX };
-                let here = async |it: &Provisional<'_>| {
-                    self.rename_here(it, names, rule, caller, space, origin).await
-                };
-                match self.inodes.provisionally(here).await {
-                    Err(Error::Contended) => Ok(None),
-                    renamed => renamed.map(Some),
-                }
-            };
-            if let Some(renamed) = self.allocator.with_space(attempt).await? {
-                return Ok(renamed);
+                tries += 1;
             }
-            tries += 1;
-        }
-    }
-
-    /// The other nodes that are thought to own the two directories. If there is none, the locks are fetched.
-    async fn owners_of(&self, names: NamePair<'_>, tries: u32) -> Result<[Option<NodeId>; 2]> {
-        let [from_dir, to_dir] = names.map(|(dir, _)| dir);
-        let known = || [from_dir, to_dir].map(|dir| self.known_owner(dir));
-        // An owner that moves a directory takes both parents, so to fetch the other one here would be in vain.
-        let is_enough = |owners: [Option<NodeId>; 2]| {
-            tries < TRIES_MAX && owners != [None; 2] && self.moves_directory(names)
-        };
-        if is_enough(known()) {
-            return Ok(known());
-        }
-        let first = self.owner_of(from_dir, tries).await?;
-        Ok(match [first, None] {
-            _ if to_dir == from_dir => [first; 2],
-            owners if is_enough(owners) => owners,
-            _ => [first, self.owner_of(to_dir, tries).await?],
+            self.provisionally(async |it| self.rename_here(it, names, rule, caller, space, None).await).await
         })
+        .await
     }
 
-    /// Whether a directory probably gets another parent, or is replaced from another parent.
-    fn moves_directory(&self, names: NamePair<'_>) -> bool {
-        let is_directory = |(dir, name)| self.hints.guess(dir, name).is_some_and(Target::is_directory);
-        names[0].0 != names[1].0 && names.into_iter().any(is_directory)
-    }
-
-    /// Becomes the owner of the directories of a rename between two shared ones, and of those that it moves. If they
-    /// were only locked, the next node to want one would take it, and no node would ever have all that a move needs.
-    pub(super) async fn own_together(&self, names: NamePair<'_>) -> Result<()> {
-        let targets = names.into_iter().filter_map(|(dir, name)| self.hints.guess(dir, name));
-        let moved = targets.filter(|it| it.is_directory()).map(|it| it.file);
-        let own = async |dir| match self.owner_of(dir, TRIES_MAX).await {
-            // The guess was out of date.
-            Ok(_) | Err(Error::Stale) => Ok(()),
-            Err(error) => Err(error),
-        };
-        try_join_all(names.into_iter().map(|(dir, _)| dir).chain(moved).map(own)).await.map(drop)
+    async fn owners_of(
+        &self,
+        [(from_dir, _), (to_dir, _)]: Names<'_>,
+        tries: u32,
+    ) -> Result<[Option<NodeId>; 2]> {
+        let first = self.owner_of(from_dir, tries).await?;
+        Ok([first, if to_dir == from_dir { first } else { self.owner_of(to_dir, tries).await? }])
     }
 
     /// One try at a rename whose directories are thought to have these `owners` on other nodes, one at least.
     async fn rename_through(
         &self,
         owners: [Option<NodeId>; 2],
-        names: NamePair<'_>,
+        names: Names<'_>,
         rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
         tries: &mut u32,
     ) -> Result<Option<Renamed>> {
-        let ([(from_dir, from), (to_dir, to)], hints) = (names, &self.hints);
-        let (locks, me) = (&self.volume.locks, self.volume.cluster.me());
+        let ([(from_dir, from), (to_dir, to)], hints) = (names, &self.directories.hints);
         let is_shared = |side: usize| {
-            let key = Lock::File(names[side].0).key();
-            let is_served_here = self.inodes.get(names[side].0).is_some_and(|it| it.ownership.is_serving());
-            let is_unknown = self.moves_directory(names) && locks.holds(key) != Some(Mode::Exclusive);
-            owners[side].is_some() || is_served_here || is_unknown
+            let is_served_here =
+                self.inodes.borrow().get(&names[side].0).is_some_and(|it| it.tenure.is_serving());
+            owners[side].is_some() || is_served_here
         };
-        // Two shared directories that trade names get one owner. It is the one in the lower slot, so that however
-        // many directories are tangled, they all end up on one node and stay there.
+        // Two shared directories that trade names get one owner. All nodes pick the same, so that they stay there.
         let joins = from_dir != to_dir && is_shared(0) && is_shared(1);
-        let rank = |side: usize| {
-            let is_here = joins && locks.is_sticky(Lock::File(names[side].0).key());
-            owners[side].or(is_here.then_some(me)).map_or(u32::MAX, |owner| owner.slot.0.into())
-        };
-        // The request goes to the owner of this side: 0 for the old name, 1 for the new.
-        let side = usize::from(rank(1) < rank(0));
+        let side = usize::from(if joins { to_dir < from_dir } else { owners[0].is_none() });
         let (dir, Some(owner)) = (names[side].0, owners[side]) else {
-            // That is this node. From `TRIES_MAX` on, a try fetches the locks instead of asking their owners.
             *tries = TRIES_MAX;
             return Ok(None);
         };
 
-        // An update leaves the files here, and is the cheaper way. It can express a rename within one directory, and the
-        // move of a file into an owned directory, or out of one to a vacant name. All else is forwarded, as is a second try.
-        let fits_update = from_dir == to_dir
-            || !self.moves_directory(names)
-                && (side == 1 || hints.guess(to_dir, to).is_none() && caller.may_remove(None));
+        let guesses = names.map(|(dir, name)| hints.guess(dir, name));
+        let is_plain = from_dir == to_dir
+            || !guesses.iter().flatten().any(|it| it.is_directory())
+                && (side == 1 || guesses[1].is_none() && caller.may_remove(None));
         let is_for_owner = names.iter().any(|(dir, name)| self.is_for_owner(*dir, name));
         if *tries == 0
-            && fits_update
+            && is_plain
             && !joins
             && !is_for_owner
             && rule != Rename::Exchange
             && names[0] != names[1]
         {
-            let requester = Requester::new(self, dir, owner, caller, space).await?;
+            let asker = Asker::new(self, dir, owner, caller, space).await?;
             return match side {
-                _ if from_dir == to_dir => requester.rename(from, to, rule).await,
-                0 => requester.move_out(from, (to_dir, to)).await,
-                _ => requester.move_in((from_dir, from), to, rule).await,
+                _ if from_dir == to_dir => asker.rename(from, to, rule).await,
+                0 => asker.move_out(from, (to_dir, to)).await,
+                _ => asker.move_in((from_dir, from), to, rule).await,
             };
         }
         let call = Call::Rename { names: names.map(|(dir, name)| (dir, name.into())), rule, joins };
         self.forward((dir, owner), &call, caller, tries).await
     }
 
-    /// Renames in one transaction here, for this node or another.
+    /// Renames in one transaction here, for this node or as a call that was `forwarded` to it.
     pub(super) async fn rename_here(
         &self,
         provisional: &Provisional<'_>,
-        names: NamePair<'_>,
+        names: Names<'_>,
         rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
-        origin: Origin,
+        forwarded: Option<CallId>,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
-        let scope = self.lock_names(provisional, names, origin).await?;
+        let scope = self.lock_names(provisional, names).await?;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
         let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
@@ -167,15 +123,12 @@ impl Directories {
             (Rename::Replace, _) if scope.encloses[1] => return Err(Error::NotEmpty),
             (Rename::Exchange, _) if scope.encloses[1] => return Err(Error::Invalid),
             (Rename::Exchange, None) => return Err(Error::NotFound),
-            // The caller's kernel expects to see a directory replaced, and would mark it dead.
-            _ if other.is_none_or(|other| other == moved) && !caller.may_remove(None) => {
-                return Err(Error::Displaced);
-            }
+            (Rename::Replace, None) if !caller.may_remove(None) => return Err(Error::Displaced),
             (_, Some(other)) if other == moved => return Ok(renamed),
             _ => {}
         }
         let swapped = other.filter(|_| rule == Rename::Exchange);
-        let permissions = async |file| scope.inode(file).permissions(&self.volume).await;
+        let permissions = async |file| scope.inode(file).permissions(self).await;
         permissions(from_dir).await?.check_removal(caller, &permissions(moved.file).await?)?;
         match other {
             Some(other) => {
@@ -189,30 +142,21 @@ impl Directories {
                 permissions(target.file).await?.check(caller, WRITE)?;
             }
         }
-        let quotas = [from_dir, to_dir].map(|dir| scope.inode(dir).fields().handed_down());
-        for target in [Some(moved), swapped].into_iter().flatten() {
-            self.allocator.quotas.check_rename(target.file, &scope.inode(target.file).fields(), quotas)?;
-        }
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
             expect_removable(scope.inode(replaced.file), moved.is_directory(), caller)?;
             self.before_losing_name(scope.inode(replaced.file)).await?;
         }
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
-            self.data.write_back(scope.inode(target.file)).await?;
+            self.write_back(scope.inode(target.file)).await?;
         }
 
         let time = now();
-        let edit = |file| self.inodes.edit(scope.inode(file), space);
+        let edit = |file| Edit::new(self, scope.inode(file), space);
         let mut edits = vec![edit(from_dir)];
-        let locked = |target: Option<Target>| target.map(|it| LockedTarget::of(scope.inode(it.file)));
-        edits[0].set_entry(from, locked(Some(moved)), locked(swapped), time).await?;
+        edits[0].set_entry(from, swapped, time).await?;
         edits.extend((to_dir != from_dir).then(|| edit(to_dir)));
-        edits
-            .last_mut()
-            .expect("there is one")
-            .set_entry(to, locked(other), locked(Some(moved)), time)
-            .await?;
+        edits.last_mut().expect("there is one").set_entry(to, Some(moved), time).await?;
         for (target, parent) in [(Some(moved), to_dir), (swapped, from_dir)] {
             let Some(target) = target else { continue };
             let mut edit = edit(target.file);
@@ -228,9 +172,9 @@ impl Directories {
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;
-        self.commit_call(provisional, origin, &scope.inodes, edits, renamed).await?;
-        self.hints.note(from_dir, from, swapped);
-        self.hints.note(to_dir, to, Some(moved));
+        self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
+        self.directories.hints.note(from_dir, from, swapped);
+        self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;
         Ok(renamed)
     }

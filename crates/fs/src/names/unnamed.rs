@@ -4,33 +4,33 @@
 //! linked, once, on the node that has it open. The sweep then finds that it has a name, and stops listing it.
 
 use super::owner::Description;
-use crate::inode::{Exclusive, Fate};
-use crate::names::Directories;
-use crate::{Caller, FileId, NewFile, Result};
+use crate::txn::Fate;
+use crate::{Attr, Caller, FileId, Fs, Handle, NewFile, Result};
 
-impl Directories {
-    /// Makes a regular file as if in `dir`, but gives it no name. The caller must open it before it unlocks
-    /// it.
-    pub async fn make_unnamed(
+impl Fs {
+    /// Makes and opens a regular file as if in `dir`, but gives it no name.
+    pub async fn create_unnamed(
         &self,
         dir: FileId,
         new: NewFile<'_>,
         caller: &dyn Caller,
-    ) -> Result<Exclusive> {
-        self.allocator
-            .with_space(async |space| {
-                let description = {
-                    let parent = self.inodes.shared(dir).await?;
-                    parent.expect_directory()?;
-                    Description::of(&self.volume, &parent).await?
-                };
-                self.allocator.expect_room_for_open_orphan()?;
-                let mut edit = self.new_inode(dir, &description, new, caller, space).await?;
-                let file = edit.file();
-                (edit.fields().links, edit.fate) = (0.into(), Fate::Listed);
-                self.inodes.commit([edit]).await?;
-                Ok(self.inodes.newborn(file))
-            })
-            .await
+    ) -> Result<(Attr, Handle)> {
+        self.with_space(async |space| {
+            let description = {
+                let parent = self.shared(dir).await?;
+                parent.expect_directory()?;
+                Description::of(self, &parent).await?
+            };
+            self.expect_room_for_open_orphan()?;
+            let mut edit = self.new_inode(dir, &description, new, caller, space).await?;
+            let file = edit.file();
+            (edit.fields().links, edit.fate) = (0.into(), Fate::Listed);
+            self.commit([edit]).await?;
+            let locked = self.newborn(file);
+            let handle = self.handle(&locked);
+            self.set_linkable(file, true);
+            Ok((self.attr(&locked), handle))
+        })
+        .await
     }
 }

@@ -6,7 +6,7 @@ use allmend_format::{BlockAddr, Extent};
 
 /// How the list of a set's extents changed.
 #[derive(Clone, Copy)]
-pub enum ExtentChange {
+pub enum Delta {
     Added(Extent),
     Removed(Extent),
 }
@@ -56,28 +56,28 @@ impl ExtentSet {
     }
 
     /// Adds `extent`, joined with its neighbours.
-    pub fn insert(&mut self, extent: Extent, mut report: impl FnMut(ExtentChange)) {
+    pub fn insert(&mut self, extent: Extent, mut report: impl FnMut(Delta)) {
         let (mut start, mut end) = (extent.start, extent.end());
         while let Some(near) = self.before(end + 1).filter(|near| near.end() >= start) {
             (start, end) = (start.min(near.start), end.max(near.end()));
             self.unlink(near);
-            report(ExtentChange::Removed(near));
+            report(Delta::Removed(near));
         }
         self.link(Extent::between(start, end));
-        report(ExtentChange::Added(Extent::between(start, end)));
+        report(Delta::Added(Extent::between(start, end)));
     }
 
     /// Takes out whatever it has of `extent`.
-    pub fn remove(&mut self, extent: Extent, mut report: impl FnMut(ExtentChange)) {
+    pub fn remove(&mut self, extent: Extent, mut report: impl FnMut(Delta)) {
         while let Some(found) = self.overlap(extent) {
             self.unlink(found);
-            report(ExtentChange::Removed(found));
+            report(Delta::Removed(found));
             for rest in
                 [Extent::between(found.start, extent.start), Extent::between(extent.end(), found.end())]
             {
                 if rest.blocks > 0 {
                     self.link(rest);
-                    report(ExtentChange::Added(rest));
+                    report(Delta::Added(rest));
                 }
             }
         }

@@ -1,47 +1,69 @@
-//! Finding the allocation groups to take space from, or to return it to.
+//! Finding the allocation groups with which to trade space, in either direction.
 //!
-//! A group's lock is held only for a `transfer`, by a task that holds no inode and
+//! A group's lock is held only while this node trades with it (`trade`), by a task that holds no inode and
 //! waits for no other lock meanwhile. A group that is corrupt is passed over.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use allmend_cluster::{Standing, View};
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, Extent, GroupId};
+use allmend_locks::{Guard, Mode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Allocator;
-use super::transfer::{Group, TRANSFER_EXTENTS};
-use crate::volume::Busy;
-use crate::volume::order::Held;
-use crate::{Error, Lock, Result};
+use super::trade::{Group, TRADE_EXTENTS};
+use crate::{Error, Fs, Lock, Result};
 
 /// How many headers are read at a time in the search for a group with room.
 const SCAN_GROUPS: u32 = 64;
 
-/// How many groups a node has transfers with at once.
-const TRANSFERS_AT_ONCE: usize = 16;
+/// With how many groups a node trades side by side.
+const TRADES_AT_ONCE: usize = 16;
 
 /// How many of a group's bitmaps may turn out to have no piece that is long enough.
 const BITMAP_TRIES_MAX: usize = 4;
 
-impl Allocator {
-    /// Moves space from the groups to the local allocation, in pieces of any size. It stops when `wanted`,
-    /// the number of blocks still needed, is zero, or when it has tried every group that is not in use.
-    pub(super) async fn refill_with_any(&self, wanted: impl Fn() -> u64) -> Result<()> {
-        self.refill(1, usize::MAX, wanted).await
+/// What to do about a lock that is in use, or held by a node that may be dead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Busy {
+    Skip,
+    Wait,
+    /// Wait, but only while every member is well.
+    WaitForLiving,
+}
+
+impl Fs {
+    /// Takes `lock` exclusively. `None` if it is in use and `busy` says not to wait for it.
+    pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
+        let (wait, mut views) = (self.locks.lock(lock.key(), Mode::Exclusive), self.cluster.views());
+        match busy {
+            Busy::Skip => drop(wait),
+            Busy::Wait => return Ok(Some(wait.await?)),
+            Busy::WaitForLiving => tokio::select! {
+                biased;
+                _ = views.wait_for(|view| is_stalled(view)) => {}
+                guard = wait => return Ok(Some(guard?)),
+            },
+        }
+        Ok(self.locks.try_lock(lock.key(), Mode::Exclusive).await?)
     }
 
-    /// [`Allocator::refill_with_any`], but in no piece under `piece_blocks`, and from no more than `tries`
-    /// groups.
-    pub(super) async fn refill(
+    /// Moves space from the groups to the pool, in pieces of any size. It stops when `wanted`, the number
+    /// of blocks still needed, is zero, or when it has tried every group that is not in use.
+    pub(super) async fn borrow_any(&self, wanted: impl Fn() -> u64) -> Result<()> {
+        self.borrow(1, usize::MAX, wanted).await
+    }
+
+    /// [`Fs::borrow_any`], but in no piece under `piece_blocks`, and from no more than `tries` groups.
+    pub(super) async fn borrow(
         &self,
         piece_blocks: u64,
         mut tries: usize,
         wanted: impl Fn() -> u64,
     ) -> Result<()> {
-        let (first, groups) = (self.local_alloc.home_group.get().0, self.volume.superblock.open_groups);
+        let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
         for batch in batches(first..groups).chain(batches(0..first)) {
             if wanted() == 0 || tries == 0 {
                 break;
@@ -49,94 +71,84 @@ impl Allocator {
             let found = self.groups_with_room(batch, piece_blocks).await?;
             for id in found.into_iter().take(tries).take_while(|_| wanted() > 0) {
                 tries -= 1;
-                self.local_alloc.home_group.set(id);
-                self.take_from(id, Busy::Skip, piece_blocks, |_| wanted()).await?;
+                self.pool.home_group.set(id);
+                self.borrow_from(id, Busy::Skip, piece_blocks, |_| wanted()).await?;
             }
         }
         Ok(())
     }
 
-    /// Moves each lot, a number of blocks from one group, to the local allocation. Calls `arrived` after
-    /// every transfer.
-    pub(super) async fn take_lots(&self, lots: &[(GroupId, u64)], arrived: impl Fn()) -> Result<()> {
-        let lots = lots.iter().filter(|(id, _)| id.0 < self.volume.superblock.open_groups);
+    /// Moves each lot, a number of blocks from one group, to the pool. Calls `arrived` after every trade.
+    pub(super) async fn borrow_lots(&self, lots: &[(GroupId, u64)], arrived: impl Fn()) -> Result<()> {
+        let lots = lots.iter().filter(|(id, _)| id.0 < self.superblock.open_groups);
         let arrived = &arrived;
-        let transfers = lots.map(|&(id, blocks)| {
-            self.take_from(id, Busy::WaitForLiving, 1, move |taken| {
+        let trades = lots.map(|&(id, blocks)| {
+            self.borrow_from(id, Busy::WaitForLiving, 1, move |taken| {
                 arrived();
                 blocks.saturating_sub(taken)
             })
         });
-        side_by_side(transfers).await.map(drop)
+        side_by_side(trades).await.map(drop)
     }
 
-    /// Moves space from one group to the local allocation, and returns how many blocks. `wanted` is given the
-    /// number so far, and says how many more are needed.
-    async fn take_from(
+    /// Moves space from one group to the pool, and returns how many blocks. `wanted` is given the number so
+    /// far, and says how many more are needed.
+    async fn borrow_from(
         &self,
         id: GroupId,
         busy: Busy,
         piece_blocks: u64,
         wanted: impl Fn(u64) -> u64,
     ) -> Result<u64> {
-        let transfer = async |group: &mut Group| {
-            let (mut taken, mut barren) = (0, Vec::new());
-            while let blocks @ 1.. = wanted(taken)
-                && barren.len() < BITMAP_TRIES_MAX
-                && let Some(index) = self.emptiest_bitmap(group, piece_blocks, &barren)
-            {
-                match self.or_skip(id, self.take_once(group, index, piece_blocks, blocks).await)? {
-                    None => break,
-                    Some(0) => barren.push(index),
-                    Some(blocks) => taken += blocks,
-                }
+        let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
+        let (mut taken, mut barren) = (0, Vec::new());
+        while let blocks @ 1.. = wanted(taken)
+            && barren.len() < BITMAP_TRIES_MAX
+            && let Some(index) = self.emptiest_bitmap(&group, piece_blocks, &barren)
+        {
+            match self.or_skip(id, self.borrow_once(&mut group, index, piece_blocks, blocks).await)? {
+                None => break,
+                Some(0) => barren.push(index),
+                Some(blocks) => taken += blocks,
             }
-            Ok(taken)
-        };
-        Ok(self.with_group(id, busy, transfer).await?.unwrap_or(0))
+        }
+        self.close_group(group).await?;
+        Ok(taken)
     }
 
     /// Returns what is still spare of `extents` to their groups, and says how many blocks that was.
     pub(super) async fn give_back(&self, busy: Busy, extents: Vec<Extent>) -> Result<u64> {
         let mut by_group = BTreeMap::<GroupId, Vec<(usize, Extent)>>::new();
         for extent in extents {
-            let id = self
-                .volume
-                .superblock
-                .group_of(extent)
-                .expect("the local allocation holds nothing outside the groups");
-            let bitmap_of = |block| (block - self.volume.superblock.group_space(id).start.0) / BITMAP_BLOCKS;
+            let id = self.superblock.group_of(extent).expect("the pool holds nothing outside the groups");
+            let bitmap_of = |block| (block - self.superblock.group_space(id).start.0) / BITMAP_BLOCKS;
             let bitmaps = bitmap_of(extent.start.0) as usize..=bitmap_of(extent.end().0 - 1) as usize;
-            let pieces = bitmaps
-                .map(|index| (index, self.volume.superblock.bitmap_space(id, index).intersect(extent)));
+            let pieces =
+                bitmaps.map(|index| (index, self.superblock.bitmap_space(id, index).intersect(extent)));
             by_group.entry(id).or_default().extend(pieces);
         }
         side_by_side(by_group.into_iter().map(|(id, pieces)| self.give_back_to(id, busy, pieces))).await
     }
 
     async fn give_back_to(&self, id: GroupId, busy: Busy, mut pieces: Vec<(usize, Extent)>) -> Result<u64> {
-        let transfer = async |group: &mut Group| {
-            pieces.sort_unstable();
-            let mut blocks = 0;
-            for pieces in pieces.chunks(TRANSFER_EXTENTS) {
-                blocks += self.or_skip(id, self.give_back_once(group, pieces).await)?.unwrap_or(0);
-            }
-            Ok(blocks)
-        };
-        Ok(self.with_group(id, busy, transfer).await?.unwrap_or(0))
+        let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
+        pieces.sort_unstable();
+        let mut blocks = 0;
+        for pieces in pieces.chunks(TRADE_EXTENTS) {
+            blocks += self.or_skip(id, self.give_back_once(&mut group, pieces).await)?.unwrap_or(0);
+        }
+        self.close_group(group).await?;
+        Ok(blocks)
     }
 
     /// Every group that has room, and how much.
     pub(super) async fn free_in_groups(&self) -> Result<Vec<(GroupId, u64)>> {
-        let batches =
-            stream::iter(batches(0..self.volume.superblock.open_groups)).map(|it| self.read_headers(it));
-        let headers: Vec<_> = batches.buffered(TRANSFERS_AT_ONCE).try_concat().await?;
+        let batches = stream::iter(batches(0..self.superblock.open_groups)).map(|it| self.read_headers(it));
+        let headers: Vec<_> = batches.buffered(TRADES_AT_ONCE).try_concat().await?;
         let mut found = Vec::new();
         for (id, mut free) in headers {
             if free.is_none() {
-                free = self
-                    .with_group(id, Busy::Wait, async |group| Ok(self.free_in(id, &group.header)))
-                    .await?;
+                free = self.lock_group(id, Busy::Wait).await?.map(|group| self.free_in(id, &group.header));
             }
             found.extend(free.filter(|free| *free > 0).map(|free| (id, free)));
         }
@@ -147,7 +159,7 @@ impl Allocator {
     async fn groups_with_room(&self, groups: Range<u32>, blocks: u64) -> Result<Vec<GroupId>> {
         let mut found = Vec::new();
         for (id, free) in self.read_headers(groups).await? {
-            let (free, space) = (free.unwrap_or(blocks), self.volume.superblock.group_space(id).blocks);
+            let (free, space) = (free.unwrap_or(blocks), self.superblock.group_space(id).blocks);
             found.extend((free >= blocks).then_some((Reverse(eighths(free, space)), id)));
         }
         found.sort_unstable();
@@ -157,7 +169,7 @@ impl Allocator {
     /// Every group that has a mark for `unmap`, or may have.
     pub(super) async fn groups_to_unmap(&self) -> Result<Vec<GroupId>> {
         let mut found = Vec::new();
-        for batch in batches(0..self.volume.superblock.open_groups) {
+        for batch in batches(0..self.superblock.open_groups) {
             let has_mark = |_, header: &Block| header.group().unmap_marks.iter().any(|mark| *mark != 0);
             let headers = self.look_at_headers(batch, has_mark).await?.into_iter();
             found.extend(headers.filter(|(_, has_mark)| *has_mark != Some(false)).map(|(id, _)| id));
@@ -177,70 +189,65 @@ impl Allocator {
         groups: Range<u32>,
         look: impl Fn(GroupId, &Block) -> T,
     ) -> Result<Vec<(GroupId, Option<T>)>> {
-        let start = self.volume.superblock.group_header(GroupId(groups.start));
-        let headers = self.volume.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
+        let start = self.superblock.group_header(GroupId(groups.start));
+        let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
         let headers = groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)).map(|(id, bytes)| {
-            let header = Block::verify(
-                bytes,
-                self.volume.superblock.seal_key,
-                self.volume.superblock.group_header(id),
-            );
+            let header = Block::verify(bytes, self.superblock.seal_key, self.superblock.group_header(id));
             (id, header.ok().map(|header| look(id, &header)))
         });
         Ok(headers.collect())
     }
 
     fn free_in(&self, id: GroupId, header: &Block) -> u64 {
-        self.volume.superblock.group_space(id).blocks.saturating_sub(header.group().taken_blocks())
+        self.superblock.group_space(id).blocks.saturating_sub(header.group().taken_blocks())
     }
 
-    /// Lets `work` use a group, and then writes the header to its home, where other nodes look for room.
-    /// `None` if the group is corrupt, or is in use and `busy` says not to wait.
-    pub(super) async fn with_group<T>(
-        &self,
-        id: GroupId,
-        busy: Busy,
-        work: impl AsyncFnOnce(&mut Group) -> Result<T>,
-    ) -> Result<Option<T>> {
-        let Some(_guard) = self.volume.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
-        let header =
-            self.volume.read_block(self.volume.superblock.group_header(id), BlockKind::Group, id.into());
-        let Some(header) = self.or_skip(id, header.await)? else { return Ok(None) };
-        let outcome = Held::Group.during(work(&mut Group { id, header })).await;
-        self.volume.journal.revoke(id.into()).await?;
-        outcome.map(Some)
+    pub(super) async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
+        let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
+        let header = self.read_block(self.superblock.group_header(id), BlockKind::Group, id.into()).await;
+        Ok(self.or_skip(id, header)?.map(|header| Group { id, header, _guard: guard }))
     }
 
     /// Turns the error of a corrupt group into `None`, and remembers the group. The damage has been logged,
     /// and the other groups still serve.
     pub(super) fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
         if let Err(Error::Corrupt { .. }) = result {
-            self.local_alloc.damaged_groups.borrow_mut().insert(id);
+            self.pool.damaged_groups.borrow_mut().insert(id);
             return Ok(None);
         }
         result.map(Some)
+    }
+
+    /// Writes the group's header to its home, where other nodes look for room, and unlocks the group.
+    pub(super) async fn close_group(&self, group: Group) -> Result<()> {
+        Ok(self.journal.release(group.id.into()).await?)
     }
 
     /// The emptiest of the group's bitmaps that have `blocks` free, leaving out the `barren` ones, which
     /// turned out to have no piece that is long enough.
     fn emptiest_bitmap(&self, group: &Group, blocks: u64, barren: &[usize]) -> Option<usize> {
         let free_in = |index: &usize| {
-            let space = self.volume.superblock.bitmap_space(group.id, *index).blocks;
+            let space = self.superblock.bitmap_space(group.id, *index).blocks;
             space.saturating_sub(group.header.group().taken[*index].get().into())
         };
-        (0..self.volume.superblock.bitmaps_per_group())
+        (0..self.superblock.bitmaps_per_group())
             .filter(|index| free_in(index) >= blocks && !barren.contains(index))
             .min_by_key(|index| Reverse(eighths(free_in(index), BITMAP_BLOCKS)))
     }
+}
+
+/// Whether some member may be holding locks that it will be slow to give up.
+pub(super) fn is_stalled(view: &View) -> bool {
+    view.members.iter().any(|member| member.standing != Standing::Active)
 }
 
 fn batches(groups: Range<u32>) -> impl Iterator<Item = Range<u32>> {
     groups.clone().step_by(SCAN_GROUPS as usize).map(move |start| start..groups.end.min(start + SCAN_GROUPS))
 }
 
-/// Adds up the blocks of `transfers`. A failure cuts none of the others short.
-async fn side_by_side(transfers: impl Iterator<Item = impl Future<Output = Result<u64>>>) -> Result<u64> {
-    stream::iter(transfers).buffer_unordered(TRANSFERS_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
+/// Adds up the blocks of `trades`. A failure cuts none of the others short.
+async fn side_by_side(trades: impl Iterator<Item = impl Future<Output = Result<u64>>>) -> Result<u64> {
+    stream::iter(trades).buffer_unordered(TRADES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
 }
 
 /// Rounds how empty something is, so that a node stays where it is until elsewhere is much better.

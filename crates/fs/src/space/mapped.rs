@@ -11,12 +11,12 @@ use allmend_format::{BlockAddr, Extent, GroupId};
 
 use super::extent_set::ExtentSet;
 
-/// With more extents than this in one period, the whole local allocation counts as mapped.
+/// With more extents than this in one period, the whole pool counts as mapped.
 const EXTENTS_MAX: usize = 1 << 14;
 
 const EVERYWHERE: Extent = Extent { start: BlockAddr(0), blocks: 1 << 48 };
 
-/// Blocks in the local allocation, and groups to which blocks were returned.
+/// Blocks in the pool, and groups to which blocks were returned.
 #[derive(Default)]
 pub(super) struct Places {
     pub extents: ExtentSet,

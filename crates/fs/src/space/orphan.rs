@@ -1,6 +1,6 @@
 //! Orphans: files that are still to be deleted or trimmed to their size, or that have a prepared link.
 //!
-//! Unlinking only lists the file in the slot list, so it returns at once however large the file is.
+//! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
 //! goes in the last of them, so a crash anywhere leaves the rest of the work on the disk.
 
@@ -9,16 +9,18 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{self as env, Instant};
+use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
+use allmend_format::inode::Flag;
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
-use super::{Allocator, SlotList};
-use crate::volume::Busy;
-use crate::volume::order::Held;
-use crate::{Error, Interrupt, Lock, Result};
+use super::groups::Busy;
+use super::{Ledger, Reservation};
+use crate::inode::Exclusive;
+use crate::txn::{Edit, Fate};
+use crate::{Error, Fs, Interrupt, Lock, Result};
 
 /// How long an unlinked file stays. A program that has just looked its name up can still open it.
 const GRACE: Duration = Duration::from_secs(1);
@@ -32,9 +34,9 @@ const ROUND: Duration = Duration::from_millis(50);
 /// How many files are worked on side by side.
 const SWEEP_WIDTH: usize = 32;
 
-/// When each orphan in this node's slot list is next looked at, and how long it waited for that.
+/// When each orphan in this node's ledger is next looked at, and how long it waited for that.
 #[derive(Default)]
-pub(super) struct Orphans {
+pub(crate) struct Orphans {
     queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
     /// Signalled when an orphan becomes the first one due.
     listed: Notify,
@@ -46,8 +48,8 @@ pub(super) struct Orphans {
 
 impl Orphans {
     /// Lists `file` in the transaction being appended.
-    pub fn list(&self, slot_list: &mut SlotList, file: FileId, unlinked: bool) {
-        slot_list.list(file);
+    pub fn list(&self, ledger: &mut Ledger, file: FileId, unlinked: bool) {
+        ledger.list(file);
         self.schedule(file, if unlinked { GRACE } else { ROUND });
     }
 
@@ -58,6 +60,13 @@ impl Orphans {
             self.listed.notify_one();
         }
         queue.insert(key, wait);
+    }
+
+    /// Notes that a directory's owner may take the last name of `file` at any moment, before this node
+    /// hears of it. A sweep of everything then waits for the file's lock, and so for the outcome. An
+    /// ordinary sweep leaves the file alone for as long as it can.
+    pub fn expect(&self, file: FileId) {
+        self.schedule(file, RETRY_MAX);
     }
 
     pub(super) fn left_by_last_sweep(&self) -> usize {
@@ -72,7 +81,7 @@ impl Orphans {
 }
 
 /// How a look at an orphan ended.
-pub(crate) enum Swept {
+enum Outcome {
     /// It is no longer listed.
     Done,
     /// One transaction's worth of work was done, and more may be left.
@@ -81,32 +90,15 @@ pub(crate) enum Swept {
     InUse,
 }
 
-impl Allocator {
-    /// Notes that a directory's owner may take the last name of `file` at any moment, before this node
-    /// hears of it. A sweep of everything then waits for the file's lock, and so for the outcome. An
-    /// ordinary sweep leaves the file alone for as long as it can.
-    pub fn expect_orphan(&self, file: FileId) {
-        self.orphans.schedule(file, RETRY_MAX);
-    }
-
-    /// Has the sweep look at `file`, which is listed, after `wait`.
-    pub fn schedule_orphan(&self, file: FileId, wait: Duration) {
-        self.orphans.schedule(file, wait);
-    }
-
-    /// Whether this node's slot list has `file` as an orphan.
-    pub fn is_orphan(&self, file: FileId) -> bool {
-        self.slot_list.borrow().lists(file)
-    }
-
+impl Fs {
     /// Works off each orphan when it is due. Runs for as long as the node does.
-    pub(super) async fn sweep_orphans(self: Rc<Self>) {
+    pub(crate) async fn sweep_orphans(self: Rc<Self>) {
         loop {
             let first = self.orphans.queue.borrow().first_key_value().map(|((due, _), _)| *due);
             match first.map(|due| due.saturating_duration_since(env::now())) {
                 None => self.orphans.listed.notified().await,
                 Some(Duration::ZERO) => {
-                    let Some(turn) = self.volume.background_turn() else { return };
+                    let Some(turn) = self.background_turn() else { return };
                     self.sweep(Duration::ZERO, Busy::Skip).await;
                     drop(turn);
                     env::sleep(ROUND).await;
@@ -118,14 +110,14 @@ impl Allocator {
 
     /// Works off every orphan now, without grace, and says how many it had to leave.
     pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
-        // The sweep gets an `Interrupt` of its own, so that it goes on if the caller who began it is killed.
+        // The work is the node's, though a call may have begun it.
         let left = Interrupt::default().scope(self.sweep(RETRY_MAX, busy)).await;
         self.orphans.left.set(left);
         left
     }
 
     /// Frees what can be freed at once, before an unmount.
-    pub async fn sweep_last(&self) {
+    pub(crate) async fn sweep_last(&self) {
         self.sweep_all(Busy::Skip).await;
     }
 
@@ -137,8 +129,7 @@ impl Allocator {
         let due: Vec<_> =
             std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
         let work = futures::stream::iter(due).map(async |(file, waited)| {
-            let is_left = !matches!(self.work_off(file, busy).await, Ok(Swept::Done));
-            self.quotas.swept(file);
+            let is_left = !matches!(self.work_off(file, busy).await, Ok(Outcome::Done));
             if is_left {
                 self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
             }
@@ -148,31 +139,77 @@ impl Allocator {
     }
 
     /// Does all that is left to do for one orphan, taking its lock afresh for each transaction.
-    async fn work_off(&self, file: FileId, busy: Busy) -> Result<Swept> {
-        while self.slot_list.borrow().lists(file) {
+    async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
+        while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
-            let Some(guard) = self.volume.lock_unless(busy, Lock::File(file)).await? else {
-                return Ok(Swept::InUse);
+            let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
+                return Ok(Outcome::InUse);
             };
-            match Held::Inodes.during(self.files()?.work_off(file, guard)).await {
-                Ok(Swept::Progress) | Err(Error::SlotListFull(_)) => env::yield_now().await,
+            let step = match self.load_orphan(file, guard).await {
+                Ok(locked) => self.work_off_step(&locked).await,
+                Err(error) => Err(error),
+            };
+            match step {
+                Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
                 // fsck.
                 Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,
                 other => return other,
             }
         }
-        Ok(Swept::Done)
+        Ok(Outcome::Done)
+    }
+
+    /// Trims the file, unlists it or deletes it, as far as one transaction goes.
+    async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
+        self.resolve_by_looking(locked).await?;
+        let (file, fields) = (locked.id, locked.fields());
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, locked, &space);
+        let mut access = None;
+        if fields.has(Flag::Trimming) {
+            edit.trim().await?;
+        } else if fields.links != 0 {
+            edit.fate = Fate::Unlisted;
+        } else if self.is_open_anywhere(locked).await? {
+            env::reached("an orphan was still open");
+            return Ok(Outcome::InUse);
+        } else {
+            if fields.has(Flag::Described) {
+                let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
+                access = Some(guard);
+            }
+            edit.fields().set(Flag::Deleting, true);
+            if edit.empty().await? {
+                edit.fate = Fate::Deleted;
+            }
+        }
+        let (fate, is_deleting) = (edit.fate, edit.fields().has(Flag::Deleting));
+        failpoint("fs.orphan.before_commit").await;
+        self.commit([edit]).await?;
+        if is_deleting {
+            self.take_buffer(locked);
+        }
+        if fate == Fate::Deleted {
+            self.locks.forget(Lock::File(file).key());
+            access.inspect(|access| self.locks.forget(access.key()));
+        }
+        failpoint("fs.orphan.after_commit").await;
+        Ok(Outcome::Progress)
+    }
+
+    pub(super) async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
+        Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
     }
 
     /// Takes `file` off this node's list of orphans, without touching the file.
     async fn drop_listing(&self, file: FileId) -> Result<()> {
-        let room = self.volume.journal.room().await?;
-        let (mut slot_list, mut changes) = (self.slot_list.borrow_mut(), Vec::new());
-        slot_list.unlist(file);
-        slot_list.drain_changes(&mut changes);
+        let room = self.journal.room().await?;
+        let (mut ledger, mut changes) = (self.ledger.borrow_mut(), Vec::new());
+        ledger.unlist(file);
+        ledger.drain_changes(&mut changes);
         if !changes.is_empty() {
-            self.volume.journal.append(room, changes);
+            self.journal.append(room, changes);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Sharing out the last free space: from what all nodes have and want, who gets what.
 //!
-//! This is only arithmetic. Those who have waited longest come first, and what is promised to one of them
-//! goes to nobody younger, so a large want is not outrun by small ones. Those for whom nothing is left do not
+//! This is only arithmetic. Those who have waited longest come first, and what is owed to one of them goes
+//! to nobody younger, so a large want is not outrun by small ones. Those for whom nothing is left do not
 //! queue for what may be freed later: they are *short*, which keeps every wait to a few rounds.
 
 use std::cmp::Reverse;
@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 /// Names a waiting call on its node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct WaiterId(pub u64);
+pub(super) struct Ticket(pub u64);
 
 /// What a call waits for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct SpaceRequest {
-    pub ticket: WaiterId,
+pub(super) struct Want {
+    pub ticket: Ticket,
     pub blocks: u64,
     /// How many rounds it has been through. This is its age, measured without any machine's clock.
     pub rounds: u32,
@@ -27,10 +27,10 @@ pub(super) struct SpaceRequest {
 
 /// What a node has and wants, once it has freed all that it can.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct SpaceReport {
-    /// The spare blocks in its local allocation, which it could still return to the groups.
+pub(super) struct Report {
+    /// The spare blocks in its pool, which it could still return to the groups.
     pub kept_blocks: u64,
-    pub wants: Vec<SpaceRequest>,
+    pub wants: Vec<Want>,
     /// Orphans that it could not free. Most are open somewhere.
     pub open_orphans: u64,
     /// Groups whose headers offer what it could not get.
@@ -53,7 +53,7 @@ pub(super) enum Share {
 /// What a node is told at the end of a round.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Ration {
-    pub shares: Vec<(WaiterId, Share)>,
+    pub shares: Vec<(Ticket, Share)>,
     /// How many blocks it may take from which groups.
     pub lots: Vec<(GroupId, u64)>,
     /// Whether some wants go without. No node may then search the groups by itself.
@@ -63,26 +63,26 @@ pub(super) struct Ration {
 /// What a round has to share out, besides what the nodes kept.
 pub(super) struct Stock {
     pub groups: Vec<(GroupId, u64)>,
-    /// Whether every local allocation and orphan is accounted for.
+    /// Whether every pool and orphan is accounted for.
     pub is_complete: bool,
-    /// The most that may be free, but promised to others, when a want is called short.
-    pub promised_blocks_max: u64,
+    /// The most that may be free, but owed to others, when a want is called short.
+    pub owed_blocks_max: u64,
 }
 
 /// The outcome of a round. Both lists are in the order of the reports.
-pub(super) struct Distribution {
+pub(super) struct Plan {
     pub rations: Vec<Ration>,
-    /// Whether the node is to return its local allocation in the next round.
+    /// Whether the node is to return its pool in the next round.
     pub donors: Vec<bool>,
 }
 
 /// Decides every want in `reports`: the oldest first, and of equal age the smallest.
-pub(super) fn share_out(stock: &Stock, reports: &[SpaceReport]) -> Distribution {
+pub(super) fn share_out(stock: &Stock, reports: &[Report]) -> Plan {
     let mut in_groups = sum(stock.groups.iter().map(|(_, blocks)| *blocks));
     let found = in_groups.saturating_add(sum(reports.iter().map(|report| report.kept_blocks)));
-    // `unpromised` is what no older want has a right to. `missing` is what the deferred wants need from the
-    // local allocations.
-    let (mut unpromised, mut missing, mut is_scarce) = (found, 0, false);
+    // `unowed` is what no older want has a right to. `missing` is what the deferred wants need from the
+    // pools.
+    let (mut unowed, mut missing, mut is_scarce) = (found, 0, false);
 
     let of_nodes = reports.iter().enumerate();
     let mut wants: Vec<_> =
@@ -92,14 +92,14 @@ pub(super) fn share_out(stock: &Stock, reports: &[SpaceReport]) -> Distribution 
     let mut granted = vec![0; reports.len()];
     for (node, want) in wants {
         let share = if want.blocks <= in_groups {
-            (in_groups, unpromised) = (in_groups - want.blocks, unpromised - want.blocks);
+            (in_groups, unowed) = (in_groups - want.blocks, unowed - want.blocks);
             granted[node] += want.blocks;
             Share::Granted
-        } else if want.blocks <= unpromised {
+        } else if want.blocks <= unowed {
             missing += want.blocks - in_groups;
-            (in_groups, unpromised) = (0, unpromised - want.blocks);
+            (in_groups, unowed) = (0, unowed - want.blocks);
             Share::Deferred
-        } else if want.blocks <= found.saturating_sub(stock.promised_blocks_max) {
+        } else if want.blocks <= found.saturating_sub(stock.owed_blocks_max) {
             Share::Deferred
         } else if stock.is_complete {
             Share::Short
@@ -111,12 +111,12 @@ pub(super) fn share_out(stock: &Stock, reports: &[SpaceReport]) -> Distribution 
     }
 
     let mut groups: BinaryHeap<_> = stock.groups.iter().map(|(id, blocks)| (*blocks, *id)).collect();
-    // With enough for all, a taker is spared its next few transfers: it may double what it was granted.
+    // With enough for all, a taker is spared its next few trades: it may double what it was granted.
     let extra_max = if is_scarce { 0 } else { in_groups / reports.len().max(1) as u64 };
     for (ration, blocks) in rations.iter_mut().zip(granted) {
         (ration.lots, ration.is_scarce) = (draw(&mut groups, blocks + blocks.min(extra_max)), is_scarce);
     }
-    Distribution { rations, donors: richest(reports, missing.saturating_mul(2)) }
+    Plan { rations, donors: richest(reports, missing.saturating_mul(2)) }
 }
 
 /// Takes `blocks` from `groups`, always from the one that has most left, which spreads the nodes over them.
@@ -134,7 +134,7 @@ fn draw(groups: &mut BinaryHeap<(u64, GroupId)>, mut blocks: u64) -> Vec<(GroupI
 }
 
 /// The fewest nodes that have `blocks` between them.
-fn richest(reports: &[SpaceReport], mut blocks: u64) -> Vec<bool> {
+fn richest(reports: &[Report], mut blocks: u64) -> Vec<bool> {
     let mut by_wealth: Vec<_> = reports.iter().map(|report| report.kept_blocks).zip(0..).collect();
     by_wealth.sort_unstable_by_key(|pair| Reverse(*pair));
     let mut chosen = vec![false; reports.len()];
@@ -155,24 +155,24 @@ mod tests {
     use super::*;
 
     /// Each node is what it kept, and what its one waiter wants. The first has waited longest.
-    fn plan(in_groups: u64, promised_blocks_max: u64, nodes: &[(u64, u64)]) -> (Vec<Share>, Vec<bool>) {
+    fn plan(in_groups: u64, owed_blocks_max: u64, nodes: &[(u64, u64)]) -> (Vec<Share>, Vec<bool>) {
         let report = |(&(kept_blocks, blocks), rounds)| {
-            let wants = vec![SpaceRequest { ticket: WaiterId(0), blocks, rounds, was_short: false }];
-            SpaceReport { kept_blocks, wants, ..SpaceReport::default() }
+            let wants = vec![Want { ticket: Ticket(0), blocks, rounds, was_short: false }];
+            Report { kept_blocks, wants, ..Report::default() }
         };
         let reports: Vec<_> = nodes.iter().zip((0..99).rev()).map(report).collect();
-        let stock = Stock { groups: vec![(GroupId(0), in_groups)], is_complete: true, promised_blocks_max };
-        let Distribution { rations, donors } = share_out(&stock, &reports);
+        let stock = Stock { groups: vec![(GroupId(0), in_groups)], is_complete: true, owed_blocks_max };
+        let Plan { rations, donors } = share_out(&stock, &reports);
         (rations.iter().map(|ration| ration.shares[0].1).collect(), donors)
     }
 
     #[test]
-    fn fragments_that_would_not_suffice_are_left_where_they_are() {
+    fn crumbs_that_would_not_suffice_are_left_where_they_are() {
         assert_eq!(plan(1, 100, &[(3, 10), (5, 10)]), (vec![Short, Short], vec![false, false]));
     }
 
     #[test]
-    fn a_small_want_does_not_get_what_is_promised_to_an_older_one() {
+    fn a_small_want_does_not_get_what_is_owed_to_an_older_one() {
         assert_eq!(plan(8, 100, &[(0, 10), (9, 1)]), (vec![Deferred, Deferred], vec![false, true]));
     }
 

@@ -1,9 +1,9 @@
 //! Keeping long stretches of free space for large files.
 //!
 //! Nothing ever moves a block, so a stretch that is cut up stays so until its neighbours are free at the same
-//! time. A local allocation therefore counts two stocks apart. *Runs* are for large files: they are looked
-//! for all over the volume, and transferred whole. *Fragments*, which is all that is shorter, stay for
-//! inodes, small files and the ends of large ones, which take whatever fits best.
+//! time. A pool therefore counts two stocks apart. *Runs* are for large files: they are looked for all over the
+//! volume, and traded whole. *Crumbs*, which is all that is shorter, stay for inodes, small files and the ends
+//! of large ones, which take whatever fits best.
 //!
 //! All this is a preference. Whoever needs a block gets any that there is.
 
@@ -13,18 +13,15 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant};
 use allmend_format::BLOCK_BYTES;
 
-use super::Allocator;
-use crate::Result;
-use crate::volume::order::assert_may_wait_for_space;
+use crate::{Fs, Result};
 
-/// The length of run that is looked for first, unless the local allocation is too small for two. It is one
-/// write-back.
+/// The length of run that is looked for first, unless the pool is too small for two. It is one write-back.
 const LONG_BLOCKS: u64 = 1024;
 
 /// The shortest run is this part of a long one.
 const SHORT_SHARE: u64 = 8;
 
-/// A file of this size should get no fragments.
+/// A file of this size should get no crumbs.
 const LARGE_FILE_BYTES: u64 = 256 * BLOCK_BYTES as u64;
 
 /// How many groups are tried for each length.
@@ -44,8 +41,8 @@ pub(super) struct Runs {
 }
 
 impl Runs {
-    pub fn new(local_alloc_blocks: u64) -> Self {
-        let long_blocks = LONG_BLOCKS.min(local_alloc_blocks / 2);
+    pub fn new(pool_blocks: u64) -> Self {
+        let long_blocks = LONG_BLOCKS.min(pool_blocks / 2);
         Self {
             long_blocks,
             short_blocks: long_blocks / SHORT_SHARE,
@@ -55,31 +52,28 @@ impl Runs {
     }
 }
 
-impl Allocator {
-    /// Sees to it that a file which is growing to `bytes` finds a run in the local allocation, if it is large
-    /// and there is one to be had. The caller holds no lock. It waits only if it has outrun the background
-    /// rebalancing.
-    pub async fn stock_runs_for(&self, bytes: u64) -> Result<()> {
-        assert_may_wait_for_space();
-        if bytes >= LARGE_FILE_BYTES && self.lacks_runs(self.local_alloc.runs.long_blocks) {
+impl Fs {
+    /// Sees to it that a file which is growing to `bytes` finds a run in the pool, if it is large and there is
+    /// one to be had. The caller holds no lock. It waits only if it has outrun the pool's tending.
+    pub(crate) async fn stock_runs_for(&self, bytes: u64) -> Result<()> {
+        if bytes >= LARGE_FILE_BYTES && self.lacks_runs(self.pool.runs.long_blocks) {
             Box::pin(self.fetch_runs()).await?;
         }
         Ok(())
     }
 
-    /// Refills the local allocation with runs if it is low on them.
+    /// Refills the pool with runs if it is low on them.
     pub(super) async fn fetch_runs(&self) -> Result<()> {
-        let (local_alloc, runs) = (&self.local_alloc, &self.local_alloc.runs);
-        let _refilling = local_alloc.refilling.lock().await;
-        if !self.lacks_runs(local_alloc.target_blocks / 2) {
+        let (pool, runs) = (&self.pool, &self.pool.runs);
+        let _gathering = pool.gathering.lock().await;
+        if !self.lacks_runs(pool.target_blocks / 2) {
             return Ok(());
         }
-        let goal = local_alloc.spare_in_runs() + local_alloc.target_blocks;
-        let wanted =
-            || if local_alloc.is_frugal() { 0 } else { goal.saturating_sub(local_alloc.spare_in_runs()) };
-        self.refill(runs.long_blocks, GROUP_TRIES_MAX, wanted).await?;
-        if self.lacks_runs(local_alloc.target_blocks / 2) {
-            self.refill(runs.short_blocks, GROUP_TRIES_MAX, wanted).await?;
+        let goal = pool.spare_in_runs() + pool.target_blocks;
+        let wanted = || if pool.is_frugal() { 0 } else { goal.saturating_sub(pool.spare_in_runs()) };
+        self.borrow(runs.long_blocks, GROUP_TRIES_MAX, wanted).await?;
+        if self.lacks_runs(pool.target_blocks / 2) {
+            self.borrow(runs.short_blocks, GROUP_TRIES_MAX, wanted).await?;
         }
         if self.lacks_runs(runs.long_blocks) {
             env::reached("the groups had no runs");
@@ -90,11 +84,9 @@ impl Allocator {
         Ok(())
     }
 
-    /// Whether the local allocation has less than `blocks` in runs, and may look for more.
+    /// Whether the pool has less than `blocks` in runs, and may look for more.
     pub(super) fn lacks_runs(&self, blocks: u64) -> bool {
-        let local_alloc = &self.local_alloc;
-        local_alloc.spare_in_runs() < blocks
-            && !local_alloc.is_frugal()
-            && env::now() >= local_alloc.runs.resting_until.get()
+        let pool = &self.pool;
+        pool.spare_in_runs() < blocks && !pool.is_frugal() && env::now() >= pool.runs.resting_until.get()
     }
 }

@@ -6,10 +6,10 @@
 //!
 //! | free space in | is kept from reuse by | after a crash is found through |
 //! |---|---|---|
-//! | a local allocation | a claim | the slot list: whoever takes it up counts all its blocks as mapped |
+//! | a pool | a claim | the ledger: whoever takes it up counts all its blocks as mapped |
 //! | a group | the group's lock | a mark in the group's header, set when blocks are returned |
-//! | a member's journal | the journal itself | the slot list, as for a slot without an owner |
-//! | the journal of a slot without an owner | the slot list's lock | the version at which the slot list last saw it unmapped |
+//! | a member's journal | the journal itself | the ledger, as for a slot without an owner |
+//! | the journal of a slot without an owner | the ledger's lock | the version at which the ledger last saw it unmapped |
 //!
 //! Nodes take turns, and send one command at a time, so the rate holds for the volume as a whole.
 
@@ -24,11 +24,10 @@ use allmend_journal::Change;
 use allmend_locks::Guard;
 use tokio::sync::RwLockReadGuard;
 
-use super::Allocator;
 use super::extent_set::ExtentSet;
-use super::transfer::{Group, rewritten};
-use crate::volume::{Busy, Volume};
-use crate::{Error, Lock, Result};
+use super::groups::Busy;
+use super::trade::{Group, rewritten};
+use crate::{Error, Fs, Lock, Result};
 
 /// What a command costs of the rate at least, however few bytes it covers.
 const COMMAND: Duration = Duration::from_millis(1);
@@ -54,24 +53,24 @@ impl Default for Unmapping {
     }
 }
 
-/// This node's turn to send UNMAP, and the delay that keeps the commands so far within the rate.
-struct Throttle<'a> {
-    volume: &'a Volume,
+/// This node's turn to send UNMAP, and what it owes for the commands so far.
+struct Pace<'a> {
+    fs: &'a Fs,
     config: Unmapping,
     turn: Option<(Instant, Guard, RwLockReadGuard<'a, ()>)>,
-    delay: Duration,
+    owed: Duration,
 }
 
-impl Throttle<'_> {
+impl Pace<'_> {
     /// Waits until more commands may be sent. The caller holds no lock. It fails if the node is going.
     async fn ready(&mut self) -> Result<()> {
-        env::sleep(std::mem::take(&mut self.delay)).await;
+        env::sleep(std::mem::take(&mut self.owed)).await;
         if self.turn.take_if(|(began, ..)| began.elapsed() >= TURN).is_some() {
             env::sleep(TURN / 10).await;
         }
         while self.turn.is_none() {
-            let running = self.volume.background_turn().ok_or(Error::Stopped)?;
-            let guard = self.volume.lock_unless(Busy::Skip, Lock::Unmapping).await?;
+            let running = self.fs.background_turn().ok_or(Error::Stopped)?;
+            let guard = self.fs.lock_unless(Busy::Skip, Lock::Unmapping).await?;
             self.turn = guard.map(|guard| (env::now(), guard, running));
             if self.turn.is_none() {
                 env::sleep(self.config.period / 64 * (1 + env::random() as u32 % 16)).await;
@@ -82,168 +81,151 @@ impl Throttle<'_> {
 
     async fn unmap(&mut self, offset: u64, bytes: u64) -> Result<()> {
         failpoint("fs.unmap.before_command").await;
-        let outcome = self.volume.disk.raw().unmap(offset, bytes).await;
+        let outcome = self.fs.disk.raw().unmap(offset, bytes).await;
         failpoint("fs.unmap.after_command").await;
         self.charge(bytes);
         match outcome {
-            // An UNMAP is only advice. The disk may refuse this range and still accept the next.
+            // It was only advice, and the rest may still be taken.
             Err(DiskError::Medium(_) | DiskError::Rejected(_)) => Ok(()),
             outcome => Ok(outcome?),
         }
     }
 
     fn charge(&mut self, bytes: u64) {
-        self.volume.counters.unmapped_bytes.update(|count| count + bytes);
-        self.delay +=
-            Duration::from_secs_f64(bytes as f64 / self.config.bytes_per_second as f64).max(COMMAND);
+        self.fs.counters.unmapped_bytes.update(|count| count + bytes);
+        self.owed += Duration::from_secs_f64(bytes as f64 / self.config.bytes_per_second as f64).max(COMMAND);
     }
 
     async fn end(self) {
-        env::sleep(self.delay).await;
+        env::sleep(self.owed).await;
     }
 }
 
-impl Allocator {
+impl Fs {
     /// Gives back, once a period, what has been free for long enough. Runs for as long as the node does.
-    pub(super) async fn unmap_free_space(self: Rc<Self>, config: Unmapping) {
-        let (mut scanned_view, mut last_change) = (0, None);
-        if config.bytes_per_second == 0
-            || self.volume.disk.raw().capabilities().await.is_ok_and(|it| !it.unmap)
-        {
+    pub(crate) async fn unmap_free_space(self: Rc<Self>, config: Unmapping) {
+        let (mut surveyed_view, mut last_change) = (0, None);
+        if config.bytes_per_second == 0 || self.disk.raw().capabilities().await.is_ok_and(|it| !it.unmap) {
             return;
         }
         loop {
             env::sleep(config.period).await;
-            let mut throttle = Throttle { volume: &self.volume, config, turn: None, delay: Duration::ZERO };
-            let is_idle = last_change.replace(self.volume.journal.last()) == Some(self.volume.journal.last());
-            match self.unmap_round(&mut throttle, is_idle, &mut scanned_view).await {
+            let mut pace = Pace { fs: &self, config, turn: None, owed: Duration::ZERO };
+            let is_idle = last_change.replace(self.journal.last()) == Some(self.journal.last());
+            match self.unmap_round(&mut pace, is_idle, &mut surveyed_view).await {
                 Ok(()) => {}
                 Err(Error::Stopped) => return,
                 Err(error) => tracing::debug!("giving space back to the disk: {error}"),
             }
-            throttle.end().await;
+            pace.end().await;
         }
     }
 
-    async fn unmap_round(
-        &self,
-        throttle: &mut Throttle<'_>,
-        is_idle: bool,
-        scanned_view: &mut u64,
-    ) -> Result<()> {
-        let mut due = self.local_alloc.age_mapped();
-        self.unmap_local_alloc(throttle, due.extents).await?;
+    async fn unmap_round(&self, pace: &mut Pace<'_>, is_idle: bool, surveyed_view: &mut u64) -> Result<()> {
+        let mut due = self.pool.age_mapped();
+        self.unmap_pool(pace, due.extents).await?;
 
         // Those who have left or died may have left work undone, which falls to the first member.
-        let view = self.volume.cluster.view();
+        let view = self.cluster.view();
         let first = view.members.iter().find(|member| member.standing == Standing::Active);
-        let mut is_scanned = true;
-        if view.number > *scanned_view && first.is_some_and(|first| first.node == self.volume.cluster.me()) {
+        let mut is_surveyed = true;
+        if view.number > *surveyed_view && first.is_some_and(|first| first.node == self.cluster.me()) {
             due.groups.extend(self.groups_to_unmap().await?);
-            is_scanned = self.unmap_vacant_journals(throttle).await?;
+            is_surveyed = self.unmap_vacant_journals(pace).await?;
         }
         for id in due.groups {
-            if !self.unmap_group(throttle, id).await? {
-                self.local_alloc.mapped.borrow_mut().note_group(id);
+            if !self.unmap_group(pace, id).await? {
+                self.pool.mapped.borrow_mut().note_group(id);
             }
         }
-        if is_scanned {
-            *scanned_view = view.number;
+        if is_surveyed {
+            *surveyed_view = view.number;
         }
 
         // A journal that is in use would only have to be mapped again, while commits wait.
-        let last_change = self.volume.journal.last();
-        while is_idle && self.volume.journal.last() == last_change && self.volume.journal.has_spent() {
-            throttle.ready().await?;
-            throttle.charge(self.volume.journal.unmap_spent().await?);
+        let last_change = self.journal.last();
+        while is_idle && self.journal.last() == last_change && self.journal.has_spent() {
+            pace.ready().await?;
+            pace.charge(self.journal.unmap_spent().await?);
         }
         Ok(())
     }
 
     /// Unmaps what is still available of `due`.
-    async fn unmap_local_alloc(&self, throttle: &mut Throttle<'_>, mut due: ExtentSet) -> Result<()> {
+    async fn unmap_pool(&self, pace: &mut Pace<'_>, mut due: ExtentSet) -> Result<()> {
         while let Some(extent) = due.best_fit(u64::MAX) {
-            throttle.ready().await?;
-            let _rebalancing = self.local_alloc.rebalancing.lock().await;
-            // Calls must find enough in the local allocation meanwhile.
-            let part = Extent { blocks: extent.blocks.min(self.local_alloc.target_blocks / 2), ..extent };
-            let Some(claim) = self.local_alloc.claim_spare(part) else {
+            pace.ready().await?;
+            let _tending = self.pool.tending.lock().await;
+            // Calls must find enough in the pool meanwhile.
+            let part = Extent { blocks: extent.blocks.min(self.pool.target_blocks / 2), ..extent };
+            let Some(claim) = self.pool.claim_spare(part) else {
                 due.remove(part, |_| {});
                 continue;
             };
             let claimed = claim.extent();
             due.remove(claimed, |_| {});
             // The claim is not dropped, which would give the blocks back if this were cancelled.
-            let outcome =
-                throttle.unmap(claim.keep().start.offset(), claimed.blocks * BLOCK_BYTES as u64).await;
-            self.local_alloc.add_unmapped(claimed);
+            let outcome = pace.unmap(claim.keep().start.offset(), claimed.blocks * BLOCK_BYTES as u64).await;
+            self.pool.add_unmapped(claimed);
             outcome?;
         }
         Ok(())
     }
 
     /// Unmaps the free blocks of every bitmap of a group that has a mark. False if the group was in use.
-    async fn unmap_group(&self, throttle: &mut Throttle<'_>, id: GroupId) -> Result<bool> {
-        let mut cursor = UnmapCursor::default();
+    async fn unmap_group(&self, pace: &mut Pace<'_>, id: GroupId) -> Result<bool> {
+        let mut sweep = Sweep::default();
         loop {
-            throttle.ready().await?;
-            let step = async |group: &mut Group| {
-                self.or_skip(id, self.unmap_more(throttle, group, &mut cursor).await)
-            };
-            match self.with_group(id, Busy::Skip, step).await? {
-                Some(Some(true)) => {}
-                ended => return Ok(ended.is_some()),
+            pace.ready().await?;
+            let Some(mut group) = self.lock_group(id, Busy::Skip).await? else { return Ok(false) };
+            let goes_on = self.sweep_on(pace, &mut group, &mut sweep).await;
+            self.close_group(group).await?;
+            if self.or_skip(id, goes_on)? != Some(true) {
+                return Ok(true);
             }
         }
     }
 
-    /// Sends the next few commands of `cursor`. False if it has come to the group's end.
-    async fn unmap_more(
-        &self,
-        throttle: &mut Throttle<'_>,
-        group: &mut Group,
-        cursor: &mut UnmapCursor,
-    ) -> Result<bool> {
+    /// Sends the next few commands of `sweep`. False if it has come to the group's end.
+    async fn sweep_on(&self, pace: &mut Pace<'_>, group: &mut Group, sweep: &mut Sweep) -> Result<bool> {
         let marks = group.header.group().unmap_marks;
         let Some(index) =
-            (cursor.bitmap..self.volume.superblock.bitmaps_per_group()).find(|index| marks[*index] != 0)
+            (sweep.bitmap..self.superblock.bitmaps_per_group()).find(|index| marks[*index] != 0)
         else {
             return Ok(false);
         };
-        if cursor.bit == 0 || index != cursor.bitmap {
-            *cursor = UnmapCursor { bitmap: index, bit: 0, mark: marks[index] };
+        if sweep.bit == 0 || index != sweep.bitmap {
+            *sweep = Sweep { bitmap: index, bit: 0, mark: marks[index] };
         }
         let (space, bitmap) =
-            (self.volume.superblock.bitmap_space(group.id, index), self.read_bitmap(group, index).await?);
-        let mut runs = bitmap.bit_runs(cursor.bit..space.blocks, false).peekable();
+            (self.superblock.bitmap_space(group.id, index), self.read_bitmap(group, index).await?);
+        let mut runs = bitmap.bit_runs(sweep.bit..space.blocks, false).peekable();
         for run in runs.by_ref().take(COMMANDS_A_HOLD) {
-            throttle
-                .unmap((space.start + run.start).offset(), (run.end - run.start) * BLOCK_BYTES as u64)
+            pace.unmap((space.start + run.start).offset(), (run.end - run.start) * BLOCK_BYTES as u64)
                 .await?;
-            cursor.bit = run.end;
+            sweep.bit = run.end;
         }
         if runs.peek().is_some() {
             return Ok(true);
         }
-        // If the mark has changed, blocks have been returned behind the cursor. Whoever did that will see to
-        // them.
-        if marks[index] == cursor.mark {
+        // If the mark has changed, blocks have been returned behind the sweep. Whoever did that will see to them.
+        if marks[index] == sweep.mark {
             failpoint("fs.unmap.before_commit").await;
-            let room = self.volume.journal.room().await?;
+            let room = self.journal.room().await?;
             group.header.group_mut().unmap_marks[index] = 0;
-            self.volume.journal.append(room, vec![rewritten(&mut group.header)]);
+            self.journal.append(room, vec![rewritten(&mut group.header)]);
         }
-        *cursor = UnmapCursor { bitmap: index + 1, ..UnmapCursor::default() };
+        *sweep = Sweep { bitmap: index + 1, ..Sweep::default() };
         Ok(true)
     }
 
     /// Unmaps the rings of the slots that have no owner. False if some were in use.
-    async fn unmap_vacant_journals(&self, throttle: &mut Throttle<'_>) -> Result<bool> {
+    async fn unmap_vacant_journals(&self, pace: &mut Pace<'_>) -> Result<bool> {
         let mut all = true;
-        for (slot, head) in self.read_slot_list_heads().await? {
+        for (slot, head) in self.read_ledger_heads().await? {
             if !self.is_owned(slot) && head.is_none_or(|head| !head.has_unmapped_journal()) {
-                throttle.ready().await?;
-                match self.unmap_journal_of(throttle, slot).await {
+                pace.ready().await?;
+                match self.unmap_journal_of(pace, slot).await {
                     Err(Error::Corrupt { .. }) => {}
                     unmapped => all &= unmapped?,
                 }
@@ -252,36 +234,32 @@ impl Allocator {
         Ok(all)
     }
 
-    /// A node commits nothing before it has its slot list's lock. But it still does after giving the lock up,
-    /// as it leaves, and the view that comes with the lock then shows it.
-    async fn unmap_journal_of(&self, throttle: &mut Throttle<'_>, slot: Slot) -> Result<bool> {
-        let Some(_guard) = self.volume.lock_unless(Busy::Skip, Lock::SlotList(slot)).await? else {
-            return Ok(false);
-        };
+    /// A node commits nothing before it has its ledger's lock. But it still does after giving the lock up, as it
+    /// leaves, and the view that comes with the lock then shows it.
+    async fn unmap_journal_of(&self, pace: &mut Pace<'_>, slot: Slot) -> Result<bool> {
+        let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else { return Ok(false) };
         if self.is_owned(slot) {
             return Ok(true);
         }
-        let mut head = self
-            .volume
-            .read_block(self.volume.superblock.slot_list_page(slot, 0), BlockKind::SlotList, slot.into())
-            .await?;
+        let mut head =
+            self.read_block(self.superblock.ledger_page(slot, 0), BlockKind::Ledger, slot.into()).await?;
         // The last sector is the copy of the head, which a new owner writes without any lock.
-        let area = self.volume.superblock.journal_area(slot);
-        throttle.unmap(area.start, area.end - area.start - SECTOR_BYTES as u64).await?;
+        let area = self.superblock.journal_area(slot);
+        pace.unmap(area.start, area.end - area.start - SECTOR_BYTES as u64).await?;
         failpoint("fs.unmap.before_commit").await;
-        let room = self.volume.journal.room().await?;
+        let room = self.journal.room().await?;
         head.set_unmapped_journal();
-        self.volume.journal.append(room, vec![Change::Write(head)]);
-        self.volume.journal.revoke(slot.into()).await?;
+        self.journal.append(room, vec![Change::Write(head)]);
+        self.journal.release(slot.into()).await?;
         Ok(true)
     }
 }
 
 /// How far the unmapping of a group has come.
 #[derive(Default)]
-struct UnmapCursor {
+struct Sweep {
     bitmap: usize,
     bit: u64,
-    /// What the bitmap's mark was when the cursor was at its first bit.
+    /// What the bitmap's mark was when the sweep was at its first bit.
     mark: u8,
 }

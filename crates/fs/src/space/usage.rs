@@ -4,7 +4,6 @@
 //! asked; the rest, and those that do not answer in time, are taken from the disk.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::Disk;
@@ -14,9 +13,8 @@ use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Allocator;
 use crate::peers::TOTALS;
-use crate::{Result, Usage, read_superblock};
+use crate::{Fs, Result, Usage, read_superblock};
 
 /// How long the other nodes' figures are reused, and how long one is waited for.
 const FRESH: Duration = Duration::from_millis(100);
@@ -26,7 +24,7 @@ const READS_MAX: usize = 3;
 
 /// The newest totals that this node has heard of, slot by slot.
 #[derive(Default)]
-pub(super) struct UsageCache {
+pub(crate) struct Census {
     totals: RefCell<FxHashMap<Slot, Totals>>,
     /// The view in which the disk's were last read. A slot without an owner changes only with the view.
     read_in_view: Cell<Option<u64>>,
@@ -42,7 +40,7 @@ struct Totals {
 
 impl Totals {
     fn of(head: &Block) -> Self {
-        let summary = head.slot_list().summary;
+        let summary = head.ledger().summary;
         Self { used_blocks: summary.used_blocks.get(), files: summary.files.get() }
     }
 }
@@ -56,10 +54,10 @@ fn add_up<'a>(superblock: &Superblock, totals: impl Iterator<Item = &'a Totals> 
 }
 
 /// How full the volume on `disk` was at each node's last checkpoint, a second or two ago. It asks no node and takes no
-/// lock. `None` if a slot list cannot be read.
+/// lock. `None` if a ledger cannot be read.
 pub async fn read_usage(disk: &Disk) -> Option<Usage> {
     let superblock = read_superblock(disk).await.ok()?;
-    let head = |slot| superblock.slot_list_page(slot, 0);
+    let head = |slot| superblock.ledger_page(slot, 0);
     for _ in 0..READS_MAX {
         let table =
             disk.read(head(Slot(0)).offset(), usize::from(superblock.slots) * BLOCK_BYTES).await.ok()?;
@@ -75,26 +73,27 @@ pub async fn read_usage(disk: &Disk) -> Option<Usage> {
     None
 }
 
-impl Allocator {
-    /// How full the volume is, by figures that are at most [`FRESH`] old.
-    pub async fn usage(&self) -> Result<Usage> {
-        let mut asked = self.usage_cache.asked.lock().await;
+impl Fs {
+    /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted
+    /// file's blocks when they have been freed.
+    pub async fn statfs(&self) -> Result<Usage> {
+        let mut asked = self.census.asked.lock().await;
         if asked.is_none_or(|asked| asked.elapsed() > FRESH) {
-            self.refresh_totals().await?;
+            self.take_census().await?;
             *asked = Some(env::now());
         }
-        let mut totals = self.usage_cache.totals.borrow_mut();
-        totals.extend(self.own_totals().map(|own| (self.volume.cluster.me().slot, own)));
-        Ok(add_up(&self.volume.superblock, totals.values()))
+        let mut totals = self.census.totals.borrow_mut();
+        totals.extend(self.own_totals().map(|own| (self.cluster.me().slot, own)));
+        Ok(add_up(&self.superblock, totals.values()))
     }
 
     /// Brings the totals of all other slots up to date.
-    async fn refresh_totals(&self) -> Result<()> {
-        let (view, members) = (self.volume.cluster.view().number, self.volume.members());
-        if self.usage_cache.read_in_view.get() != Some(view) {
-            let heads = self.read_slot_list_heads().await?;
-            self.usage_cache.read_in_view.set(heads.iter().all(|(_, head)| head.is_some()).then_some(view));
-            let mut totals = self.usage_cache.totals.borrow_mut();
+    async fn take_census(&self) -> Result<()> {
+        let (view, members) = (self.cluster.view().number, self.members());
+        if self.census.read_in_view.get() != Some(view) {
+            let heads = self.read_ledger_heads().await?;
+            self.census.read_in_view.set(heads.iter().all(|(_, head)| head.is_some()).then_some(view));
+            let mut totals = self.census.totals.borrow_mut();
             for (slot, head) in heads {
                 // What a mounted node has said is newer than what it has written home.
                 if !(members.iter().any(|node| node.slot == slot) && totals.contains_key(&slot)) {
@@ -103,25 +102,22 @@ impl Allocator {
             }
         }
         let answers = members.iter().map(async |node| {
-            let totals: Option<Totals> =
-                env::timeout(FRESH, self.volume.ask(*node, TOTALS, &())).await.ok()??;
+            let totals: Option<Totals> = env::timeout(FRESH, self.ask(*node, TOTALS, &())).await.ok()??;
             Some((node.slot, totals?))
         });
         let answers = join_all(answers).await;
-        self.usage_cache.totals.borrow_mut().extend(answers.into_iter().flatten());
+        self.census.totals.borrow_mut().extend(answers.into_iter().flatten());
         Ok(())
     }
 
     /// Buffered writes count as used: their space is promised.
     fn own_totals(&self) -> Option<Totals> {
-        let mut totals = self.slot_list.borrow().head().map(Totals::of)?;
-        totals.used_blocks = totals.used_blocks.saturating_add_unsigned(self.files().ok()?.delayed_blocks());
+        let mut totals = self.ledger.borrow().head().map(Totals::of)?;
+        totals.used_blocks = totals.used_blocks.saturating_add_unsigned(self.buffered.new_blocks.get());
         Some(totals)
     }
 
-    pub(super) fn serve_totals(self: &Rc<Self>) {
-        self.volume.serve(Rc::downgrade(self), TOTALS, async |allocator: Rc<Self>, _, (): ()| {
-            allocator.own_totals()
-        });
+    pub(crate) fn serve_totals(&self) {
+        self.serve(TOTALS, async |fs, _, (): ()| fs.own_totals());
     }
 }

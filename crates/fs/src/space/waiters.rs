@@ -9,25 +9,25 @@ use std::collections::BTreeMap;
 use tokio::sync::{Notify, oneshot};
 
 use super::Reservation;
-use super::ration::{Share, SpaceRequest, WaiterId};
+use super::ration::{Share, Ticket, Want};
 use crate::{Error, Result};
 
 /// The queue of waiting calls.
 #[derive(Default)]
 pub(super) struct Waiters {
     /// Oldest first.
-    queue: RefCell<BTreeMap<WaiterId, SpaceWaiter>>,
+    queue: RefCell<BTreeMap<Ticket, Waiter>>,
     tickets_issued: Cell<u64>,
     /// Waiters with a lower ticket are *starving*: this node has searched for them, and found too little.
-    starving_below: Cell<WaiterId>,
+    starving_below: Cell<Ticket>,
     /// Signalled when a waiter joins.
     pub came: Notify,
     /// Signalled when a search has left some waiters starving.
     pub starving: Notify,
 }
 
-struct SpaceWaiter {
-    want: SpaceRequest,
+struct Waiter {
+    want: Want,
     answer: oneshot::Sender<Result<Reservation>>,
 }
 
@@ -37,15 +37,15 @@ impl Waiters {
         let ticket = self.next_ticket();
         self.tickets_issued.update(|count| count + 1);
         let (answer, answered) = oneshot::channel();
-        let want = SpaceRequest { ticket, blocks, rounds: 0, was_short: false };
-        self.queue.borrow_mut().insert(ticket, SpaceWaiter { want, answer });
+        let want = Want { ticket, blocks, rounds: 0, was_short: false };
+        self.queue.borrow_mut().insert(ticket, Waiter { want, answer });
         self.came.notify_one();
         answered
     }
 
     /// The ticket that the next waiter will get. All who wait now have a lower one.
-    pub fn next_ticket(&self) -> WaiterId {
-        WaiterId(self.tickets_issued.get())
+    pub fn next_ticket(&self) -> Ticket {
+        Ticket(self.tickets_issued.get())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -53,7 +53,7 @@ impl Waiters {
     }
 
     /// Notes that a search for those below `ticket` has ended. True if it has left some waiting.
-    pub fn searched_below(&self, ticket: WaiterId) -> bool {
+    pub fn searched_below(&self, ticket: Ticket) -> bool {
         self.starving_below.set(ticket);
         self.any_starving()
     }
@@ -62,33 +62,33 @@ impl Waiters {
         self.queue.borrow().first_key_value().is_some_and(|(ticket, _)| *ticket < self.starving_below.get())
     }
 
-    pub fn wants(&self) -> Vec<SpaceRequest> {
+    pub fn wants(&self) -> Vec<Want> {
         self.queue.borrow().values().map(|waiter| waiter.want).collect()
     }
 
-    /// Answers those of the `chosen` waiters that `gathered` and the local allocation have enough for, and
-    /// returns how many more blocks the rest need. Whatever the local allocation has towards that is put in
-    /// `gathered`, where no other call can take it.
-    pub fn serve(&self, gathered: &Reservation, chosen: impl Fn(WaiterId) -> bool) -> u64 {
+    /// Answers those of the `chosen` waiters that `basket` and the pool have enough for, and returns how
+    /// many more blocks the rest need. Whatever the pool has towards that is put in the basket, where no
+    /// other call can take it.
+    pub fn serve(&self, basket: &Reservation, chosen: impl Fn(Ticket) -> bool) -> u64 {
         let mut wanted = 0;
         for want in self.wants().into_iter().filter(|want| chosen(want.ticket)) {
             let is_abandoned = self.queue.borrow()[&want.ticket].answer.is_closed();
             if is_abandoned {
                 self.queue.borrow_mut().remove(&want.ticket);
-            } else if gathered.ensure(want.blocks).is_ok() {
-                self.answer(want.ticket, Ok(gathered.split_off(want.blocks)));
+            } else if basket.ensure(want.blocks).is_ok() {
+                self.answer(want.ticket, Ok(basket.split_off(want.blocks)));
             } else {
                 wanted += want.blocks;
             }
         }
-        gathered.approach(wanted);
-        wanted.saturating_sub(gathered.blocks())
+        basket.approach(wanted);
+        wanted.saturating_sub(basket.blocks())
     }
 
     /// Notes what a round has decided for a waiter. One that is short for the second time is refused.
-    pub fn note(&self, ticket: WaiterId, share: Share) {
+    pub fn note(&self, ticket: Ticket, share: Share) {
         let mut queue = self.queue.borrow_mut();
-        let Some(SpaceWaiter { want, .. }) = queue.get_mut(&ticket) else { return };
+        let Some(Waiter { want, .. }) = queue.get_mut(&ticket) else { return };
         want.rounds = want.rounds.saturating_add(1);
         match share {
             Share::Granted | Share::Deferred => {}
@@ -105,7 +105,7 @@ impl Waiters {
         self.wants().into_iter().for_each(|want| self.answer(want.ticket, Err(error.clone())));
     }
 
-    fn answer(&self, ticket: WaiterId, answer: Result<Reservation>) {
+    fn answer(&self, ticket: Ticket, answer: Result<Reservation>) {
         if let Some(waiter) = self.queue.borrow_mut().remove(&ticket) {
             _ = waiter.answer.send(answer);
         }

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use allmend_cluster::Cluster;
 use allmend_env::{now, random, sim, sleep, timeout};
-use allmend_fs::{AdvisoryLock, Error, FileId, Fs, LOCKS_PER_USER_MAX, Locker, Mode};
+use allmend_fs::{Claim, Error, FileId, Fs, LOCKS_PER_USER_MAX, Locker, Mode};
 
 use crate::rig::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-fn range(owner: u64, mode: Mode, bytes: Range<u64>) -> AdvisoryLock {
-    AdvisoryLock { locker: Locker::Fcntl(owner), mode, bytes, pid: 77, uid: 7000 }
+fn range(owner: u64, mode: Mode, bytes: Range<u64>) -> Claim {
+    Claim { locker: Locker::Fcntl(owner), mode, bytes, pid: 77, uid: 7000 }
 }
 
-fn flock(owner: u64, mode: Mode) -> AdvisoryLock {
-    AdvisoryLock { locker: Locker::Flock(owner), mode, bytes: AdvisoryLock::WHOLE_FILE, pid: 77, uid: 7000 }
+fn flock(owner: u64, mode: Mode) -> Claim {
+    Claim { locker: Locker::Flock(owner), mode, bytes: Claim::WHOLE_FILE, pid: 77, uid: 7000 }
 }
 
 async fn two_nodes(rig: &Rig) -> (Node, Node, FileId) {
@@ -27,7 +27,7 @@ async fn two_nodes(rig: &Rig) -> (Node, Node, FileId) {
     (one, other, file)
 }
 
-async fn hold(node: &Node, file: FileId, claim: AdvisoryLock) -> allmend_fs::Handle {
+async fn hold(node: &Node, file: FileId, claim: Claim) -> allmend_fs::Handle {
     let hold = node.run(async move |fs| {
         let (handle, _) = fs.open(file).await.unwrap();
         fs.lock(&handle, &claim).await.unwrap();
@@ -36,7 +36,7 @@ async fn hold(node: &Node, file: FileId, claim: AdvisoryLock) -> allmend_fs::Han
     hold.await
 }
 
-async fn obstacle(node: &Node, file: FileId, claim: AdvisoryLock) -> Option<AdvisoryLock> {
+async fn obstacle(node: &Node, file: FileId, claim: Claim) -> Option<Claim> {
     node.run(async move |fs| fs.test_lock(&fs.open(file).await.unwrap().0, &claim).await.unwrap()).await
 }
 
@@ -48,10 +48,7 @@ fn a_lock_is_in_the_way_on_other_nodes_until_its_handle_goes() {
         let handle = hold(&one, file, held.clone()).await;
         // The same owner number on another node is another owner.
         let writer = range(1, Mode::Exclusive, 19..30);
-        assert_eq!(
-            obstacle(&other, file, writer.clone()).await,
-            Some(AdvisoryLock { pid: 0, ..held.clone() })
-        );
+        assert_eq!(obstacle(&other, file, writer.clone()).await, Some(Claim { pid: 0, ..held.clone() }));
         assert_eq!(obstacle(&one, file, writer.clone()).await, None);
         assert_eq!(obstacle(&one, file, range(2, Mode::Exclusive, 0..11)).await, Some(held));
         for harmless in
@@ -76,7 +73,7 @@ fn a_node_that_is_alone_with_a_file_sends_nothing_to_lock_it() {
             fs.lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap();
             let began = now();
             for owner in 0..100 {
-                fs.unlock(&ours, Locker::Flock(1), AdvisoryLock::WHOLE_FILE).unwrap();
+                fs.unlock(&ours, Locker::Flock(1), Claim::WHOLE_FILE).unwrap();
                 assert!(fs.try_lock(&ours, &range(owner, Mode::Shared, 0..1)).await.unwrap());
                 assert!(fs.try_lock(&ours, &flock(1, Mode::Exclusive)).await.unwrap());
             }
@@ -96,7 +93,7 @@ fn a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere() {
         let greedy = one.run(async move |fs| {
             for _ in 0..20 {
                 sleep(20 * MILLISECOND).await;
-                fs.unlock(&handle, Locker::Flock(1), AdvisoryLock::WHOLE_FILE).unwrap();
+                fs.unlock(&handle, Locker::Flock(1), Claim::WHOLE_FILE).unwrap();
                 fs.lock(&handle, &flock(1, Mode::Exclusive)).await.unwrap();
             }
             assert!(seen.get());
@@ -127,13 +124,13 @@ fn a_dead_node_holds_up_no_lock_on_a_file_that_it_never_locked() {
 /// What the programs on all nodes believe that they hold.
 #[derive(Default)]
 struct Truth {
-    held: RefCell<Vec<(Cluster, u64, AdvisoryLock)>>,
+    held: RefCell<Vec<(Cluster, u64, Claim)>>,
     grants: Cell<usize>,
 }
 
 impl Truth {
     /// A rival's belief is harmless once its lease is out, since none of its calls succeeds again.
-    fn enter(&self, fs: &Fs, program: u64, claim: &AdvisoryLock, written_off: &RefCell<Vec<Cluster>>) {
+    fn enter(&self, fs: &Fs, program: u64, claim: &Claim, written_off: &RefCell<Vec<Cluster>>) {
         for (rival, _, held) in self.held.borrow().iter() {
             let same_kind =
                 matches!(held.locker, Locker::Flock(_)) == matches!(claim.locker, Locker::Flock(_));
@@ -180,7 +177,7 @@ async fn lock_at_random(
         sleep((random() % 80) as u32 * MILLISECOND).await;
         truth.held.borrow_mut().retain(|held| held.1 != program);
         if random().is_multiple_of(2) {
-            fs.unlock(&handle, claim.locker, AdvisoryLock::WHOLE_FILE).unwrap();
+            fs.unlock(&handle, claim.locker, Claim::WHOLE_FILE).unwrap();
         }
     }
     Ok(())
@@ -257,11 +254,7 @@ fn a_user_can_hold_only_so_many_locks_and_takes_none_from_another() {
             assert!(matches!(fs.try_lock(&more, &another).await, Err(Error::TooManyLocks)));
             assert!(matches!(fs.unlock(&ours, Locker::Fcntl(1), 1..2), Err(Error::TooManyLocks)));
             assert!(fs.try_lock(&ours, &range(1, Mode::Exclusive, 0..3)).await.unwrap());
-            assert!(
-                fs.try_lock(&more, &AdvisoryLock { uid: 7001, ..range(3, Mode::Shared, 0..1) })
-                    .await
-                    .unwrap()
-            );
+            assert!(fs.try_lock(&more, &Claim { uid: 7001, ..range(3, Mode::Shared, 0..1) }).await.unwrap());
             drop(ours);
             assert!(fs.try_lock(&more, &another).await.unwrap());
         };

@@ -71,14 +71,14 @@ fn starve(nodes: usize) {
             let file = node.run(async move |fs| create(fs, fs.root(), &number.to_string()).await.unwrap());
             files.push((node, file.await));
         }
-        let fragments = janitor.run(async move |fs| {
-            let fragments = preallocate(fs, "fragments", CRUMBS * WRITE_BYTES).await;
+        let crumbs = janitor.run(async move |fs| {
+            let crumbs = preallocate(fs, "crumbs", CRUMBS * WRITE_BYTES).await;
             env::sleep(Duration::from_secs(1)).await;
             let free_bytes = fs.statfs().await.unwrap().free_blocks * 4096;
             preallocate(fs, "ballast", free_bytes - nodes as u64 * MIB).await;
-            fragments
+            crumbs
         });
-        let fragments = fragments.await;
+        let crumbs = crumbs.await;
 
         rig.disk.set_faults(Faults { latency_us: 1000, ..rig.disk.faults() });
         let tally = Rc::new(Tally::default());
@@ -88,9 +88,9 @@ fn starve(nodes: usize) {
         };
         let writing: Vec<_> = files.into_iter().map(write).collect();
         let freeing = janitor.run(async move |fs| {
-            for fragment in 0..CRUMBS {
+            for crumb in 0..CRUMBS {
                 env::sleep(Duration::from_millis(25)).await;
-                fs.allocate(&fragments, Allocate::Punch, fragment * WRITE_BYTES, WRITE_BYTES).await.unwrap();
+                fs.allocate(&crumbs, Allocate::Punch, crumb * WRITE_BYTES, WRITE_BYTES).await.unwrap();
             }
         });
         while tally.refusals.get() == 0 {

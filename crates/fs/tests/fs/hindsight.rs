@@ -53,19 +53,19 @@ impl KernelCache for Recalled {
 }
 
 #[test]
-fn an_owner_tells_its_own_kernel_of_a_change_for_another_node() {
+fn a_holder_tells_its_own_kernel_of_a_change_for_another_node() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester) = (rig.mount().await, rig.mount().await);
-        let dir = requester.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+        let (holder, asker) = (rig.mount().await, rig.mount().await);
+        let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
         let recalled = Rc::new(Recalled::default());
         let kernel = recalled.clone();
-        let look = owner.run(async move |fs| {
+        let look = holder.run(async move |fs| {
             fs.set_kernel_cache(kernel);
             put(fs, find(fs, fs.root(), "hot").await.unwrap(), "a", b"").await.unwrap();
             assert!(fs.resolve(dir, b"b").await.unwrap().1 > env::now());
         });
         look.await;
-        requester.run(async move |fs| put(fs, dir, "b", b"").await.unwrap()).await;
+        asker.run(async move |fs| put(fs, dir, "b", b"").await.unwrap()).await;
         assert_eq!(recalled.0.get(), Some(dir));
     });
 }
@@ -196,9 +196,9 @@ fn what_another_nodes_buffer_reserved_for_the_worst_case_is_called_in() {
 }
 
 #[test]
-fn a_pin_whose_release_died_with_its_master_withholds_no_space() {
+fn a_pin_whose_release_died_with_its_keeper_withholds_no_space() {
     on_volume(256 * MIB, async |rig| {
-        let (remover, reader, master) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        let (remover, reader, keeper) = (rig.mount().await, rig.mount().await, rig.mount().await);
         let open = reader.run(async |fs| {
             let mut handles = Vec::new();
             for number in 0..16 {
@@ -213,7 +213,7 @@ fn a_pin_whose_release_died_with_its_master_withholds_no_space() {
             }
         });
         unlink.await;
-        rig.kill(&master);
+        rig.kill(&keeper);
         reader.run(async move |_| drop(handles)).await;
         remover
             .run(async |fs| drop(reserve(fs, "all", fs.statfs().await.unwrap().blocks - 64).await.unwrap()))

@@ -247,32 +247,32 @@ fn every_kind_of_rename_keeps_the_counts_right() {
 }
 
 #[test]
-fn a_chain_of_directories_is_fetched_together_and_kept_only_if_it_is_used() {
+fn a_trail_of_directories_is_fetched_together_and_kept_only_if_it_is_used() {
     on_volume(256 * MIB, async |rig| {
         let (maker, visitor) = (rig.mount().await, rig.mount().await);
         let make = async |fs: &allmend_fs::Fs, name| {
-            let mut chain = vec![mkdir(fs, fs.root(), name).await];
+            let mut trail = vec![mkdir(fs, fs.root(), name).await];
             for step in 0..3 {
-                chain.push(mkdir(fs, chain[step], "next").await);
+                trail.push(mkdir(fs, trail[step], "next").await);
             }
-            chain
+            trail
         };
-        let chains = maker.run(async move |fs| [make(fs, "used").await, make(fs, "unused").await]).await;
+        let trails = maker.run(async move |fs| [make(fs, "used").await, make(fs, "unused").await]).await;
         sleep(Duration::from_secs(4)).await;
         let visit = visitor.run(async move |fs| {
-            let held = |chain: &[FileId]| {
-                chain.iter().filter(|dir| fs.locks().holds(Lock::File(**dir).key()).is_some()).count()
+            let held = |trail: &[FileId]| {
+                trail.iter().filter(|dir| fs.locks().holds(Lock::File(**dir).key()).is_some()).count()
             };
-            for (name, chain) in ["used", "unused"].into_iter().zip(&chains) {
+            for (name, trail) in ["used", "unused"].into_iter().zip(&trails) {
                 find(fs, fs.root(), name).await.unwrap();
                 sleep(Duration::from_millis(20)).await;
-                assert_eq!(held(chain), 4);
+                assert_eq!(held(trail), 4);
             }
-            for dir in &chains[0][..3] {
+            for dir in &trails[0][..3] {
                 find(fs, *dir, "next").await.unwrap();
             }
             sleep(Duration::from_secs(1)).await;
-            assert_eq!(chains.map(|chain| held(&chain)), [4, 1]);
+            assert_eq!(trails.map(|trail| held(&trail)), [4, 1]);
         });
         visit.await;
     });

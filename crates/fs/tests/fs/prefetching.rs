@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sleep;
-use allmend_fs::{FileId, Fs, Lock, WriteAt};
-use allmend_locks::Mode;
+use allmend_fs::{FileId, Fs, WriteAt};
 
 use crate::rig::*;
 
@@ -130,60 +129,6 @@ fn prefetched_contents_never_hide_a_write() {
             });
             overwrite.await;
             assert!(reader.run(async move |fs| contents(fs, file).await).await == new());
-        });
-    }
-}
-
-/// Has another node make numbered frames in the root, and returns the node that is to use them.
-async fn numbered_frames(rig: &Rig, is_owned: bool) -> Node {
-    let (maker, user, owner) = (rig.mount().await, rig.mount().await, rig.mount().await);
-    let make = maker.run(async move |fs| {
-        for number in 0..FRAMES {
-            put(fs, fs.root(), &frame_name(number), b"frame").await.unwrap();
-        }
-    });
-    make.await;
-    if is_owned {
-        owner.run(async |fs| {
-            for _ in 0..100 {
-                mkdir(fs, fs.root(), "busy").await;
-                fs.rmdir(fs.root(), b"busy").await.unwrap();
-                sleep(Duration::from_millis(2)).await;
-            }
-        });
-        sleep(Duration::from_millis(10)).await;
-    }
-    user
-}
-
-const FRAMES: u64 = 300;
-
-fn frame_name(number: u64) -> String {
-    format!("shot7.{number:02}.exr")
-}
-
-#[test]
-fn numbered_files_are_fetched_ahead_of_a_program_that_counts_through_them() {
-    for is_owned in [false, true] {
-        on_volume(512 * MIB, async |rig| {
-            let user = numbered_frames(rig, is_owned).await;
-            let count_through = user.run(async |fs| {
-                for removes in [false, true] {
-                    let mut waits = 0;
-                    for name in (0..FRAMES).map(frame_name) {
-                        sleep(Duration::from_micros(200)).await;
-                        let file = fs.resolve(fs.root(), name.as_bytes()).await.unwrap().0.unwrap();
-                        let mode = if removes { Mode::Exclusive } else { Mode::Shared };
-                        waits += u64::from(fs.locks().holds(Lock::File(file).key()) < Some(mode));
-                        find(fs, fs.root(), &name).await.unwrap();
-                        if removes {
-                            fs.unlink(fs.root(), name.as_bytes()).await.unwrap();
-                        }
-                    }
-                    assert!(waits < FRAMES / 10, "{waits} waits, {removes}");
-                }
-            });
-            count_through.await;
         });
     }
 }

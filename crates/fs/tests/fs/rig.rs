@@ -109,11 +109,6 @@ impl Rig {
 }
 
 impl Node {
-    /// The counters of every layer.
-    pub fn stats(&self) -> serde_json::Value {
-        self.host.enter(|| serde_json::to_value(self.fs.stats()).unwrap())
-    }
-
     /// Starts `work` on this node.
     pub fn run<T: 'static>(&self, work: impl AsyncFnOnce(&Fs) -> T + 'static) -> allmend_env::Task<T> {
         let fs = self.fs.clone();

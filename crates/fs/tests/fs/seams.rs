@@ -65,7 +65,7 @@ fn a_file_that_is_half_deleted_cannot_be_opened() {
     });
 }
 
-/// To be told that a file has gone is no harmless error: orphans and prepared links are resolved by it.
+/// To be told that a file has gone is no harmless error: orphans and names in doubt are settled by it.
 #[test]
 fn bits_that_flip_on_the_way_make_no_file_look_deleted() {
     on_volume(256 * MIB, async |rig| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{Task, sleep, timeout};
+use allmend_env::{sleep, timeout};
 use allmend_fs::{FileId, Fs, Rename, SetAttr, WriteAt};
 
 use crate::rig::{MIB, Node, Rig, Trap, contents, create, find, mkdir, noise, on_seeded_volume, put};
@@ -11,8 +11,6 @@ use crate::rig::{MIB, Node, Rig, Trap, contents, create, find, mkdir, noise, on_
 /// For how long a silent node holds up what it had only read, or had not changed of late.
 const WAIT_MAX: Duration = Duration::from_millis(900);
 const LATE: Duration = Duration::from_secs(3);
-/// Longer than a lock is held briefly, and far shorter than an idle one is kept.
-const A_MOMENT: Duration = Duration::from_millis(200);
 /// The longest pause that a node is promised to survive.
 const PAUSE: Duration = Duration::from_millis(2500);
 const BYTES: u64 = 40_000;
@@ -86,119 +84,6 @@ fn what_a_dead_node_made_and_then_left_alone_is_not_withheld() {
         let read = other.run(async move |fs| contents(fs, files[2]).await);
         change_names(other, dir).await;
         assert!(timeout(Duration::from_millis(1), read).await.unwrap() == noise(1, BYTES));
-    });
-}
-
-#[test]
-fn a_directory_does_not_wait_for_a_silent_node_that_used_to_own_it() {
-    story(async |_, silent, other, dir| {
-        put_files(other, dir, ["a"]).await;
-        put_files(silent, dir, ["b"]).await;
-        put_files(other, dir, ["c"]).await;
-        assert_eq!(silent.stats()["fs"]["changes_served"], 1, "it has been the owner");
-        sleep(LATE + LATE).await;
-        silent.host.pause();
-        let lookup = other.run(async move |fs| find(fs, dir, "absent").await);
-        assert_eq!(timeout(WAIT_MAX, lookup).await.expect("only the suspicion is waited for"), None);
-        change_names(other, dir).await;
-        silent.host.resume();
-    });
-}
-
-#[test]
-fn a_shared_directory_is_let_go_of_at_the_first_lull() {
-    story(async |_, silent, other, dir| {
-        put_files(other, dir, ["a", "b"]).await;
-        put_files(silent, dir, ["c"]).await;
-        sleep(A_MOMENT).await;
-        silent.host.pause();
-        change_names(other, dir).await;
-        silent.host.resume();
-    });
-}
-
-#[test]
-fn a_node_does_not_go_on_owning_a_busy_directory_that_it_has_left_alone() {
-    story(async |rig, silent, other, dir| {
-        let fourth = rig.mount().await;
-        put_files(other, dir, ["a", "b"]).await;
-        put_files(silent, dir, ["c"]).await;
-        let began = sim::elapsed();
-        for (node, number) in [other, &fourth].into_iter().cycle().zip(0..) {
-            node.run(async move |fs| mkdir(fs, dir, &number.to_string()).await).await;
-            sleep(Duration::from_millis(10)).await;
-            if sim::elapsed() - began > LATE {
-                break;
-            }
-        }
-        assert!(silent.stats()["fs"]["changes_served"].as_u64() > Some(100), "it has been the owner");
-        silent.host.pause();
-        change_names(other, dir).await;
-        silent.host.resume();
-    });
-}
-
-fn append(node: &Node, log: FileId) -> Task<()> {
-    node.run(async move |fs| _ = fs.write(&fs.open(log).await.unwrap().0, WriteAt::End, b".").await.unwrap())
-}
-
-fn follow(node: &Node, log: FileId) -> Task<usize> {
-    node.run(async move |fs| contents(fs, log).await.len())
-}
-
-#[test]
-fn a_slow_log_can_be_read_when_its_writer_falls_silent() {
-    story(async |_, silent, other, dir| {
-        let log = silent.run(async move |fs| put(fs, dir, "log", b".").await.unwrap()).await;
-        sleep(LATE).await;
-        append(silent, log).await;
-        sleep(A_MOMENT).await;
-        silent.host.pause();
-        assert_eq!(timeout(WAIT_MAX, follow(other, log)).await.unwrap(), 2);
-        silent.host.resume();
-    });
-}
-
-#[test]
-fn a_log_can_be_written_when_its_follower_falls_silent() {
-    story(async |_, silent, other, dir| {
-        let log = other.run(async move |fs| put(fs, dir, "log", b"").await.unwrap()).await;
-        for lines in 1..=2 {
-            append(other, log).await;
-            assert_eq!(follow(silent, log).await, lines);
-            sleep(A_MOMENT).await;
-        }
-        silent.host.pause();
-        timeout(WAIT_MAX, append(other, log)).await.unwrap();
-        silent.host.resume();
-        assert_eq!(follow(silent, log).await, 3);
-    });
-}
-
-#[test]
-fn what_one_node_has_come_to_use_alone_stays_with_it() {
-    story(async |_, node, other, dir| {
-        let [followed, written] = put_files(other, dir, ["followed", "written"]).await[..] else { panic!() };
-        for _ in 0..2 {
-            append(other, followed).await;
-            follow(node, followed).await;
-        }
-        sleep(LATE).await;
-        put_files(other, dir, ["last"]).await;
-        let work_for = async |time: Duration| {
-            for _ in 0..time.div_duration_f64(A_MOMENT) as u32 {
-                follow(node, followed).await;
-                append(node, written).await;
-                let change = async move |fs: &Fs| {
-                    mkdir(fs, dir, "new").await;
-                    fs.rmdir(dir, b"new").await.unwrap();
-                };
-                node.run(change).await;
-                sleep(A_MOMENT).await;
-            }
-            node.stats()["locks"]["grants"].clone()
-        };
-        assert_eq!(work_for(LATE + LATE).await, work_for(LATE).await);
     });
 }
 

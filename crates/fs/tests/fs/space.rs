@@ -27,7 +27,7 @@ async fn free_blocks(node: &Node) -> u64 {
 }
 
 #[test]
-fn three_nodes_fill_the_volume_completely_and_can_still_delete() {
+fn three_nodes_fill_the_volume_to_the_brim_and_can_still_delete() {
     on_volume(256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
         let fills = nodes
@@ -133,7 +133,7 @@ fn a_file_of_any_size_can_be_overwritten_when_the_volume_is_full() {
 }
 
 #[test]
-fn what_was_preallocated_can_be_written_in_any_order_when_the_volume_is_full() {
+fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
     const BYTES: u64 = 4 * MIB;
     on_volume(256 * MIB, async |rig| {
         let node = rig.mount().await;
@@ -159,7 +159,7 @@ fn what_was_preallocated_can_be_written_in_any_order_when_the_volume_is_full() {
             fs.flush(&log).await.map(|()| [(scattered.file(), due), (log.file(), data)])
         });
         let files = write.await.unwrap();
-        assert!(env::sim::reached_counts().contains_key("an unwritten extent was filled with zeros"));
+        assert!(env::sim::reached_counts().contains_key("space set aside was filled with zeros"));
         rig.kill(&node);
         let heir = rig.mount().await;
         for (file, due) in files {

@@ -1,11 +1,11 @@
-//! Free space for a repair: what no file claims, whatever the bitmaps and the local allocations say.
+//! Free space for a repair: what no file claims, whatever the bitmaps and the pools say.
 
 use allmend_format::{BlockAddr, Extent, GroupId, Superblock};
 
 use crate::claims::{Claim, Claimant, gaps, union};
 
 /// Hands out each unclaimed block once, from the lowest up.
-pub(super) struct RepairAllocator<'a> {
+pub(super) struct Allocator<'a> {
     superblock: &'a Superblock,
     claimed: Vec<Extent>,
     given: Vec<Extent>,
@@ -14,10 +14,10 @@ pub(super) struct RepairAllocator<'a> {
     cursor: BlockAddr,
 }
 
-impl<'a> RepairAllocator<'a> {
+impl<'a> Allocator<'a> {
     /// `claims` must be sorted.
     pub fn new(superblock: &'a Superblock, claims: &[Claim]) -> Self {
-        let of_files = claims.iter().filter(|claim| !matches!(claim.by(), Claimant::LocalAlloc(_)));
+        let of_files = claims.iter().filter(|claim| !matches!(claim.by(), Claimant::Pool(_)));
         let claimed = union(of_files.map(|claim| claim.extent()));
         Self { superblock, claimed, given: Vec::new(), group: GroupId(0), cursor: BlockAddr(0) }
     }

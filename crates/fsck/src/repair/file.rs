@@ -13,13 +13,13 @@ use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
 
-use super::allocator::RepairAllocator;
-use super::double_write::write_homes;
+use super::allocator::Allocator;
 use super::lost_found::empty_directory;
+use super::writer::write_homes;
+use crate::census::FileNumber;
 use crate::claims::{gaps, union, within};
 use crate::contents::{Contents, Item, Layout, VERSION_MAX};
-use crate::inode_map::FileNumber;
-use crate::scan::Scan;
+use crate::survey::Survey;
 use crate::volume::{RUN_BLOCKS_MAX, Volume};
 use crate::{Problem, Result, tree};
 
@@ -34,65 +34,46 @@ pub(super) struct NewEntry {
 /// for the caller to write. `None` if there is no room for the tree.
 pub(super) async fn rebuild(
     volume: &Volume,
-    scan: &Scan,
-    allocator: &mut RepairAllocator<'_>,
+    survey: &Survey,
+    allocator: &mut Allocator<'_>,
     number: FileNumber,
     additions: Vec<NewEntry>,
 ) -> Result<Option<Block>> {
-    let file = &scan.inodes[number];
+    let file = &survey.census[number];
     let mut block = match file.kind {
         Some(_) => volume.fetch_known(file.id).await?,
         None => empty_directory(&volume.superblock, file.id, 0o755),
     };
-    record_verdict(volume, &mut block).await?;
-    let mut rebuilt = RebuiltFile::new(volume, scan, number);
-    let mut contents = Contents::new(&volume.superblock, &block, |item| rebuilt.keep(item));
+    let mut draft = Draft::new(volume, survey, number);
+    let mut contents = Contents::new(&volume.superblock, &block, |item| draft.keep(item));
     tree::walk(volume, &block, &mut contents).await?;
     let flaws = contents.finish();
     let of_tree = [Problem::BadBlock, Problem::TreeOrder, Problem::TreeVersion, Problem::BadItem];
-    rebuilt.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
+    draft.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
 
-    for entry in std::mem::take(&mut rebuilt.unfiled).into_iter().chain(additions) {
-        rebuilt.file_entry(entry);
+    for entry in std::mem::take(&mut draft.unfiled).into_iter().chain(additions) {
+        draft.file_entry(entry);
     }
-    rebuilt.clone_multiply_claimed(allocator).await?;
+    draft.give_up_contested(allocator).await?;
 
     let version = if block.version() < VERSION_MAX { block.version() + 1 } else { 1 };
     block.set_version(version);
     block.inode_mut().content_version = version.into();
-    rebuilt.set_counts(block.inode_mut());
-    scan.quotas.mend(file.id, block.inode_mut());
-    if rebuilt.changed {
-        let Some(nodes) = rebuilt.build_tree(&mut block, allocator) else { return Ok(None) };
+    draft.set_counts(block.inode_mut());
+    if draft.changed {
+        let Some(nodes) = draft.build_tree(&mut block, allocator) else { return Ok(None) };
         write_homes(volume, &nodes).await?;
-        rebuilt.nodes = nodes.len() as u64;
+        draft.nodes = nodes.len() as u64;
     }
-    let data_blocks: u64 = rebuilt.mappings.iter().map(|mapping| mapping.extent.blocks).sum();
-    block.inode_mut().blocks = (rebuilt.nodes + data_blocks).into();
+    let data_blocks: u64 = draft.mappings.iter().map(|mapping| mapping.extent.blocks).sum();
+    block.inode_mut().blocks = (draft.nodes + data_blocks).into();
     Ok(Some(block))
 }
 
-/// Confirms the file's unconfirmed contents if they have landed, as a mount would. Otherwise the repair would take
-/// their blocks for unwritten.
-async fn record_verdict(volume: &Volume, block: &mut Block) -> Result<()> {
-    let mapping = block.unconfirmed_mapping(&volume.superblock);
-    let contents = std::mem::take(&mut block.inode_mut().unconfirmed);
-    let Ok(Some(mapping @ Mapping { extent, .. })) = mapping else { return Ok(()) };
-    let has_landed = match volume.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await
-    {
-        Err(DiskError::Medium(_)) => false,
-        data => contents.matches(&data?, volume.superblock.seal_key),
-    };
-    if has_landed {
-        block.confirm(contents, mapping);
-    }
-    Ok(())
-}
-
 /// A file's items, in memory.
-struct RebuiltFile<'a> {
+struct Draft<'a> {
     volume: &'a Volume,
-    scan: &'a Scan,
+    survey: &'a Survey,
     number: FileNumber,
     /// All but the mappings.
     items: BTreeMap<u64, Vec<u8>>,
@@ -104,19 +85,19 @@ struct RebuiltFile<'a> {
     changed: bool,
 }
 
-impl<'a> RebuiltFile<'a> {
-    fn new(volume: &'a Volume, scan: &'a Scan, number: FileNumber) -> Self {
+impl<'a> Draft<'a> {
+    fn new(volume: &'a Volume, survey: &'a Survey, number: FileNumber) -> Self {
         let (items, mappings, unfiled, subdirectories) = Default::default();
-        Self { volume, scan, number, items, mappings, unfiled, subdirectories, nodes: 0, changed: false }
+        Self { volume, survey, number, items, mappings, unfiled, subdirectories, nodes: 0, changed: false }
     }
 
     fn keep(&mut self, item: Item<'_>) {
         match item {
-            Item::TreeNode(_) => self.nodes += 1,
+            Item::Node(_) => self.nodes += 1,
             Item::Mapping(mapping) => self.mappings.push(mapping),
             Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
             Item::Entry(entry, Some(key))
-                if self.scan.inodes.superseded.contains(&(self.number, key, entry.file)) =>
+                if self.survey.census.superseded.contains(&(self.number, key, entry.file)) =>
             {
                 self.changed = true;
             }
@@ -139,10 +120,10 @@ impl<'a> RebuiltFile<'a> {
     /// The kind of `file`, if this directory may keep a name for it: it exists and, if it is a directory,
     /// belongs here and has no name yet.
     fn kind_if_rightly_named(&mut self, file: FileId) -> Option<FileKind> {
-        let child = self.scan.inodes.find(file)?;
-        self.scan.inodes[child].kind.filter(|kind| {
+        let child = self.survey.census.find(file)?;
+        self.survey.census[child].kind.filter(|kind| {
             *kind != FileKind::Directory
-                || (self.scan.namespace.parent(child) == Some(self.number)
+                || (self.survey.namespace.holder(child) == Some(self.number)
                     && self.subdirectories.insert(child))
         })
     }
@@ -173,8 +154,8 @@ impl<'a> RebuiltFile<'a> {
     }
 
     /// Unmaps the blocks that another has the better claim to, and maps copies where those make sense.
-    async fn clone_multiply_claimed(&mut self, allocator: &mut RepairAllocator<'_>) -> Result<()> {
-        let all = &self.scan.multiply_claimed;
+    async fn give_up_contested(&mut self, allocator: &mut Allocator<'_>) -> Result<()> {
+        let all = &self.survey.contested;
         let first = all.partition_point(|lost| lost.file < self.number);
         let ours = all[first..].iter().take_while(|lost| lost.file == self.number);
         let lost = union(ours.clone().map(|lost| lost.extent));
@@ -195,7 +176,7 @@ impl<'a> RebuiltFile<'a> {
     }
 
     /// Maps a copy of `from`. What cannot be read, or finds no room, becomes a hole.
-    async fn copy(&mut self, from: Mapping, allocator: &mut RepairAllocator<'_>) -> Result<()> {
+    async fn copy(&mut self, from: Mapping, allocator: &mut Allocator<'_>) -> Result<()> {
         let mut done = 0;
         while done < from.extent.blocks
             && let Some(extent) = allocator.take(RUN_BLOCKS_MAX.min(from.extent.blocks - done))
@@ -226,7 +207,7 @@ impl<'a> RebuiltFile<'a> {
 
     /// Makes the inode's size, flags, links and parent agree with its items and its names.
     fn set_counts(&mut self, inode: &mut Inode) {
-        let (inodes, namespace) = (&self.scan.inodes, &self.scan.namespace);
+        let (census, namespace) = (&self.survey.census, &self.survey.namespace);
         let layout = Layout::of(inode);
         let content = self.items.range(CONTENT).map(|(_, value)| value.len() as u64);
         inode.set(Flag::Inline, layout == Layout::Chunks);
@@ -239,14 +220,14 @@ impl<'a> RebuiltFile<'a> {
         .into();
         inode.set(Flag::PreparedLink, false);
         inode.set(Flag::Moving, false);
-        inode.links = inodes[self.number].links.into();
+        inode.links = census[self.number].links.into();
         inode.set(Flag::Deleting, inode.has(Flag::Deleting) && inode.links == 0);
-        let parent =
-            if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.parent(self.number) };
-        if let Some(parent) = parent {
+        let holder =
+            if self.number == FileNumber::ROOT { Some(self.number) } else { namespace.holder(self.number) };
+        if let Some(holder) = holder {
             inode.links = namespace.links(self.number).into();
             if layout == Layout::Entries {
-                inode.parent = inodes[parent].id;
+                inode.parent = census[holder].id;
             }
         }
     }
@@ -269,7 +250,7 @@ impl<'a> RebuiltFile<'a> {
     }
 
     /// Packs the items into new nodes, level by level, until what is left fits in `inode`.
-    fn build_tree(&mut self, inode: &mut Block, allocator: &mut RepairAllocator<'_>) -> Option<Vec<Block>> {
+    fn build_tree(&mut self, inode: &mut Block, allocator: &mut Allocator<'_>) -> Option<Vec<Block>> {
         self.items.extend(self.mappings.iter().map(|mapping| (mapping.key(), mapping.encode().to_vec())));
         let mut items: Vec<_> = std::mem::take(&mut self.items).into_iter().collect();
         let mut nodes: Vec<Block> = Vec::new();
@@ -286,7 +267,7 @@ impl<'a> RebuiltFile<'a> {
                 {
                     let addr = allocator.take(1)?.start;
                     let mut node =
-                        Block::new(BlockKind::TreeNode, self.volume.superblock.volume, addr, inode.owner());
+                        Block::new(BlockKind::Node, self.volume.superblock.volume, addr, inode.owner());
                     node.set_version(inode.version());
                     node.node_mut().reset(level);
                     nodes.push(node);

@@ -5,12 +5,12 @@ use allmend_format::item::DirEntry;
 use allmend_format::{Block, BlockKind, FileId, Superblock};
 use rustc_hash::FxHashMap;
 
-use super::allocator::RepairAllocator;
-use super::double_write::write_homes;
+use super::allocator::Allocator;
 use super::file::NewEntry;
+use super::writer::write_homes;
 use crate::Result;
-use crate::inode_map::FileNumber;
-use crate::scan::Scan;
+use crate::census::FileNumber;
+use crate::survey::Survey;
 use crate::tree::{self, Visitor};
 use crate::volume::Volume;
 
@@ -21,30 +21,30 @@ const NAME: &str = "lost+found";
 /// If there is no `lost+found`, this round only makes one, and the next fills it.
 pub(super) async fn plan(
     volume: &Volume,
-    scan: &Scan,
-    allocator: &mut RepairAllocator<'_>,
+    survey: &Survey,
+    allocator: &mut Allocator<'_>,
 ) -> Result<Option<(FileNumber, Vec<NewEntry>)>> {
-    let (inodes, superblock) = (&scan.inodes, &volume.superblock);
-    if scan.namespace.lost.is_empty() {
+    let (census, superblock) = (&survey.census, &volume.superblock);
+    if survey.namespace.lost.is_empty() {
         return Ok(None);
     }
-    let mut taken = TakenNames::default();
-    if inodes[FileNumber::ROOT].kind.is_some() {
-        tree::walk(volume, &volume.fetch_known(superblock.root()).await?, &mut taken).await?;
+    let mut rivals = Rivals::default();
+    if census[FileNumber::ROOT].kind.is_some() {
+        tree::walk(volume, &volume.fetch_known(superblock.root()).await?, &mut rivals).await?;
     }
     // Something else may have the name.
     for name in (0u64..).map(|n| if n == 0 { NAME.to_owned() } else { format!("{NAME}.{n}") }) {
-        let Some(file) = taken.0.get(name.as_bytes()).and_then(|file| inodes.find(*file)) else {
+        let Some(file) = rivals.0.get(name.as_bytes()).and_then(|file| census.find(*file)) else {
             let Some(extent) = allocator.take(1) else { break };
             let file = FileId::offline(extent.start);
             write_homes(volume, &[empty_directory(superblock, file, 0o700)]).await?;
             let entry = NewEntry { file, kind: FileKind::Directory, name: name.into() };
             return Ok(Some((FileNumber::ROOT, vec![entry])));
         };
-        let in_root = scan.namespace.parent(file) == Some(FileNumber::ROOT);
-        if in_root && inodes[file].kind == Some(FileKind::Directory) {
-            let entries = scan.namespace.lost.iter().filter_map(|lost| {
-                let lost = &inodes[*lost];
+        let in_root = survey.namespace.holder(file) == Some(FileNumber::ROOT);
+        if in_root && census[file].kind == Some(FileKind::Directory) {
+            let entries = survey.namespace.lost.iter().filter_map(|lost| {
+                let lost = &census[*lost];
                 Some(NewEntry { file: lost.id, kind: lost.kind?, name: format!("#{}", lost.id).into() })
             });
             return Ok(Some((file, entries.collect())));
@@ -65,9 +65,9 @@ pub(super) fn empty_directory(superblock: &Superblock, file: FileId, permissions
 
 /// The names in the root that `lost+found` might want.
 #[derive(Default)]
-struct TakenNames(FxHashMap<Vec<u8>, FileId>);
+struct Rivals(FxHashMap<Vec<u8>, FileId>);
 
-impl Visitor for TakenNames {
+impl Visitor for Rivals {
     fn item(&mut self, _key: u64, value: &[u8]) {
         if let Ok(entry) = DirEntry::decode(value)
             && entry.name.starts_with(NAME.as_bytes())

@@ -4,26 +4,26 @@
 //! Within a round, this order makes sure that the damage is never worse than it was:
 //!
 //! 1. New tree nodes and copies of data go to blocks that no file has.
-//! 2. Slot lists and groups are rewritten to cover all files' blocks, both old and new.
+//! 2. Ledgers and groups are rewritten to cover all files' blocks, both old and new.
 //! 3. Inodes are overwritten, which switches each file to its new tree at one stroke.
 //!
 //! The blocks of the old trees are then leaks, which the next round frees.
 
 mod allocator;
-mod double_write;
 mod file;
 mod lost_found;
 mod space;
+mod writer;
 
 use std::collections::BTreeMap;
 
-use allocator::RepairAllocator;
-use double_write::DoubleWriter;
-pub(crate) use double_write::{restore_torn, write_homes};
+use allocator::Allocator;
 use file::NewEntry;
+use writer::Writer;
+pub(crate) use writer::{restore_torn, write_homes};
 
-use crate::inode_map::FileNumber;
-use crate::scan::Scan;
+use crate::census::FileNumber;
+use crate::survey::Survey;
 use crate::volume::Volume;
 use crate::{Options, Result, Stage};
 
@@ -33,32 +33,31 @@ const FILES_PER_ROUND_MAX: usize = 100_000;
 /// The longest chain is five rounds: a new root, `lost+found`, names in it, their counts, the leaks.
 const ROUNDS_MAX: usize = 10;
 
-/// Mends what `scan` found and whatever that uncovers. Returns the walk that came last.
-pub(crate) async fn run(volume: &Volume, mut scan: Scan, options: &Options) -> Result<Scan> {
-    let mut rounds = ROUNDS_MAX + scan.inodes.len() / FILES_PER_ROUND_MAX;
-    while !scan.inodes.findings.is_empty() && rounds > 0 {
-        round(volume, scan, options).await?;
-        scan = Scan::take(volume, options).await?;
+/// Mends what `survey` found and whatever that uncovers. Returns the walk that came last.
+pub(crate) async fn run(volume: &Volume, mut survey: Survey, options: &Options) -> Result<Survey> {
+    let mut rounds = ROUNDS_MAX + survey.census.len() / FILES_PER_ROUND_MAX;
+    while !survey.census.findings.is_empty() && rounds > 0 {
+        round(volume, survey, options).await?;
+        survey = Survey::take(volume, options).await?;
         rounds -= 1;
     }
-    Ok(scan)
+    Ok(survey)
 }
 
-async fn round(volume: &Volume, scan: Scan, options: &Options) -> Result<()> {
-    let mut allocator = RepairAllocator::new(&volume.superblock, &scan.inodes.claims);
+async fn round(volume: &Volume, survey: Survey, options: &Options) -> Result<()> {
+    let mut allocator = Allocator::new(&volume.superblock, &survey.census.claims);
     let mut work: BTreeMap<FileNumber, Vec<NewEntry>> =
-        scan.inodes.damaged.iter().take(FILES_PER_ROUND_MAX).map(|file| (*file, Vec::new())).collect();
-    work.extend(lost_found::plan(volume, &scan, &mut allocator).await?);
+        survey.census.flawed.iter().take(FILES_PER_ROUND_MAX).map(|file| (*file, Vec::new())).collect();
+    work.extend(lost_found::plan(volume, &survey, &mut allocator).await?);
 
     let (mut inodes, total) = (Vec::new(), work.len() as u64);
     for (done, (number, entries)) in (0..).zip(work) {
         options.tell(Stage::Repair, done, total);
-        inodes.extend(file::rebuild(volume, &scan, &mut allocator, number, entries).await?);
+        inodes.extend(file::rebuild(volume, &survey, &mut allocator, number, entries).await?);
     }
 
-    let mut writer = DoubleWriter::new(volume);
-    space::write_slot_lists(volume, &scan, &mut writer).await?;
-    space::write_quota_counters(volume, &scan, &mut writer).await?;
+    let mut writer = Writer::new(volume);
+    space::write_ledgers(volume, &survey, &mut writer).await?;
     writer.barrier().await?;
     space::write_groups(volume, &allocator.into_taken(), &mut writer).await?;
     writer.barrier().await?;

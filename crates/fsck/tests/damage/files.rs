@@ -2,9 +2,7 @@
 
 use allmend_disk::BadRange;
 use allmend_format::inode::Flag;
-use allmend_format::item::{Mapping, XATTRS};
-use allmend_format::unconfirmed::Unconfirmed;
-use allmend_format::{BLOCK_BYTES, Extent};
+use allmend_format::item::XATTRS;
 use allmend_fsck::Problem::*;
 
 use crate::*;
@@ -29,40 +27,6 @@ fn a_hole_in_a_file_that_was_never_given_one_is_found() {
 #[test]
 fn data_past_the_size_is_given_back_to_the_file() {
     assert_unchanged(&mended(&[DataPastSize], |s| s.edit_inode("/frames/second", |inode| inode.size.set(1))));
-}
-
-/// Leaves a file of one extent as a crash just after its `close` would.
-fn unconfirm(specimen: &Specimen, path: &str) -> Extent {
-    let (superblock, block) = (specimen.superblock(), specimen.block(specimen.inode(path)));
-    let ((key, value), inode) = (block.node().item(0), block.inode());
-    let mapping @ Mapping { extent, .. } = Mapping::decode(key, value, superblock).unwrap();
-    let data = specimen.disk.peek(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES);
-    specimen.edit(block.addr(), |block| {
-        block.node_mut().value_mut(0).copy_from_slice(&Mapping { written: false, ..mapping }.encode());
-        block.inode_mut().unconfirmed =
-            Unconfirmed::new(&data, inode.size.get(), inode.modified, superblock.seal_key);
-        block.inode_mut().size.set(0);
-    });
-    extent
-}
-
-#[test]
-fn a_repair_keeps_unconfirmed_contents_only_if_they_have_landed() {
-    for is_torn in [false, true] {
-        let tree = mended(&[BlockCount], |s| {
-            let extent = unconfirm(s, "/frames/second");
-            is_torn.then(|| s.flip_bit(extent.start.offset()));
-            s.edit_inode("/frames/second", |inode| inode.blocks += 1);
-        });
-        let expected = if is_torn { &[][..] } else { &original()["/frames/second"].bytes };
-        assert!(tree["/frames/second"].bytes == expected);
-    }
-}
-
-#[test]
-fn unconfirmed_contents_that_are_not_the_files_one_extent_are_found() {
-    let plant = |s: &Specimen| s.edit_inode("/frames/patchy", |inode| inode.unconfirmed.size.set(5000));
-    assert_unchanged(&mended(&[BadItem], plant));
 }
 
 #[test]

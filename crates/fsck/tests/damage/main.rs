@@ -3,7 +3,6 @@
 mod files;
 mod interruptions;
 mod names;
-mod quotas;
 mod salvage;
 mod slots;
 mod sound;
@@ -89,7 +88,7 @@ enum Failing {
 trait Planting {
     fn inode(&self, path: &str) -> BlockAddr;
     fn edit_inode(&self, path: &str, change: impl FnOnce(&mut Inode));
-    fn edit_slot_list(&self, slot: u16, change: impl FnOnce(&mut Block));
+    fn edit_ledger(&self, slot: u16, change: impl FnOnce(&mut Block));
     fn flip_bit(&self, offset: u64);
     fn fail_sector(&self, offset: u64, failing: Failing);
     /// Adds an entry to a small directory, `shift` keys from where it belongs, and counts it.
@@ -106,8 +105,8 @@ impl Planting for Specimen {
         self.edit(self.inode(path), |block| change(block.inode_mut()));
     }
 
-    fn edit_slot_list(&self, slot: u16, change: impl FnOnce(&mut Block)) {
-        self.edit(self.superblock().slot_list_page(Slot(slot), 0), change);
+    fn edit_ledger(&self, slot: u16, change: impl FnOnce(&mut Block)) {
+        self.edit(self.superblock().ledger_page(Slot(slot), 0), change);
     }
 
     fn flip_bit(&self, offset: u64) {

@@ -2,7 +2,7 @@
 
 use allmend_format::inode::FileKind::{Directory, Fifo, Regular};
 use allmend_format::inode::Flag;
-use allmend_format::slot_list::SlotListEntry;
+use allmend_format::ledger::Entry;
 use allmend_fs::NewFile;
 use allmend_fsck::Problem::*;
 
@@ -115,7 +115,7 @@ fn no_file_is_lost_with_the_root() {
 }
 
 #[test]
-fn work_that_no_slot_list_lists_is_listed() {
+fn work_that_no_ledger_lists_is_listed() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         specimen.remove_entry("/frames", "first");
         specimen.edit_inode("/frames/first", |inode| inode.links.set(0));
@@ -136,10 +136,9 @@ fn prepare(specimen: &Specimen, name: &str, links: u32, listed: bool) {
         (inode.parent, inode.links) = (specimen.file("/docs"), links.into());
         inode.prepared_key.set(*DirEntry::keys(name.as_bytes(), specimen.superblock()).start());
     });
-    specimen.edit_slot_list(2, |page| {
-        page.slot_list_mut().cells[0]
-            .set(listed.then_some(SlotListEntry::Orphan(specimen.file("/docs/note"))));
-        page.slot_list_mut().summary.entries.set(listed.into());
+    specimen.edit_ledger(2, |page| {
+        page.ledger_mut().cells[0].set(listed.then_some(Entry::Orphan(specimen.file("/docs/note"))));
+        page.ledger_mut().summary.entries.set(listed.into());
     });
 }
 

@@ -108,8 +108,8 @@ fn a_journal_whose_head_is_damaged_loses_nothing() {
 }
 
 /// One node makes `/docs/old` and gives it to another, which does `work` and leaves. Then the first dies, and
-/// the disk cannot read the end of its journal, which has the file's revoke record. A repair must change nothing.
-fn lose_the_revoke_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'static) {
+/// the disk cannot read the end of its journal, where it released the file. A repair must change nothing.
+fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'static) {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         let (first, second) = (Node::mount(specimen, 1).await, Node::mount(specimen, 2).await);
         let (docs, frames, copy) = (specimen.file("/docs"), specimen.file("/frames"), specimen.clone());
@@ -125,13 +125,13 @@ fn lose_the_revoke_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'stat
             sleep(Duration::from_millis(10)).await;
         }
         second.run(async move |fs| work(fs, &copy, old).await).await;
-        let is_revoke =
-            |record: Record<'_>| matches!(record, Record::Revoke { owner, .. } if owner == old.into());
-        let revoke = first.commits_with(specimen, is_revoke).await[0];
+        let is_release =
+            |record: Record<'_>| matches!(record, Record::Release { owner, .. } if owner == old.into());
+        let release = first.commits_with(specimen, is_release).await[0];
         second.run(async |fs| fs.unmount().await.unwrap()).await;
         first.host.kill();
 
-        let bad = BadRange { offset: revoke, bytes: 64 << 10, reads: true, writes: false };
+        let bad = BadRange { offset: release, bytes: 64 << 10, reads: true, writes: false };
         let given = specimen.disk.peek(old.block().offset(), BLOCK_BYTES);
         specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
         let report = specimen.repair().await.unwrap();
@@ -148,17 +148,17 @@ fn lose_the_revoke_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'stat
 
 #[test]
 fn a_salvage_does_not_undo_a_later_owners_work() {
-    lose_the_revoke_before(async |fs, _, old| {
+    lose_the_release_before(async |fs, _, old| {
         fs.write(&fs.open(old).await.unwrap().0, WriteAt::End, b"more").await.unwrap();
     });
-    lose_the_revoke_before(async |fs, specimen, _| {
+    lose_the_release_before(async |fs, specimen, _| {
         _ = fs.unlink(specimen.file("/docs"), b"old").await.unwrap()
     });
 }
 
 #[test]
 fn a_salvage_leaves_alone_a_block_that_another_file_has_reused() {
-    lose_the_revoke_before(async |fs, specimen, old| {
+    lose_the_release_before(async |fs, specimen, old| {
         let (_, file) = write_file(fs, specimen.file("/docs"), "new", 0).await.unwrap();
         fs.unlink(specimen.file("/docs"), b"old").await.unwrap();
         sleep(Duration::from_secs(5)).await;

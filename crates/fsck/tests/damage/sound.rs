@@ -29,7 +29,7 @@ fn a_crash_is_no_damage() {
     Specimen::with(Image::crashed(), 0, async |specimen| {
         let report = assert_clean(specimen).await;
         assert_eq!((report.replayed.len(), report.usage.orphans), (1, 1));
-        assert!(report.usage.local_alloc_blocks > 0);
+        assert!(report.usage.pooled_blocks > 0);
         assert!(assert_clean(specimen).await.replayed.is_empty());
         assert!(contents(specimen).await == specimen.image.tree);
     });
@@ -39,7 +39,7 @@ fn a_crash_is_no_damage() {
 fn a_repair_of_a_sound_volume_changes_nothing() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         assert!(specimen.repair().await.unwrap().is_clean());
-        for (addr, bytes) in specimen.image.blocks.range(specimen.superblock().slot_list_page(Slot(0), 0)..) {
+        for (addr, bytes) in specimen.image.blocks.range(specimen.superblock().ledger_page(Slot(0), 0)..) {
             assert!(specimen.disk.peek(addr.offset(), bytes.len()) == *bytes, "block {addr}");
         }
     });

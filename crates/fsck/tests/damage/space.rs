@@ -1,7 +1,7 @@
 //! Damage to the account of who has which block.
 
 use allmend_format::item::Mapping;
-use allmend_format::slot_list::SlotListEntry;
+use allmend_format::ledger::Entry;
 use allmend_format::{Extent, GroupId, Slot};
 use allmend_fsck::Problem::*;
 
@@ -43,10 +43,10 @@ fn mark(specimen: &Specimen, addr: BlockAddr, taken: bool) {
     });
 }
 
-fn add_to_local_alloc(specimen: &Specimen, extent: Extent) {
-    specimen.edit_slot_list(2, |page| {
-        page.slot_list_mut().cells[0].set(Some(SlotListEntry::Space(extent)));
-        page.slot_list_mut().summary.entries += 1;
+fn add_to_pool(specimen: &Specimen, extent: Extent) {
+    specimen.edit_ledger(2, |page| {
+        page.ledger_mut().cells[0].set(Some(Entry::Space(extent)));
+        page.ledger_mut().summary.entries += 1;
     });
 }
 
@@ -109,39 +109,32 @@ fn a_file_that_maps_an_inode_gets_a_hole_there() {
 }
 
 #[test]
-fn a_local_alloc_gives_way_to_a_file() {
-    assert_unchanged(&mended(&[OwnedTwice], |s| add_to_local_alloc(s, data_of(s, "/frames/first").into())));
+fn a_pool_gives_way_to_a_file() {
+    assert_unchanged(&mended(&[OwnedTwice], |s| add_to_pool(s, data_of(s, "/frames/first").into())));
 }
 
 #[test]
-fn a_local_alloc_may_not_hold_what_a_group_still_has() {
+fn a_pool_may_not_hold_what_a_group_still_has() {
     assert_unchanged(&mended(&[MarkedFree], |s| {
         let untouched =
             |group: &GroupId| s.block(s.superblock().group_header(*group)).group().taken_blocks() == 0;
-        add_to_local_alloc(
-            s,
-            s.superblock().group_space(s.superblock().all_groups().find(untouched).unwrap()),
-        );
+        add_to_pool(s, s.superblock().group_space(s.superblock().all_groups().find(untouched).unwrap()));
     }));
 }
 
 #[test]
-fn slot_lists_that_contradict_themselves_are_made_anew() {
-    assert_unchanged(&mended(&[SlotList], |s| add_to_local_alloc(s, BlockAddr(1).into())));
-    assert_unchanged(&mended(&[SlotList], |s| {
-        s.edit_slot_list(2, |page| page.slot_list_mut().summary.entries += 1)
-    }));
-    let endless = |page: &mut Block| page.slot_list_mut().summary.further_pages.set(u32::MAX);
-    assert_unchanged(&mended(&[SlotList], |s| s.edit_slot_list(2, endless)));
+fn ledgers_that_contradict_themselves_are_made_anew() {
+    assert_unchanged(&mended(&[Ledger], |s| add_to_pool(s, BlockAddr(1).into())));
+    assert_unchanged(&mended(&[Ledger], |s| s.edit_ledger(2, |page| page.ledger_mut().summary.entries += 1)));
+    let endless = |page: &mut Block| page.ledger_mut().summary.further_pages.set(u32::MAX);
+    assert_unchanged(&mended(&[Ledger], |s| s.edit_ledger(2, endless)));
 }
 
 #[test]
 fn wrong_totals_are_put_right() {
+    assert_unchanged(&mended(&[Totals], |s| s.edit_ledger(2, |page| page.ledger_mut().summary.files += 1)));
     assert_unchanged(&mended(&[Totals], |s| {
-        s.edit_slot_list(2, |page| page.slot_list_mut().summary.files += 1)
-    }));
-    assert_unchanged(&mended(&[Totals], |s| {
-        s.edit_slot_list(1, |page| page.slot_list_mut().summary.used_blocks -= 1)
+        s.edit_ledger(1, |page| page.ledger_mut().summary.used_blocks -= 1)
     }));
 }
 
@@ -156,13 +149,11 @@ fn a_miscounted_group_is_put_right() {
 }
 
 #[test]
-fn bad_bitmaps_group_headers_and_slot_lists_cost_no_file() {
+fn bad_bitmaps_group_headers_and_ledgers_cost_no_file() {
     let group = |s: &Specimen| group_of(s, s.inode("/docs"));
     assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().bitmap(group(s), 0).offset())));
     assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().group_header(group(s)).offset())));
-    assert_unchanged(&mended(&[BadBlock], |s| {
-        s.flip_bit(s.superblock().slot_list_page(Slot(2), 0).offset())
-    }));
+    assert_unchanged(&mended(&[BadBlock], |s| s.flip_bit(s.superblock().ledger_page(Slot(2), 0).offset())));
 }
 
 #[test]

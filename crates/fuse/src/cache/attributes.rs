@@ -6,13 +6,12 @@
 //!
 //! 1. While an earlier timeout may be running, the kernel is made to discard the reply. The `stat` that asked
 //!    still gets the truth, since `fuse_do_getattr` fills it in from the reply itself.
-//! 2. Then the new attributes are stored, without a timeout. That takes two replies to one thread, as in any `stat`:
-//!    the first request may be older than an invalidation, so that its reply is discarded too.
+//! 2. Then the new attributes are stored, without a timeout.
 //! 3. Once they have stood for a while they get one, in a reply that changes nothing.
 //!
 //! The kernel itself acts on the mode, the owner and a size that has shrunk. A reply that changes those must
 //! be stored, so it waits out the earlier timeout instead of step 1. That is why timeouts are short. Nothing is
-//! lost by that: outside a walk, every call that names a file by its path sends a `LOOKUP`, which renews them.
+//! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -20,23 +19,22 @@ use std::time::Duration;
 use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, LookupEntry};
+use allmend_fs::{Attr, Entry};
 
-use super::effects::Effect;
 use super::inodes::{File, Inode};
 use super::receipts::WAIT_MAX;
 use super::{Cache, count};
 use crate::kernel::abi;
 use crate::kernel::reply::Timeout;
 
-pub(super) const TIMEOUT: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
 pub(super) const ROUNDING_MAX: Duration = Duration::from_millis(20);
 
 /// How long steps 1 and 2 allow for a caller to act on its reply. One that is later still meets the race only if
 /// a third thread looks within the same few nanoseconds.
-pub(super) const LATE_MAX: Duration = Duration::from_millis(200);
+const LATE_MAX: Duration = Duration::from_millis(200);
 
 pub(super) const RETRY: Duration = Duration::from_millis(1);
 
@@ -48,8 +46,6 @@ pub struct Attributes {
     told: Cell<abi::Attr>,
     /// From when `told` may get a timeout. `None` until it has been sent in a reply that the kernel may store.
     settled_from: Cell<Option<Instant>>,
-    /// The thread that was last sent `told` in such a reply.
-    told_to: Cell<Option<u32>>,
     /// Whether `told` has a change that the kernel acts on, and has not settled.
     must_be_stored: Cell<bool>,
     /// When the last timeout ends, if its caller has run at once.
@@ -66,7 +62,6 @@ impl Attributes {
         Self {
             told: attr.into(),
             settled_from: Some(Instant::ZERO).into(),
-            told_to: None.into(),
             must_be_stored: false.into(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
@@ -90,11 +85,6 @@ impl Attributes {
     /// Notes that the inode may hold something else than `told`.
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);
-        self.told_to.set(None);
-    }
-
-    pub(super) fn timeout_end(&self) -> Instant {
-        self.timeout_end.get()
     }
 
     fn timeout_may_be_running(&self) -> bool {
@@ -102,91 +92,57 @@ impl Attributes {
     }
 }
 
-impl Inode {
-    /// Whether the kernel may have a larger size than `attr`.
-    pub fn is_in_doubt(&self, attr: &Attr) -> bool {
-        attr.kind == FileKind::Regular && self.size.may_be_above(attr.size)
-    }
-
-    /// Whether it has stood at `attr` for long enough that a reply would change nothing, and get a timeout.
-    pub(super) fn has_settled(&self, attr: &Attr) -> bool {
-        let state = &self.attributes;
-        state.settled_from.get().is_some_and(|settled| settled <= now())
-            && (state.told() == to_wire(attr) && !state.is_placeholder)
-            && !(self.size.may_be_below(attr.size) || self.size.may_be_above(attr.size))
-            && self.file.pending(|_| true).is_empty()
-    }
-
-    /// Whether the kernel would act wrongly if it discarded `attr`, apart from the size.
-    fn must_store(&self, attr: &Attr) -> bool {
-        let (old, new) = (self.attributes.told(), to_wire(attr));
-        self.attributes.must_be_stored.get()
-            || (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid)
-            // `vfs_link` refuses a descriptor whose inode it takes to have no name.
-            || new.nlink > old.nlink && attr.kind == FileKind::Regular && self.opens.get() > 0
-    }
-
-    /// Waits until the inode can be told `attr`.
-    pub async fn outlast_timeout(&self, attr: &Attr) {
-        if now() < self.attributes.timeout_end() && (self.must_store(attr) || self.is_in_doubt(attr)) {
-            Box::pin(sleep_until(self.attributes.timeout_end())).await;
-        }
-    }
-}
-
 impl Cache {
-    /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`, which must follow at once.
-    pub fn tell(&self, inode: &Inode, attr: &Attr, thread: u32, is_for_read: bool) -> (abi::Attr, Timeout) {
-        let (state, new, is_regular) = (&inode.attributes, to_wire(attr), attr.kind == FileKind::Regular);
-        state.must_be_stored.set(inode.must_store(attr));
-        if state.told.replace(new) != new {
+    /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`. The reply must follow at once.
+    pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        let (state, new) = (&inode.attributes, to_wire(attr));
+        let old = state.told.replace(new);
+        let has_shrunk = attr.kind == FileKind::Regular && inode.size.tell(new.size);
+        if new != old && !planted(Bug::TornAttributes) {
             state.unsettle();
         }
-        let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
-        let does_harm = match inode.is_in_doubt(attr) {
-            true => !is_for_read && self.is_written_through_pages(&inode.file),
-            false => state.timeout_may_be_running(),
-        };
-        let is_discarded = !is_settled && !state.must_be_stored.get() && does_harm;
-        if is_regular {
-            let may_differ = inode.size.may_be_below(new.size)
-                || inode.size.may_be_above(new.size)
-                || !inode.file.pending(|it| it.inode == inode.id && it.acts_below(new.size)).is_empty();
-            if may_differ && !is_discarded {
-                self.expect(inode, thread, Effect::Clears(new.size));
-            }
-            inode.size.tell(new.size);
-            // If the kernel stored this reply after the lock had gone, that would cross a read.
-            state.needs_expiry.update(|needs| needs || inode.reads_pages.get() && inode.opens.get() > 0);
+        if has_shrunk || (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
+            state.must_be_stored.set(true);
         }
-        if is_settled {
+        if inode.reads_pages.get() && inode.opens.get() > 0 {
+            // If the kernel stored this reply after the lock had gone, that would cross a read.
+            state.needs_expiry.set(true);
+        }
+        let must_raise =
+            attr.kind == FileKind::Regular && inode.is_size_in_use() && inode.size.may_be_below(new.size);
+        if must_raise {
+            Box::pin(self.raise_size(inode, new.size)).await;
+        } else if state.settled_from.get().is_some_and(|settled| settled <= now()) {
             state.must_be_stored.set(false);
             inode.size.settle(new.size);
             return (new, self.grant(state, attr.valid_until));
         }
-        if planted(Bug::TornAttributes) {
-            return (new, self.grant(state, attr.valid_until));
-        } else if is_discarded {
+        if state.must_be_stored.get() {
+            if now() < state.timeout_end.get() {
+                Box::pin(sleep_until(state.timeout_end.get())).await;
+            }
+            if attr.kind == FileKind::Regular && !inode.size.may_be_below(new.size + 1) {
+                // The file has grown during the wait.
+                self.try_expire(inode);
+                return (new, Timeout::NONE);
+            }
+            // A notification would make the kernel discard this reply, or be undone by it.
+            self.await_receipt(inode, thread);
+        } else if state.timeout_may_be_running() {
             self.try_expire(inode);
-        } else if state.told_to.replace(Some(thread)) == Some(thread) {
+            return (new, Timeout::NONE);
+        }
+        if state.told() == new && !must_raise {
             state.settled_from.update(|settled| settled.or(Some(now() + LATE_MAX)));
         }
         (new, Timeout::NONE)
-    }
-
-    /// Whether a `WRITE` may lock a page of `file`, as before Linux 6.6. A thread that lowers the size could then wait for
-    /// that page until the file has grown again, and clear what is there by then. So only a read or a seek lowers it.
-    pub fn is_written_through_pages(&self, file: &File) -> bool {
-        file.is_mapped() && !self.features.maps_direct_files
     }
 
     /// The attributes for the reply to a `LOOKUP` that has none. The kernel is made to discard them if they
     /// could do harm: a size may have been raised since it was told.
     pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
         // If the kernel has just dropped the inode, it makes a new one from these.
-        if inode.opens.get() == 0 {
-            inode.size.tell(inode.attributes.told().size);
-        }
+        inode.size.tell(inode.attributes.told().size);
         if planted(Bug::TrustedGuess) {
             return (inode.attributes.told(), Timeout { length: TIMEOUT, deadline: now() + TIMEOUT });
         }
@@ -202,9 +158,23 @@ impl Cache {
         inode.attributes.told.set(new);
         inode.attributes.unsettle();
         if attr.kind == FileKind::Regular {
-            self.expect_locked(inode, thread, Effect::Clears(inode.size.set(new.size)));
+            inode.size.set(new.size);
+            self.await_receipt(inode, thread);
         }
         (new, Timeout::NONE)
+    }
+
+    /// Lets no notification about the size overtake the reply that `thread` is about to be sent.
+    pub fn await_receipt(&self, inode: &Inode, thread: u32) {
+        inode.file.receipts.add(self.receipts.expect(thread));
+        if inode.file.is_mapped() {
+            inode.size.truncated_by(thread, inode.attributes.told().size);
+        }
+    }
+
+    /// Waits until the replies about the size of `file` that have been sent so far have taken effect.
+    pub async fn await_replies(&self, file: &File) {
+        file.receipts.wait(&*self.kernel).await;
     }
 
     /// Ends the timeouts of a file's attributes, because it has changed or its lock is going.
@@ -212,13 +182,9 @@ impl Cache {
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
     /// went through, and only once the caller runs again. By then another node may have seen the change.
     pub async fn expire_attributes(&self, file: &File) {
-        if !file.id.is_directory() {
-            file.inodes().iter().for_each(|inode| inode.cross());
-        }
         if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
             return;
         }
-        self.let_run(file, |it| it.effect == Effect::Makes).await;
         let give_up = now() + WAIT_MAX;
         for inode in file.inodes() {
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
@@ -235,7 +201,7 @@ impl Cache {
 
     pub(super) fn try_expire(&self, inode: &Inode) -> bool {
         count(&self.counters.attributes_expired);
-        inode.cross();
+        inode.size.cross_reads();
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
             inode.attributes.expired();
@@ -256,7 +222,7 @@ impl Cache {
 /// For the inode of a file whose lock is withheld. The kernel keeps a directory locked during a lookup, so the
 /// lookup must not wait. The call that follows does, and no call goes by these: they only let an `execve` get as
 /// far as its `OPEN`.
-pub fn placeholder(found: &LookupEntry, uid: u32) -> Attributes {
+pub fn placeholder(found: &Entry, uid: u32) -> Attributes {
     let mode = found.kind.mode_bits() | 0o111;
     let attr = abi::Attr { ino: found.file.block().0, mode, nlink: 1, uid, ..Default::default() };
     Attributes { is_placeholder: true, ..Attributes::new(attr) }

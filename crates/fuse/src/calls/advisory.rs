@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use allmend_fs::{AdvisoryLock, Locker, Mode};
+use allmend_fs::{Claim, Locker, Mode};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -55,20 +55,18 @@ impl Adapter {
         let open = self.handle(handle)?;
         let (locker, bytes) = match flags & abi::LOCK_FLOCK {
             0 => (Locker::Fcntl(owner), bytes_of(&lock)),
-            _ => (Locker::Flock(owner), AdvisoryLock::WHOLE_FILE),
+            _ => (Locker::Flock(owner), Claim::WHOLE_FILE),
         };
         let mode = match lock.kind {
             libc::F_RDLCK => Mode::Shared,
             libc::F_WRLCK => Mode::Exclusive,
             libc::F_UNLCK if opcode != Opcode::Getlk => {
                 self.fs.unlock(&open.handle, locker, bytes).map_err(errno)?;
-                // Success tells the program that it has held the lock until now.
-                self.fs.cluster().lease().await.map_err(|stopped| errno(stopped.into()))?;
                 return Ok(Reply::Empty);
             }
             _ => return Err(Errno::INVAL),
         };
-        let claim = AdvisoryLock { locker, mode, bytes, pid: lock.pid, uid: request.header.uid };
+        let claim = Claim { locker, mode, bytes, pid: lock.pid, uid: request.header.uid };
         match opcode {
             Opcode::Getlk => {
                 let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
@@ -90,7 +88,7 @@ fn bytes_of(lock: &FileLock) -> Range<u64> {
     lock.first..lock.last.saturating_add(1)
 }
 
-fn describe(held: AdvisoryLock) -> FileLock {
+fn describe(held: Claim) -> FileLock {
     let kind = if held.mode == Mode::Shared { libc::F_RDLCK } else { libc::F_WRLCK };
     FileLock { first: held.bytes.start, last: held.bytes.end.saturating_sub(1), kind, pid: held.pid }
 }

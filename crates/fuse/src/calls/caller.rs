@@ -38,8 +38,8 @@ impl Caller for Sender<'_> {
         if gid == self.header.gid { Some(true) } else { Some(self.credentials()?.groups.contains(&gid)) }
     }
 
-    fn doomed(&self) -> &[FileId] {
-        &self.doomed
+    fn may_remove(&self, victim: Option<FileId>) -> bool {
+        self.doomed.iter().all(|doomed| Some(*doomed) == victim)
     }
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {

@@ -1,17 +1,17 @@
 //! Opening, syncing and closing files.
 //!
 //! Readers of quiet files use the page cache, which outlives their descriptors. Writers bypass it wherever the
-//! kernel allows, as do readers of files that are being changed.
+//! kernel allows, as do readers of files that another node is changing.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use allmend_fs::{AdvisoryLock, Attr, EXECUTE, Handle, Locker, READ, WRITE};
+use allmend_fs::{Attr, Claim, EXECUTE, Handle, Locker, READ, WRITE};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::{File, Inode};
+use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::{self, FlushIn, OpenIn, OpenOut, ReleaseIn, opened};
 use crate::kernel::reply::Reply;
@@ -46,29 +46,23 @@ pub struct OpenDirectory {
 struct Counted {
     inode: Rc<Inode>,
     rights: u32,
-    is_cached: bool,
     is_mapper: bool,
 }
 
 impl Counted {
-    fn new(inode: &Rc<Inode>, rights: u32, is_cached: bool) -> Self {
+    fn new(inode: &Rc<Inode>, rights: u32) -> Self {
         if inode.opens.get() == 0 {
             inode.size.opened_first();
         }
-        let counted = Self { inode: inode.clone(), rights, is_cached, is_mapper: false };
+        let counted = Self { inode: inode.clone(), rights, is_mapper: false };
         counted.counts().for_each(|count| count.update(|count| count + 1));
         counted
     }
 
     fn counts(&self) -> impl Iterator<Item = &Cell<u32>> {
-        let (inode, may) = (&*self.inode, |right| self.rights & right != 0);
-        let counts = [
-            (&inode.opens, true),
-            (&inode.cached_readers, self.is_cached && self.rights == READ),
-            (&inode.writers, may(WRITE)),
-            (&inode.executions, may(EXECUTE)),
-        ];
-        counts.into_iter().filter_map(|(count, is_counted)| is_counted.then_some(count))
+        let Inode { opens, writers, executions, .. } = &*self.inode;
+        let counts = [(opens, READ | WRITE | EXECUTE), (writers, WRITE), (executions, EXECUTE)];
+        counts.into_iter().filter(|(_, rights)| self.rights & rights != 0).map(|(count, _)| count)
     }
 }
 
@@ -93,7 +87,7 @@ impl Handles {
     }
 
     pub fn add_directory(&self, inode: &Rc<Inode>) -> OpenOut {
-        let directory = OpenDirectory { _counted: Counted::new(inode, READ, false), end: Cell::new(None) };
+        let directory = OpenDirectory { _counted: Counted::new(inode, READ), end: Cell::new(None) };
         self.add(Open::Directory(Rc::new(directory)), opened::KEEP_CACHE)
     }
 
@@ -145,63 +139,38 @@ impl Adapter {
     pub(super) async fn open(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
         let OpenIn { flags, .. } = request.take()?;
         let rights = rights_for(flags);
-        let mut _changing = None;
         if rights & WRITE != 0 {
-            _changing = self.cache.before_changing(&inode.file).await;
             self.expect_not_running(inode).await?;
         } else if rights == EXECUTE {
             self.expect_no_alias(inode, |other| other.writers.get() > 0).await?;
         }
         let (handle, attr) =
             self.fs.open_for(inode.file.id, rights, &self.sender(request)).await.map_err(errno)?;
-        if attr.links == 0 {
-            Box::pin(self.expect_in_use(inode, request)).await?;
-        }
-        // Readers from outside our PID namespace cannot be told apart, so they could cross each other.
-        let attr = Attr { contended: attr.contended || request.header.thread == 0, ..attr };
-        let is_mapper = self.count_mapper(&inode.file, flags, &attr).await;
-        let opened = self.opened(inode, handle, is_mapper, &attr, flags);
-        // Growth that comes after this is announced, but the steps above may have taken a while.
-        let may_be_old = is_mapper || attr.links == 0;
-        let attr = if may_be_old { self.fs.getattr(attr.file).await.unwrap_or(attr) } else { attr };
-        let raised = self.raise_sizes(inode, attr).await;
-        raised.map(|_| Reply::small(opened)).inspect_err(|_| _ = self.handles.close(opened.handle))
+        let opened = self.opened(inode, handle, &attr, flags).await;
+        let attr = match inode.file.any_inode(|inode| inode.size.may_be_below(attr.size)) {
+            // The file may have shrunk while its pages were being dropped.
+            true => self.fs.getattr(inode.file.id).await.unwrap_or(attr),
+            false => attr,
+        };
+        self.cache.raise_sizes(&inode.file, attr.size).await;
+        Ok(Reply::small(opened))
     }
 
-    /// Whether a descriptor with these `flags` bypasses the page cache.
-    fn is_direct(&self, file: &File, flags: u32, attr: &Attr) -> bool {
-        let (rights, has) = (rights_for(flags), |flag| flags as libc::c_int & flag != 0);
-        match self.cache.features.maps_direct_files {
+    /// Records a descriptor, and decides whether it uses the page cache.
+    pub(super) async fn opened(&self, inode: &Rc<Inode>, handle: Handle, attr: &Attr, flags: u32) -> OpenOut {
+        let mut counted = Counted::new(inode, rights_for(flags));
+        let is_writable = counted.rights & WRITE != 0;
+        let is_direct = match self.cache.features.maps_direct_files {
             // `generic_file_read_iter` would finish a short direct read from the page cache.
-            _ if has(libc::O_DIRECT) => true,
-            true => rights & WRITE != 0 || attr.contended || file.any_inode(|inode| inode.writers.get() > 0),
+            _ if flags as libc::c_int & libc::O_DIRECT != 0 => true,
+            true => is_writable || attr.contended,
             // Older kernels refuse to share a mapping of a file that bypasses the page cache.
-            false => rights == WRITE || rights & WRITE != 0 && has(libc::O_APPEND),
+            false => counted.rights == WRITE || is_writable && flags as libc::c_int & libc::O_APPEND != 0,
+        };
+        if counted.rights == READ | WRITE && (self.cache.features.maps_direct_files || !is_direct) {
+            Box::pin(self.cache.add_mapper(&inode.file)).await;
+            counted.is_mapper = true;
         }
-    }
-
-    /// Counts a descriptor with these `flags` if it allows a shared writable mapping, and says whether it does.
-    pub(super) async fn count_mapper(&self, file: &File, flags: u32, attr: &Attr) -> bool {
-        let can_map = self.cache.features.maps_direct_files || !self.is_direct(file, flags, attr);
-        let is_mapper = rights_for(flags) == READ | WRITE && can_map;
-        if is_mapper {
-            Box::pin(self.cache.add_mapper(file)).await;
-        }
-        is_mapper
-    }
-
-    /// Records a descriptor.
-    pub(super) fn opened(
-        &self,
-        inode: &Rc<Inode>,
-        handle: Handle,
-        is_mapper: bool,
-        attr: &Attr,
-        flags: u32,
-    ) -> OpenOut {
-        let is_direct = self.is_direct(&inode.file, flags, attr);
-        let mut counted = Counted::new(inode, rights_for(flags), !is_direct);
-        counted.is_mapper = is_mapper;
         inode.reads_pages.update(|reads| reads || !is_direct);
         // Without `FOPEN_NOFLUSH` even for a reader, since any close ends its process's `fcntl` locks.
         let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };
@@ -217,7 +186,7 @@ impl Adapter {
     async fn expect_no_alias(&self, inode: &Inode, is_busy: fn(&Inode) -> bool) -> Result<(), Errno> {
         let is_refused = || inode.file.any_inode(|other| other.id != inode.id && is_busy(other));
         if is_refused() {
-            self.cache.kernel.read_backlog().await;
+            Box::pin(self.cache.hear_backlog()).await;
         }
         if is_refused() { Err(Errno::TXTBSY) } else { Ok(()) }
     }
@@ -234,7 +203,7 @@ impl Adapter {
         let answer = match open.counted.rights & WRITE {
             0 => Ok(Reply::Empty),
             // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
-            _ => self.make_durable(&open, self.fs.flush(&open.handle), |_| {}).await,
+            _ => self.confirm(&open, self.fs.flush(&open.handle), |_| {}).await,
         };
         if !self.interrupts.is_abandoned(request) {
             self.end_locks(&flush);
@@ -244,19 +213,18 @@ impl Adapter {
 
     pub(super) fn end_locks(&self, flush: &FlushIn) {
         if let Ok(open) = self.handle(flush.handle) {
-            _ = self.fs.unlock(&open.handle, Locker::Fcntl(flush.lock_owner), AdvisoryLock::WHOLE_FILE);
+            _ = self.fs.unlock(&open.handle, Locker::Fcntl(flush.lock_owner), Claim::WHOLE_FILE);
         }
     }
 
     pub(super) async fn fsync(&self, request: &mut Request) -> Answer {
         let open = self.handle(request.take()?)?;
-        let _locking = open.counted.inode.size.locking();
-        self.make_durable(&open, self.fs.fsync(&open.handle), |count| open.failures_seen.set(count)).await
+        self.confirm(&open, self.fs.fsync(&open.handle), |count| open.failures_seen.set(count)).await
     }
 
-    /// Runs `commit` once the kernel's pages are written back, and fails if either has. When it reports a
-    /// page's failure, it tells `reported` how many pages have failed so far.
-    async fn make_durable(
+    /// Runs `commit` once the kernel's pages are written back, and reports what failed of either.
+    /// If that is pages, `reported` gets the count of their failures.
+    async fn confirm(
         &self,
         open: &OpenFile,
         commit: impl Future<Output = allmend_fs::Result<()>>,

@@ -2,12 +2,11 @@
 //!
 //! Once we have read a request, its sender sleeps until the reply whatever signal it gets (`request_wait_answer`).
 //! A call cannot be dropped half way, and may be waiting for a disk that is away. So a killed caller is answered
-//! `EINTR` as soon as its call can begin no further change, and the call is *abandoned*: it runs on, and its
+//! `EINTR` at once, and its call is *abandoned*: it runs on, but the file system lets it commit nothing new, and its
 //! reply is undone instead of sent. A caller whose signal is not fatal hears the true outcome, as on a local disk.
 //!
 //! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
-//! as it dies, so the sender of every slow `FLUSH` is watched too. Nor does it send one for a read-ahead, whose
-//! locked pages would keep other killed programs from ending (`invalidate_inode_pages2`).
+//! as it dies, so the sender of every slow `FLUSH` is watched too.
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
@@ -24,7 +23,7 @@ use zerocopy::FromBytes;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::{self, FlushIn, InHeader, InodeId, Opcode, OpenOut, TransferIn};
+use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
@@ -45,8 +44,6 @@ pub struct Waiting {
     opcode: Opcode,
     header: InHeader,
     flush: Option<FlushIn>,
-    /// Whether it is a `READ` into the page cache.
-    is_fill: bool,
     pub interrupt: Interrupt,
     signalled: Notify,
     is_abandoned: Cell<bool>,
@@ -55,10 +52,8 @@ pub struct Waiting {
 impl Waiting {
     pub fn new(opcode: Opcode, request: &Request) -> Self {
         let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
-        let is_fill = opcode == Opcode::Read
-            && request.peek().is_ok_and(|read: TransferIn| read.flags & abi::TRANSFER_LOCK_OWNER == 0);
         let (interrupt, signalled, is_abandoned) = Default::default();
-        Self { opcode, header: request.header, flush, is_fill, interrupt, signalled, is_abandoned }
+        Self { opcode, header: request.header, flush, interrupt, signalled, is_abandoned }
     }
 }
 
@@ -108,41 +103,35 @@ impl Adapter {
         }
     }
 
-    /// Returns once the sender has been killed, and its call has been interrupted.
     async fn sender_killed(&self, waiting: &Waiting, thread: u32) {
         match waiting.opcode {
             Opcode::Flush => {}
-            // Its sender may well have ended, so it always has its grace.
-            Opcode::Read if waiting.is_fill => sleep(GRACE).await,
-            // These have no sender.
-            Opcode::Release | Opcode::Releasedir => pending().await,
+            // Any signal ends a wait for a lock, and a release has no sender.
+            Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
             _ => waiting.signalled.notified().await,
         }
         // Of a sender in another PID namespace we know only that it has had some signal.
         if thread == 0 && waiting.opcode == Opcode::Fallocate {
             waiting.interrupt.raise();
         }
-        if now() >= self.interrupts.hurried_until.get() && !waiting.is_fill {
+        if now() >= self.interrupts.hurried_until.get() {
             sleep(GRACE).await;
         }
         self.cache.kernel.killed(thread).await;
-        waiting.interrupt.raise_and_outlast().await;
     }
 
     fn abandon(&self, waiting: &Waiting) {
         count(&self.interrupts.abandoned);
         self.interrupts.hurried_until.set(now() + GRACE);
         waiting.is_abandoned.set(true);
+        waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
-        if let Some(inode) = self.inode(InodeId(waiting.header.node)).ok().filter(|_| waiting.is_fill) {
-            inode.file.pages().abandon_reads(waiting.header.thread);
-        }
         self.cache.kernel.reply(waiting.header.unique, Err(Errno::INTR));
     }
 
     /// Takes back what an abandoned call has noted of the kernel, which will never have its `answer`.
-    pub(super) async fn undo(&self, opcode: Opcode, inode: InodeId, answer: Answer) {
+    pub(super) async fn undo(&self, opcode: Opcode, inode: NodeId, answer: Answer) {
         match (opcode, answer) {
             (_, Ok(Reply::Entry(entry))) => self.cache.forget(entry.inode(), 1),
             (_, Ok(Reply::Created(entry, opened))) => {
@@ -159,7 +148,7 @@ impl Adapter {
                 self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
                 self.cache.expire_attributes(&inode.file).await;
                 if let Ok(attr) = self.fs.getattr(inode.file.id).await {
-                    _ = self.raise_sizes(&inode, attr).await;
+                    self.cache.raise_sizes(&inode.file, attr.size).await;
                 }
             }
             _ => {}

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, timeout};
+use allmend_env::{Instant, failpoint, timeout};
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, Handle, READ, WRITE};
 use rustix::io::Errno;
@@ -14,20 +14,16 @@ use super::caller::Sender;
 use super::names::in_directory;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
-use crate::cache::{Attributes, Effect, placeholder, to_wire};
-use crate::kernel::abi;
+use crate::cache::{Attributes, placeholder, to_wire};
 use crate::kernel::reply::{Entry, Reply, Timeout};
 use crate::kernel::request::Request;
 
 /// How long the attributes of a directory that is new to the kernel are waited for.
 const PATIENCE: Duration = Duration::from_millis(30);
 
-/// How long it may take to tell an inode new attributes. That can mean waiting out their timeout.
-const TELL_PATIENCE: Duration = Duration::from_millis(100);
-
 /// What a lookup has found.
 struct Found {
-    entry: allmend_fs::LookupEntry,
+    entry: allmend_fs::Entry,
     /// For a caller that is retrying.
     handle: Option<Handle>,
     /// Whether it is a FIFO, a socket or a device that the caller may not use.
@@ -39,25 +35,24 @@ impl Adapter {
         let name = (parent.id, request.take_name()?);
         failpoint("fuse.lookup.begin").await;
         let (sender, thread) = (self.sender(request), request.header.thread);
-        let sent_back = self.retries.since(request);
-        let Found { entry, handle, is_forbidden } =
-            match self.find(parent, &name, &sender, sent_back.is_some()).await {
-                Err(Errno::IO) => Box::pin(self.find_damaged(parent, &name, &sender)).await?,
-                found => found?,
-            };
+        let is_retrying = self.retries.is_retrying(request);
+        let Found { entry, handle, is_forbidden } = match self.find(parent, &name, &sender, is_retrying).await
+        {
+            Err(Errno::IO) => Box::pin(self.find_damaged(parent, &name, &sender)).await?,
+            found => found?,
+        };
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
             return Ok(Reply::Entry(self.isolate(&attr)));
         }
-        let is_private =
-            entry.kind == FileKind::Directory && self.retries.is_private(request, parent.file.id, &name.1);
-        let inode = self.inode_for(&name, &entry, request, is_private);
+        let is_private = entry.kind == FileKind::Directory && self.retries.is_private(request, &name);
+        let inode = self.inode_for(&name, &entry, request.header.uid, is_private);
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
         let (attributes, valid_until) = match &entry.attr {
             None => (self.cache.tell_nothing(&inode), entry.valid_until),
             Some(attr) => {
-                let mut told = pin!(self.tell_promptly(&inode, *attr, thread));
+                let mut told = pin!(self.cache.tell(&inode, attr, thread));
                 match futures::poll!(&mut told) {
                     Poll::Ready(attributes) => (attributes, entry.valid_until),
                     // The name may be recalled meanwhile.
@@ -65,34 +60,11 @@ impl Adapter {
                 }
             }
         };
-        let dentry = match (entry.kind, &entry.attr, sent_back) {
-            (_, _, Some(since)) => {
-                self.cache.revoke_dentry((parent, &name.1), thread, since);
-                Timeout::NONE
-            }
-            (FileKind::Directory, ..) => self.cache.grant_dentry(parent, &name.1, valid_until, thread),
-            (FileKind::Regular, Some(attr), _) if !attributes.1.length.is_zero() && valid_until > now() => {
-                let valid_until = valid_until.min(self.fs.walk_validity(parent.file.id));
-                self.cache.grant_file_dentry((parent, &name.1), (&inode, attr), valid_until, thread)
-            }
+        let dentry = match entry.kind {
+            FileKind::Directory => self.cache.grant_dentry(parent, &name.1, valid_until, thread),
             _ => Timeout::NONE,
         };
-        Ok(Reply::Entry(inode.entry(dentry, attributes)))
-    }
-
-    /// The attributes for the reply to a lookup, which must not wait for a lock that has left meanwhile.
-    pub(super) async fn tell_promptly(&self, inode: &Inode, attr: Attr, thread: u32) -> (abi::Attr, Timeout) {
-        let mut told = pin!(self.tell(inode, attr, thread, false));
-        let told = match futures::poll!(&mut told) {
-            Poll::Ready(told) => told.ok(),
-            Poll::Pending => Box::pin(timeout(TELL_PATIENCE, told)).await.ok().and_then(Result::ok),
-        };
-        if told.is_some_and(|(_, timeout)| !timeout.length.is_zero())
-            && !self.cache.features.notices_evictions
-        {
-            self.cache.expect(inode, thread, Effect::Makes);
-        }
-        told.unwrap_or_else(|| self.cache.tell_nothing(inode))
+        Ok(Reply::Entry(Entry::new(inode.id, dentry, attributes)))
     }
 
     async fn find(
@@ -132,14 +104,14 @@ impl Adapter {
         let found = self.fs.find_damaged(parent.file.id, &name.1, sender).await;
         let (file, kind) = found.ok().flatten().ok_or(Errno::IO)?;
         let kind = if kind == FileKind::Directory { kind } else { FileKind::Regular };
-        let entry = allmend_fs::LookupEntry { file, kind, attr: None, valid_until: Instant::ZERO };
+        let entry = allmend_fs::Entry { file, kind, attr: None, valid_until: Instant::ZERO };
         Ok(Found { entry, handle: None, is_forbidden: false })
     }
 
     /// Adds to `entry` what takes a further wait. The name may be recalled meanwhile, so nothing has any validity.
     async fn complete(
         &self,
-        entry: allmend_fs::LookupEntry,
+        entry: allmend_fs::Entry,
         sender: &Sender<'_>,
         holds: bool,
     ) -> Result<Found, Error> {
@@ -159,7 +131,7 @@ impl Adapter {
             rights != 0 && self.fs.permissions(entry.file).await?.check(sender, rights).is_err();
         let attr = attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr });
         Ok(Found {
-            entry: allmend_fs::LookupEntry { attr, valid_until: Instant::ZERO, ..entry },
+            entry: allmend_fs::Entry { attr, valid_until: Instant::ZERO, ..entry },
             handle,
             is_forbidden,
         })
@@ -167,17 +139,8 @@ impl Adapter {
 
     /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
     /// given one that `is_private`.
-    fn inode_for(
-        &self,
-        name: &Name,
-        found: &allmend_fs::LookupEntry,
-        request: &Request,
-        is_private: bool,
-    ) -> Rc<Inode> {
+    fn inode_for(&self, name: &Name, found: &allmend_fs::Entry, uid: u32, is_private: bool) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
-        if !is_private {
-            inodes.name_anonymous(name, found.file, request.header.thread);
-        }
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
         let is_outgrown = |inode: &Inode| {
             inode.attributes.is_placeholder
@@ -190,11 +153,12 @@ impl Adapter {
             inodes.repeat(&inode);
             return inode;
         }
-        let attributes = found
-            .attr
-            .map_or_else(|| placeholder(found, request.header.uid), |attr| Attributes::new(to_wire(&attr)));
+        let attributes =
+            found.attr.map_or_else(|| placeholder(found, uid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
-        inodes.displace(name, (!is_private).then(|| inode.clone()));
+        if !is_private {
+            inodes.displace(name.clone(), inode.clone());
+        }
         inode
     }
 
@@ -203,6 +167,6 @@ impl Adapter {
     fn isolate(&self, attr: &Attr) -> Entry {
         let attributes = to_wire(&Attr { device: 0, ..*attr });
         let inode = self.cache.inodes.borrow_mut().add(attr.file, Attributes::new(attributes));
-        inode.entry(Timeout::NONE, (attributes, Timeout::NONE))
+        Entry::new(inode.id, Timeout::NONE, (attributes, Timeout::NONE))
     }
 }

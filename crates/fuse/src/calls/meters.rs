@@ -1,10 +1,8 @@
 //! How long each kind of request has taken, and how much each user has asked for.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allmend_env::critical_path;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
@@ -19,7 +17,7 @@ const USERS_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Meters {
-    latencies: RefCell<FxHashMap<Opcode, Histogram>>,
+    latencies: RefCell<FxHashMap<u32, Histogram>>,
     users: RefCell<FxHashMap<u32, Demand>>,
 }
 
@@ -27,8 +25,6 @@ pub struct Meters {
 struct Histogram {
     counts: [u64; BOUNDS_US.len() + 1],
     sum: Duration,
-    /// For each kind of step, how many requests waited for each number of them in a row, if [`critical_path`] is enabled.
-    in_a_row: [BTreeMap<usize, u64>; 3],
 }
 
 #[derive(Default)]
@@ -38,17 +34,12 @@ struct Demand {
 }
 
 impl Meters {
-    /// Counts a request of user `uid` that the running task has just answered, and that read or wrote `bytes`.
+    /// Counts a request of user `uid` that has been answered, and that read or wrote `bytes`.
     pub fn count(&self, opcode: Opcode, took: Duration, uid: u32, bytes: u32) {
         let mut latencies = self.latencies.borrow_mut();
-        let histogram = latencies.entry(opcode).or_default();
+        let histogram = latencies.entry(opcode as u32).or_default();
         histogram.counts[BOUNDS_US.partition_point(|bound| Duration::from_micros(*bound) < took)] += 1;
         histogram.sum += took;
-        for (counts, steps) in
-            histogram.in_a_row.iter_mut().zip(critical_path::call_ends().into_iter().flatten())
-        {
-            *counts.entry(steps).or_default() += 1;
-        }
 
         // The kernel sends these in nobody's name.
         if matches!(opcode, Opcode::Release | Opcode::Releasedir) {
@@ -66,20 +57,11 @@ impl Meters {
     /// The buckets' bounds, and for each kind of request that has been seen, how many fell in each bucket.
     pub fn latencies(&self) -> Value {
         let latencies = self.latencies.borrow();
-        let calls = latencies.iter().map(|(opcode, Histogram { counts, sum, .. })| {
-            (opcode.name(), json!({"counts": counts, "sum_seconds": sum.as_secs_f64()}))
+        let calls = latencies.iter().filter_map(|(number, Histogram { counts, sum })| {
+            let name = format!("{:?}", Opcode::from_number(*number)?).to_lowercase();
+            Some((name, json!({"counts": counts, "sum_seconds": sum.as_secs_f64()})))
         });
         json!({"bounds_seconds": BOUNDS_US.map(|bound| bound as f64 / 1e6), "calls": calls.collect::<Value>()})
-    }
-
-    /// For each kind of request, how many disk commands and messages it waited for one after another.
-    pub fn in_a_row(&self) -> Value {
-        let describe =
-            |(opcode, Histogram { in_a_row: [writes, reads, messages], .. }): (&Opcode, &Histogram)| {
-                (!writes.is_empty())
-                    .then(|| (opcode.name(), json!({"writes": writes, "reads": reads, "messages": messages})))
-            };
-        self.latencies.borrow().iter().filter_map(describe).collect()
     }
 
     /// By user id, the requests and the bytes read and written. It is for administrators only.

@@ -3,21 +3,17 @@
 use std::ops::Range;
 
 use allmend_env::{Bug, failpoint, planted, timeout};
-use allmend_fs::{Allocate, Error, Seek, WriteAt};
+use allmend_fs::{Allocate, Seek, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
-use super::{Adapter, Answer, errno, had_to_wait};
-use crate::cache::Effect;
+use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::PATIENCE;
 use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::kernel::notification::Notification;
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
-
-/// How often a read is made again because pages have come meanwhile, before it keeps them from coming.
-const REREADS_MAX: usize = 3;
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Inode, request: &mut Request) -> Answer {
@@ -27,66 +23,51 @@ impl Adapter {
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request.header.thread).await;
         }
-        // It must not show a write and miss a store that came before, so it is made while no page can be dirty.
-        let (file, mut rereads, mut _turn) = (&inode.file, 0, None);
-        loop {
-            let fills = file.fills();
-            if file.is_mapped() {
-                self.cache.drop_pages(file, bytes.clone(), |_| true).await;
-            }
-            let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
-            if !file.is_mapped() || file.fills() == fills || rereads == REREADS_MAX {
-                return Ok(Reply::Data(data));
-            }
-            rereads += 1;
-            if rereads == REREADS_MAX {
-                _turn = Some(self.cache.hold_off_fills(file).await);
-            }
+        if inode.file.is_mapped() {
+            // From Linux 6.6, `fuse_direct_io` has written back the dirty pages of its own inode.
+            let is_unseen = |other: &Inode| other.id != inode.id || !self.cache.features.maps_direct_files;
+            self.cache.drop_pages(&inode.file, bytes, is_unseen).await;
         }
+        self.fs.read(&open.handle, offset, size as usize).await.map(Reply::Data).map_err(errno)
     }
 
     /// Reads `bytes` into the page cache.
     async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>, thread: u32) -> Answer {
-        let (file, length) = (&inode.file, (bytes.end - bytes.start) as usize);
-        let (was_known, fill) =
-            (inode.is_read_by(thread), self.cache.note_read(inode, bytes.clone(), thread));
+        let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
         inode.reads_pages.set(true);
-        let (mut blocked, mut may_wait) = (vec![thread], true);
-        let (data, end) = loop {
-            let turn = self.cache.begin_read(inode).await;
-            let was_mapped = file.is_mapped();
-            let data = match was_mapped && !planted(Bug::PageUnderSharedLock) {
-                true => self.fs.read_to_modify(&open.handle, bytes.start, length).await,
-                false => self.fs.read(&open.handle, bytes.start, length).await,
-            };
-            let data = data.map_err(errno)?;
-            let end = bytes.start + data.len() as u64;
-            if file.is_mapped() && !was_mapped {
-                continue;
-            } else if end < bytes.end
-                && inode.size.may_be_above(end)
-                && inode.size.is_being_truncated()
-                && may_wait
-            {
-                // The kernel would not take this for the end, and is about to be told the size.
-                drop(turn);
-                may_wait = Box::pin(self.cache.outlast_truncate(inode)).await;
-            } else if !had_to_wait(self.cache.before_filling(inode, end, end < bytes.end, &mut blocked)).await
-            {
-                break (data, end);
-            }
+        let fill = self.cache.begin_read(inode, bytes.clone()).await;
+        let read = async || match inode.file.is_mapped() && !planted(Bug::PageUnderSharedLock) {
+            true => self.fs.read_to_modify(&open.handle, bytes.start, length).await.map_err(errno),
+            false => self.fs.read(&open.handle, bytes.start, length).await.map_err(errno),
         };
-        if end < bytes.end {
-            let is_sure = was_known && inode.is_read_by(thread);
-            // A read that begins past the end lowers the size only that far.
-            let is_past_end = data.is_empty() && bytes.start > 0;
-            // Only a read-ahead asks for several pages.
-            let may_fail = length as u64 > self.cache.kernel.page_bytes();
-            if may_fail && (!is_sure || is_past_end) && inode.size.may_be_above(end) {
-                self.cache.expect(inode, thread, Effect::Reads);
+        // A read that begins past the end lowers the size only that far, and crosses the read that has the true end.
+        let is_past_end =
+            |data: &[u8]| data.is_empty() && bytes.start > 0 && inode.size.may_be_above(bytes.start);
+        // One of several pages is a read-ahead, whose failure no caller sees: the kernel asks again for the one page
+        // that it needs.
+        let may_fail = length as u64 > self.cache.kernel.page_bytes();
+        let mut data = read().await?;
+        if is_past_end(&data) && !may_fail {
+            self.cache.let_earlier_reads_end(&inode.file, bytes.start).await;
+            data = read().await?;
+        }
+        let known = bytes.start + data.len() as u64;
+        if inode.file.is_mapped() && !data.is_empty() && inode.size.may_be_below(known) {
+            // The announcement of a growth is still on its way. A write-back would zero the page past the old size.
+            Box::pin(self.cache.raise_size(inode, known)).await;
+            data = read().await?;
+        }
+        if data.len() < length {
+            let end = bytes.start + data.len() as u64;
+            self.cache.read_ended_at(inode, end, thread);
+            // A read that was crossed would leave zeros past the end.
+            let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
+            if may_fail && (is_crossed || is_past_end(&data)) {
                 return Err(Errno::AGAIN);
             }
-            self.cache.read_ended_at(inode, end, is_sure, thread);
+            if is_past_end(&data) {
+                inode.size.cross_reads();
+            }
         }
         fill.finish();
         Ok(Reply::Data(data))
@@ -95,10 +76,9 @@ impl Adapter {
     pub(super) async fn write(&self, inode: &Inode, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
         let (open, data) = (self.handle(handle)?, request.take_bytes(size)?);
-        let (file, end, thread) = (&inode.file, offset + u64::from(size), request.header.thread);
+        let (file, end) = (&inode.file, offset + u64::from(size));
         let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
         if flags & abi::WRITE_CACHE != 0 {
-            inode.filled.note_transfer(offset..end);
             return file
                 .pages()
                 .write_back(self.write_mapped(inode, &open, offset, &data))
@@ -106,80 +86,55 @@ impl Adapter {
                 .and(written);
         }
 
-        failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let is_append = has(libc::O_APPEND) && !planted(Bug::AppendAtOldEnd);
         let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut sender = self.sender(request);
         sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
-        let write = async || self.fs.write_for(&open.handle, at, &data, &sender).await;
-        if flags & abi::TRANSFER_LOCK_OWNER == 0 {
-            return self.write_cached(inode, offset..end, thread, write).await.and(written);
-        }
-        let _size_guard = self.cache.begin_change(inode).await;
-        let attempt = async || {
-            let turn = self.cache.hold_off_fills(file).await;
+        let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
+        let _resizing = (!is_direct).then(|| inode.size.resizing());
+        let write = self.fs.write_for(&open.handle, at, &data, &sender);
+        let outcome = if is_direct {
+            let _turn = self.cache.hold_off_fills(file).await;
             let bytes = match at {
-                WriteAt::End if file.has_pages() => self.fs.getattr(file.id).await?.size..u64::MAX,
+                WriteAt::End if file.has_pages() => {
+                    self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX
+                }
                 _ => offset..end,
             };
-            let is_dropped = !(planted(Bug::PageUndoesWrite) && file.is_mapped());
-            self.cache.drop_pages(file, bytes, |_| is_dropped).await;
-            write().await.map(|_| turn)
-        };
-        let _turn = self.resize(inode, if has(libc::O_DSYNC) { 0 } else { end }, attempt).await?;
-        if has(libc::O_DSYNC) {
-            self.fs.sync_local(&open.handle).await.map_err(errno)?;
-        }
-        self.cache.wrote_to(inode, end, thread);
-        written
-    }
-
-    /// Carries out a `write` whose `bytes` the kernel has put in its pages. It sends an `FSYNC` for `O_DSYNC`.
-    async fn write_cached(
-        &self,
-        inode: &Inode,
-        bytes: Range<u64>,
-        thread: u32,
-        write: impl AsyncFn() -> allmend_fs::Result<u64>,
-    ) -> Result<(), Errno> {
-        let (_resizing, fill) = (inode.size.resizing(), self.cache.note_write(inode, bytes.clone(), thread));
-        let _size_guard = self.cache.begin_change(inode).await;
-        let attempt = async || {
-            let turn = self.cache.begin_write(inode, bytes.clone()).await;
-            write().await.map(|start| (start, turn)).inspect(|_| fill.finish())
-        };
-        let outcome = self.resize(inode, bytes.end, attempt).await;
-        if !outcome.as_ref().is_ok_and(|(start, _)| *start == bytes.start) {
-            // The bytes were refused, or `O_APPEND` was set after opening. The last page may be locked until we answer.
+            self.cache
+                .drop_pages(file, bytes, |_| !(planted(Bug::PageUndoesWrite) && file.is_mapped()))
+                .await;
+            write.await
+        } else {
+            let fill = self.cache.begin_write(inode, offset..end).await;
+            let outcome = write.await;
             fill.finish();
-            let last = (bytes.end - 1) / self.cache.kernel.page_bytes() * self.cache.kernel.page_bytes();
-            self.cache.drop_pages(&inode.file, bytes.start.min(last)..last, |_| true).await;
-            let drop_last = self.cache.kernel.notify(Notification::DropPages(inode.id, last..bytes.end));
-            let _ = timeout(PATIENCE, drop_last).await;
-        }
-        outcome.map(|_| self.cache.wrote_to(inode, bytes.end, thread))
-    }
-
-    /// Runs a `change` that may extend the file, and expires its attributes. If it extends the file to `own_end`,
-    /// the caller must reply at once, since the kernel is left to raise the size of `inode` by itself.
-    pub(super) async fn resize<T>(
-        &self,
-        inode: &Inode,
-        own_end: u64,
-        change: impl AsyncFn() -> allmend_fs::Result<T>,
-    ) -> Result<T, Errno> {
-        loop {
-            inode.size.own_end.set(own_end);
-            let outcome = change().await;
-            inode.size.own_end.set(0);
-            // Even one that finds the volume full may have cleared the set-ID bits, or done a part.
-            self.cache.expire_attributes(&inode.file).await;
-            match outcome {
-                Err(Error::KernelBusy) => self.cache.outlast_effects(&inode.file, |_| true).await,
-                outcome => return outcome.map_err(errno),
+            if !outcome.as_ref().is_ok_and(|(start, _)| *start == offset) {
+                // The kernel has put the bytes in its pages, but they were refused, or `O_APPEND` was set after
+                // opening. The last of those pages may be locked until we answer.
+                let last = (end - 1) / self.cache.kernel.page_bytes() * self.cache.kernel.page_bytes();
+                self.cache.drop_pages(file, offset.min(last)..last, |_| true).await;
+                let drop_last = self.cache.kernel.notify(Notification::DropPages(inode.id, last..end));
+                let _ = timeout(PATIENCE, drop_last).await;
             }
+            outcome
+        };
+        let ends_read = inode.size.ends_read();
+        // Even one that finds the volume full may have cleared the set-ID bits.
+        self.cache.expire_attributes(file).await;
+        let (start, growth) = outcome.map_err(errno)?;
+        self.cache.raise_sizes_beside(inode, end, start + u64::from(size)).await;
+        growth.announce(&self.fs).await.map_err(errno)?;
+        if has(libc::O_DSYNC) {
+            self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
+        self.cache.outlast_truncations(inode).await;
+        if is_direct && (start < offset || inode.size.ends_read() != ends_read) {
+            Box::pin(self.cache.overshoot(inode, request.header.thread)).await;
+        }
+        self.cache.extended_by(inode, end, request.header.thread);
+        written
     }
 
     /// Writes back a page that was dirtied through a mapping. That never extends the file.
@@ -190,8 +145,6 @@ impl Adapter {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Errno> {
-        failpoint("fuse.write.begin").await;
-        failpoint("fuse.write.begin").await;
         failpoint("fuse.write_mapped.before_write").await;
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
@@ -212,23 +165,32 @@ impl Adapter {
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
         let _resizing = (!keep_size).then(|| inode.size.resizing());
         failpoint("fuse.allocate.begin").await;
-        let (punches, thread) = (steps.contains(&Allocate::Punch), request.header.thread);
-        let (_size_guard, sender) = (self.cache.begin_change(inode).await, self.sender(request));
-        let attempt = async || {
-            let turn = self.cache.hold_off_fills(file).await;
-            self.cache.drop_pages(file, offset..end, |_| punches).await;
+        let mut _turn = None;
+        if steps.contains(&Allocate::Punch) {
+            _turn = Some(self.cache.hold_off_fills(file).await);
+            self.cache.drop_pages(file, offset..end, |_| true).await;
+        }
+        let allocate = async {
             for how in steps {
-                self.fs.allocate_for(&open.handle, *how, offset, length, &sender).await?;
+                self.fs.allocate_for(&open.handle, *how, offset, length, &self.sender(request)).await?;
             }
-            Ok(turn)
+            Ok(())
         };
-        // From Linux 7.3 the kernel clears the pages between its own size and the new one, so it must have that.
-        let _turn = self.resize(inode, 0, attempt).await?;
+        let allocated = allocate.await;
+        let (punches, thread) = (steps.contains(&Allocate::Punch), request.header.thread);
+        if punches && keep_size {
+            inode.size.truncated_by(thread, offset);
+        }
+        // A full volume leaves a part done.
+        self.cache.expire_attributes(file).await;
+        allocated.map_err(errno)?;
         if !keep_size {
-            self.cache.wrote_to(inode, end, thread);
+            self.cache.raise_sizes_beside(inode, end, end).await;
+            self.cache.extended_by(inode, end, thread);
         }
         if punches {
-            self.cache.expect_locked(inode, thread, Effect::Clears(offset));
+            inode.size.truncated_by(thread, offset);
+            self.cache.fill_only_after(inode, thread);
         }
         Ok(Reply::Empty)
     }

@@ -3,13 +3,12 @@
 use allmend_fs::{Caller, Capability, SetXattr};
 use rustix::io::Errno;
 
-use super::quotas::quotas_skipped;
 use super::{Adapter, Answer, errno};
+use crate::STATS_ATTRIBUTE;
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::{InodeId, SizeOut, XattrIn};
+use crate::kernel::abi::{NodeId, SizeOut, XattrIn};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
-use crate::{QUOTA_ATTRIBUTE, STATS_ATTRIBUTE};
 
 const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
@@ -27,9 +26,6 @@ impl Adapter {
         if is_stats(inode, &name) {
             let stats = self.stats(1).to_string().into_bytes();
             return if size == 0 { Ok(length(stats.len() + STATS_SLACK_BYTES)) } else { sized(stats, size) };
-        }
-        if let Some(skipped) = quotas_skipped(&name) {
-            return sized(Box::pin(self.report_quotas(inode.file.id, skipped, request)).await?, size);
         }
         sized(self.fs.getxattr_for(inode.file.id, &name, &self.sender(request)).await.map_err(errno)?, size)
     }
@@ -57,11 +53,8 @@ impl Adapter {
         if is_stats(inode, &name) {
             return Err(Errno::PERM);
         }
-        if name == QUOTA_ATTRIBUTE.as_bytes() {
-            return Box::pin(self.set_quota(inode.file.id, &value, request)).await.map(|()| Reply::Empty);
-        }
         let is_directory = inode.file.id.is_directory();
-        let (_changing_file, mut _changing) = (self.cache.before_changing(&inode.file).await, None);
+        let mut _changing = None;
         match &name[..] {
             ACCESS_ACL if is_directory => _changing = Some(self.stop_trusting(inode).await),
             DEFAULT_ACL if !is_directory => return Err(Errno::ACCESS),
@@ -79,10 +72,6 @@ impl Adapter {
 
     pub(super) async fn removexattr(&self, inode: &Inode, request: &mut Request) -> Answer {
         let name = request.take_name()?;
-        if name == QUOTA_ATTRIBUTE.as_bytes() {
-            return Box::pin(self.remove_quota(inode.file.id, request)).await.map(|()| Reply::Empty);
-        }
-        let _changing = self.cache.before_changing(&inode.file).await;
         self.fs.removexattr_for(inode.file.id, &name, &self.sender(request)).await.map_err(errno)?;
         self.cache.expire_attributes(&inode.file).await;
         Ok(Reply::Empty)
@@ -90,7 +79,7 @@ impl Adapter {
 }
 
 fn is_stats(inode: &Inode, name: &[u8]) -> bool {
-    inode.id == InodeId::ROOT && name == STATS_ATTRIBUTE.as_bytes()
+    inode.id == NodeId::ROOT && name == STATS_ATTRIBUTE.as_bytes()
 }
 
 /// A caller with no room is asking how much it needs.

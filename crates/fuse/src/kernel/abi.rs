@@ -15,23 +15,19 @@ pub const TRANSFER_BYTES_MAX: usize = 1 << 20;
 /// The number by which requests name one of the kernel's inodes. The protocol calls it a node id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, IntoBytes, Immutable)]
 #[repr(transparent)]
-pub struct InodeId(pub u64);
+pub struct NodeId(pub u64);
 
-impl InodeId {
+impl NodeId {
     /// The root of the mount.
     pub const ROOT: Self = Self(1);
 }
 
 macro_rules! opcodes {
     ($($name:ident = $number:literal,)*) => {
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Opcode { $($name = $number,)* }
 
         impl Opcode {
-            pub fn name(self) -> String {
-                format!("{self:?}").to_lowercase()
-            }
-
             pub fn from_number(number: u32) -> Option<Self> {
                 match number {
                     $($number => Some(Self::$name),)*
@@ -49,20 +45,17 @@ opcodes! {
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
     Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
     Access = 34, Create = 35, Interrupt = 36, Destroy = 38, BatchForget = 42, Fallocate = 43,
-    Readdirplus = 44, Rename2 = 45, Lseek = 46, Syncfs = 50, Tmpfile = 51, Statx = 52,
+    Rename2 = 45, Lseek = 46, Syncfs = 50, Tmpfile = 51, Statx = 52,
 }
 
 /// Features agreed at `INIT`.
 pub mod feature {
     pub const ASYNC_READ: u64 = 1 << 0;
     pub const POSIX_LOCKS: u64 = 1 << 1;
-    pub const EXPORT_SUPPORT: u64 = 1 << 4;
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const DONT_MASK: u64 = 1 << 6;
     pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVAL_DATA: u64 = 1 << 12;
-    pub const DO_READDIRPLUS: u64 = 1 << 13;
-    pub const READDIRPLUS_AUTO: u64 = 1 << 14;
     pub const ASYNC_DIO: u64 = 1 << 15;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
     pub const MAX_PAGES: u64 = 1 << 22;

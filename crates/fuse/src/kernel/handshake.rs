@@ -5,7 +5,6 @@
 
 use std::io;
 
-use bytes::Bytes;
 use zerocopy::IntoBytes;
 
 use super::Kernel;
@@ -23,12 +22,7 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::PARALLEL_DIROPS
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
-const IN_OLDEST_KERNEL: u64 = REQUIRED
-    | feature::EXPORT_SUPPORT
-    | feature::ASYNC_DIO
-    | feature::CACHE_SYMLINKS
-    | feature::DO_READDIRPLUS
-    | feature::READDIRPLUS_AUTO;
+const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::ASYNC_DIO | feature::CACHE_SYMLINKS;
 const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
@@ -44,12 +38,10 @@ pub struct Features {
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
-    /// Whether a lookup that crosses an inode's eviction leaves the new one's attributes invalid (`evict_ctr`).
-    pub notices_evictions: bool,
 }
 
 /// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
-pub fn handshake(kernel: &dyn Kernel, request: Bytes, oldest_kernel: bool) -> io::Result<Features> {
+pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
     let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
     let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
     let (answer, features, minor) = agree(&mut request, oldest_kernel, kernel.page_bytes())?;
@@ -58,11 +50,14 @@ pub fn handshake(kernel: &dyn Kernel, request: Bytes, oldest_kernel: bool) -> io
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
-        notices_evictions: minor >= 42,
     })
 }
 
-pub fn agree(request: &mut Request, oldest_kernel: bool, page_bytes: u64) -> io::Result<(InitOut, u64, u32)> {
+pub(super) fn agree(
+    request: &mut Request,
+    oldest_kernel: bool,
+    page_bytes: u64,
+) -> io::Result<(InitOut, u64, u32)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {

@@ -5,35 +5,27 @@ use std::ops::Range;
 use bytes::Bytes;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InodeId, InvalidateEntryOut, InvalidateInodeOut, OutHeader, PruneOut, StoreOut};
+use super::abi::{self, InvalidateEntryOut, InvalidateInodeOut, NodeId, OutHeader, PruneOut, StoreOut};
 
 /// Something for the kernel to change in its caches.
 #[derive(Clone, Debug)]
 pub enum Notification {
     /// Expires the inode's attributes, and then unmaps and drops the pages that these bytes touch, writing back
     /// the dirty ones (`invalidate_inode_pages2_range`). It waits for each page's lock.
-    DropPages(InodeId, Range<u64>),
+    DropPages(NodeId, Range<u64>),
     /// Ends the timeout of a name in this directory, and leaves the dentry where it is. It waits for the
     /// directory's `i_rwsem` (`fuse_reverse_inval_entry`).
-    ExpireDentry(InodeId, Bytes),
+    ExpireDentry(NodeId, Bytes),
     /// Raises `i_size` to this, which must not be zero. It then waits for the last page's lock.
     ///
     /// No notification is meant for this. But `fuse_notify_store` raises the size before it copies a last byte,
     /// and if that byte cannot be read from our memory, nothing else changes.
-    RaiseSize(InodeId, u64),
-    /// Waits for a regular file's `i_rwsem`, and does nothing. On the kernels that need this,
-    /// `fuse_reverse_inval_entry` takes that lock before it finds that the inode is no directory.
-    AwaitLock(InodeId),
+    RaiseSize(NodeId, u64),
     /// Drops those of the inodes that are not in use. Kernels before 6.18 refuse this.
-    Prune(Vec<InodeId>),
+    Prune(Vec<NodeId>),
 }
 
 impl Notification {
-    /// Whether it has done all that it is sent for by the time that it waits for a lock.
-    pub fn acts_before_blocking(&self) -> bool {
-        matches!(self, Self::RaiseSize(..))
-    }
-
     /// The message, and how many unreadable bytes must follow it.
     pub fn to_bytes(&self) -> (Vec<u8>, usize) {
         let (code, body) = match self {
@@ -48,7 +40,6 @@ impl Notification {
                 let head = InvalidateEntryOut { directory, name_len, flags: abi::EXPIRE_ONLY };
                 (abi::NOTIFY_INVALIDATE_ENTRY, [head.as_bytes(), name, &[0]].concat())
             }
-            Self::AwaitLock(inode) => return Self::ExpireDentry(*inode, Bytes::from_static(b"-")).to_bytes(),
             Self::RaiseSize(inode, size) => {
                 let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };
                 (abi::NOTIFY_STORE, body.as_bytes().to_vec())

@@ -1,13 +1,13 @@
 //! Replies, and how they are laid out.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use allmend_env::Instant;
+use allmend_env::{Instant, now};
 use bytes::Bytes;
+use rustix::io::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
-use super::abi::{Attr, InodeId, OpenOut, StatxOut};
+use super::abi::{Attr, NodeId, OpenOut, OutHeader, StatxOut};
 
 /// What a request is answered with, unless that is an error.
 pub enum Reply {
@@ -25,21 +25,11 @@ pub enum Reply {
     Entry(Entry),
     /// The same, for a file that has been opened too.
     Created(Entry, OpenOut),
-    /// Names, some of which come with what they stand for.
-    Listing(Box<Listing>),
-}
-
-/// The reply to a `READDIRPLUS`. All of its entries have the same timeouts.
-pub struct Listing {
-    bytes: Vec<u8>,
-    /// Where each entry begins in `bytes`.
-    entries: Vec<usize>,
-    timeouts: [Timeout; 2],
 }
 
 /// What a name stands for.
 pub struct Entry {
-    /// The node id and its generation, which together are a file handle.
+    /// The node id, and a generation of zero, since node ids are never reused.
     identity: [u64; 2],
     /// For the dentry, and for the attributes.
     timeouts: [Timeout; 2],
@@ -56,9 +46,9 @@ pub struct Timeout {
 impl Timeout {
     pub const NONE: Self = Self { length: Duration::ZERO, deadline: Instant::ZERO };
 
-    /// The words that stand for `timeouts` in a reply, if they start no later than `start`, and `late` by so much.
-    pub fn encode(timeouts: &[Self], start: Instant, late: Duration) -> ([u64; 3], usize) {
-        let left = |timeout: &Self| timeout.length.saturating_sub(late).min(timeout.deadline - start);
+    /// The words that stand for `timeouts` in a reply, if they start no later than `start`.
+    pub(super) fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
+        let left = |timeout: &Self| timeout.length.min(timeout.deadline.saturating_duration_since(start));
         let pair = |first: u32, second: u32| -> u64 { zerocopy::transmute!([first, second]) };
         match (timeouts.first().map(left), timeouts.get(1).map(left)) {
             (None, _) => ([0; 3], 0),
@@ -71,92 +61,27 @@ impl Timeout {
 }
 
 impl Entry {
-    pub fn new(
-        inode: InodeId,
-        generation: u32,
-        dentry: Timeout,
-        (attributes, timeout): (Attr, Timeout),
-    ) -> Self {
-        Self { identity: [inode.0, generation.into()], timeouts: [dentry, timeout], attributes }
+    pub fn new(inode: NodeId, dentry: Timeout, (attributes, timeout): (Attr, Timeout)) -> Self {
+        Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
     }
 
-    pub(crate) fn inode(&self) -> InodeId {
-        InodeId(self.identity[0])
-    }
-}
-
-impl Listing {
-    /// Each entry takes two of the 1,024 parts that one `writev` may have.
-    const ENTRIES_MAX: usize = 500;
-    /// What precedes each name, whether it has an entry or not.
-    pub const ENTRY_BYTES: usize = Self::TIMEOUTS.end + size_of::<Attr>();
-    const TIMEOUTS: Range<usize> = 16..40;
-
-    pub(crate) fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), entries: Vec::new(), timeouts: [Timeout::NONE; 2] }
-    }
-
-    pub(crate) fn has_room_for_entry(&self) -> bool {
-        self.entries.len() < Self::ENTRIES_MAX
-    }
-
-    /// Adds the bytes of one `dirent`, after its `entry` if it has one.
-    pub(crate) fn push(&mut self, entry: Option<Entry>, dirent: &[u8]) {
-        let start = self.bytes.len();
-        self.bytes.resize(start + Self::ENTRY_BYTES, 0);
-        if let Some(entry) = entry {
-            self.bytes[start..][..Self::TIMEOUTS.start].copy_from_slice(entry.identity.as_bytes());
-            self.bytes[start..][Self::TIMEOUTS.end..].copy_from_slice(entry.attributes.as_bytes());
-            for (all, own) in self.timeouts.iter_mut().zip(entry.timeouts) {
-                let shortest =
-                    Timeout { length: all.length.min(own.length), deadline: all.deadline.min(own.deadline) };
-                *all = if self.entries.is_empty() { own } else { shortest };
-            }
-            self.entries.push(start);
-        }
-        self.bytes.extend_from_slice(dirent);
-    }
-
-    /// The bytes of each entry, without its timeouts.
-    pub fn entries(&self) -> impl Iterator<Item = &[u8]> {
-        self.entries.iter().map(|start| &self.bytes[*start..][..Self::ENTRY_BYTES])
-    }
-
-    /// The reply in parts, between each two of which go the timeouts.
-    fn parts(&self) -> impl Iterator<Item = &[u8]> {
-        let starts = [0].into_iter().chain(self.entries.iter().map(|entry| entry + Self::TIMEOUTS.end));
-        let ends = self.entries.iter().map(|entry| entry + Self::TIMEOUTS.start).chain([self.bytes.len()]);
-        starts.zip(ends).map(|(start, end)| &self.bytes[start..end])
+    pub(crate) fn inode(&self) -> NodeId {
+        NodeId(self.identity[0])
     }
 }
 
 impl Reply {
-    pub fn small<T: IntoBytes + Immutable>(value: T) -> Self {
+    pub(crate) fn small<T: IntoBytes + Immutable>(value: T) -> Self {
         let mut bytes = [0; 24];
         bytes[..size_of::<T>()].copy_from_slice(value.as_bytes());
         Self::Small(bytes, size_of::<T>())
     }
 
-    /// Gives `put` the reply's bytes in order. `None` is each place for the words of its [`Reply::timeouts`].
-    pub fn lay_out<'a>(&'a self, mut put: impl FnMut(Option<&'a [u8]>)) {
-        let Self::Listing(listing) = self else {
-            let (head, _, [first, second]) = self.parts();
-            return [Some(head), None, Some(first), Some(second)].into_iter().for_each(put);
-        };
-        listing.parts().flat_map(|part| [None, Some(part)]).skip(1).for_each(&mut put);
-    }
-
-    /// What it lets the kernel keep.
-    pub fn timeouts(&self) -> &[Timeout] {
-        self.parts().1
-    }
-
     /// What comes before the timeouts, the timeouts, and the two parts that follow them.
-    fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
+    pub(super) fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
         match self {
             Self::Empty => (&[], &[], [&[], &[]]),
             Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),
-            Self::Listing(listing) => (&[], &listing.timeouts, [&[], &[]]),
             Self::Data(data) => (data, &[], [&[], &[]]),
             Self::Attributes(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
             Self::Statx(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
@@ -165,5 +90,14 @@ impl Reply {
                 (it.identity.as_bytes(), &it.timeouts, [it.attributes.as_bytes(), opened.as_bytes()])
             }
         }
+    }
+
+    /// The whole message that answers request `unique` now, for a kernel that takes it without delay.
+    pub fn to_bytes(unique: u64, reply: &Result<Self, Errno>) -> Vec<u8> {
+        let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Self::Empty).parts();
+        let (words, count) = Timeout::encode(timeouts, now());
+        let body = [head, words[..count].as_bytes(), first, second].concat();
+        let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
+        [OutHeader::before(body.len(), error, unique).as_bytes(), &body].concat()
     }
 }

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
 
-use super::abi::{InHeader, InodeId, Opcode};
+use super::abi::{InHeader, NodeId, Opcode};
 
 pub struct Request {
     pub header: InHeader,
@@ -14,10 +14,9 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn parse(mut bytes: Bytes) -> Option<Self> {
-        let (header, _) = InHeader::read_from_prefix(&bytes).ok()?;
-        bytes.advance(size_of::<InHeader>());
-        Some(Self { header, arguments: bytes })
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
+        Some(Self { header, arguments: Bytes::copy_from_slice(arguments) })
     }
 
     /// `None` for one that this program does not know.
@@ -25,8 +24,8 @@ impl Request {
         Opcode::from_number(self.header.opcode)
     }
 
-    pub fn inode(&self) -> InodeId {
-        InodeId(self.header.node)
+    pub fn inode(&self) -> NodeId {
+        NodeId(self.header.node)
     }
 
     /// The next fixed-size argument, which stays to be taken.
@@ -65,14 +64,14 @@ mod tests {
 
     #[test]
     fn arguments_come_out_in_order_and_a_short_request_is_an_error() {
-        let bytes = Bytes::from([InHeader::default().as_bytes(), 7u32.as_bytes(), b"name\0tail"].concat());
-        let mut request = Request::parse(bytes.clone()).unwrap();
+        let bytes = [InHeader::default().as_bytes(), 7u32.as_bytes(), b"name\0tail"].concat();
+        let mut request = Request::parse(&bytes).unwrap();
         assert_eq!(request.take::<u32>(), Ok(7));
         assert_eq!(request.take_name().unwrap(), "name");
         assert_eq!(request.take_name(), Err(Errno::INVAL));
         assert_eq!(request.take::<u64>(), Err(Errno::INVAL));
         assert_eq!(request.take_bytes(5), Err(Errno::INVAL));
         assert_eq!(request.take_bytes(4).unwrap(), "tail");
-        assert!(Request::parse(bytes.slice(..39)).is_none());
+        assert!(Request::parse(&bytes[..39]).is_none());
     }
 }

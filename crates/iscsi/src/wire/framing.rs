@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
-use allmend_env::pool::{self, Pooled};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -56,7 +55,7 @@ pub struct Inbox {
     pub digests: Digests,
     buffer: BytesMut,
     /// A PDU whose data is still arriving, straight into its final place.
-    partial: Option<(Header, Pooled)>,
+    partial: Option<(Header, Vec<u8>)>,
 }
 
 impl Default for Inbox {
@@ -71,7 +70,7 @@ impl Inbox {
         let received = match &mut self.partial {
             Some((header, data)) => {
                 let missing = self.digests.body_bytes(header) - data.len();
-                stream.read_buf(&mut (&mut **data).limit(missing)).await?
+                stream.read_buf(&mut data.limit(missing)).await?
             }
             None => {
                 self.buffer.reserve(INBOX_BYTES - self.buffer.len());
@@ -102,7 +101,7 @@ impl Inbox {
             if digests.header && !is_intact(headers) {
                 return Err(Refused(header, "fails its header digest; check the network"));
             }
-            let mut body = pool::with_capacity(digests.body_bytes(&header));
+            let mut body = Vec::with_capacity(digests.body_bytes(&header));
             body.extend_from_slice(&arrived[..arrived.len().min(digests.body_bytes(&header))]);
             self.buffer.advance(headers_bytes + body.len());
             self.partial = Some((header, body));
@@ -113,12 +112,12 @@ impl Inbox {
             return Err(Refused(header, "fails its data digest; check the network"));
         }
         body.truncate(header.data_bytes());
-        Ok(Some(Pdu { header, data: body.freeze() }))
+        Ok(Some(Pdu { header, data: body.into() }))
     }
 
     /// The PDU that was arriving when the stream ended, with as much data as came.
     pub fn take_partial(&mut self) -> Option<Pdu> {
-        self.partial.take().map(|(header, data)| Pdu { header, data: data.freeze() })
+        self.partial.take().map(|(header, data)| Pdu { header, data: data.into() })
     }
 
     /// Waits for the next PDU.

@@ -54,23 +54,6 @@ pub mod flag {
     pub const STATUS: u8 = 0x01;
 }
 
-/// Task management functions, and the responses to them.
-#[allow(missing_docs)]
-pub mod task_management {
-    pub const ABORT_TASK: u8 = 1;
-    pub const ABORT_TASK_SET: u8 = 2;
-    pub const LOGICAL_UNIT_RESET: u8 = 5;
-    pub const TARGET_WARM_RESET: u8 = 6;
-    pub const QUERY_TASK: u8 = 9;
-
-    /// In answer to a query: the target has no such command.
-    pub const COMPLETE: u8 = 0;
-    pub const NO_SUCH_TASK: u8 = 1;
-    pub const UNSUPPORTED: u8 = 5;
-    /// In answer to a query: the target has the command.
-    pub const SUCCEEDED: u8 = 7;
-}
-
 /// Stages of a login.
 pub mod stage {
     /// Authentication.

@@ -9,9 +9,6 @@ use super::framing::Digests;
 /// The most text that either end collects for one exchange.
 pub const TEXT_BYTES_MAX: usize = 64 << 10;
 
-/// The level of the protocol that has QUERY TASK (RFC 7144).
-pub const TASK_QUERY_LEVEL: usize = 2;
-
 /// Keys and values, in order. A key may repeat.
 #[derive(Clone, Debug, Default)]
 pub struct Keys(Vec<(String, String)>);
@@ -68,8 +65,6 @@ pub struct Limits {
     pub immediate_data: bool,
     /// Which parts of a PDU carry a checksum, once the login is over.
     pub digests: Digests,
-    /// Whether the peer knows QUERY TASK.
-    pub queries_tasks: bool,
 }
 
 impl Default for Limits {
@@ -81,7 +76,6 @@ impl Default for Limits {
             burst_bytes: 262_144,
             immediate_data: true,
             digests: Digests::default(),
-            queries_tasks: false,
         }
     }
 }
@@ -94,7 +88,6 @@ impl Limits {
         self.first_burst_bytes = size("FirstBurstLength").unwrap_or(self.first_burst_bytes);
         self.burst_bytes = size("MaxBurstLength").unwrap_or(self.burst_bytes);
         self.immediate_data &= keys.get("ImmediateData") != Some("No");
-        self.queries_tasks |= keys.number("iSCSIProtocolLevel") >= Some(TASK_QUERY_LEVEL);
         // An answer has one value. Of an offer's, the first that we know is the one that we answer.
         let is_on =
             |key| Some(keys.get(key)?.split(',').find(|value| ["CRC32C", "None"].contains(value))? != "None");

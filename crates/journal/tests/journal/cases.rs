@@ -103,29 +103,29 @@ fn a_change_that_nobody_waits_for_is_durable_within_half_a_second() {
 }
 
 #[test]
-fn a_revoke_writes_only_what_is_still_to_do() {
+fn a_release_writes_only_what_is_still_to_do() {
     case(Config::default(), async |case| {
-        let revoke = async |number| {
-            case.writes_during(async { case.journal.revoke(owner(number)).await.unwrap() }).await
+        let release = async |number| {
+            case.writes_during(async { case.journal.release(owner(number)).await.unwrap() }).await
         };
         write(&case.journal, &case.block(0)).await;
-        assert_eq!(revoke(0).await, 3, "commit, home and record");
-        assert_eq!(revoke(0).await, 0);
+        assert_eq!(release(0).await, 3, "commit, home and record");
+        assert_eq!(release(0).await, 0);
         case.commit(&case.block(1)).await;
-        assert_eq!(revoke(1).await, 2, "home and record");
+        assert_eq!(release(1).await, 2, "home and record");
         case.commit(&case.block(2)).await;
         sleep(Config::default().checkpoint_after + SECOND).await;
-        assert_eq!(revoke(2).await, 0);
+        assert_eq!(release(2).await, 0);
     });
 }
 
 #[test]
-fn revokes_together_share_their_commits() {
+fn releases_together_share_their_commits() {
     case(Config::default(), async |case| {
         for number in 0..50 {
             write(&case.journal, &case.block(number)).await;
         }
-        join_all((0..50).map(|number| case.journal.revoke(owner(number)))).await;
+        join_all((0..50).map(|number| case.journal.release(owner(number)))).await;
         assert!(case.journal.stats().commits < 15, "{:?}", case.journal.stats());
     });
 }
@@ -144,7 +144,7 @@ fn adjacent_blocks_go_home_in_one_write() {
 }
 
 #[test]
-fn a_block_that_never_rests_starves_neither_checkpoint_nor_revoke() {
+fn a_block_that_never_rests_starves_neither_checkpoint_nor_release() {
     case(Config { checkpoint_after: SECOND / 100, ..Config::default() }, async |case| {
         let (journal, mut block) = (case.journal.clone(), case.block(0));
         case.commit(&block).await;
@@ -155,7 +155,7 @@ fn a_block_that_never_rests_starves_neither_checkpoint_nor_revoke() {
                 sleep(Duration::from_micros(10)).await;
             }
         });
-        timeout(SECOND / 10, case.journal.revoke(owner(0))).await.unwrap().unwrap();
+        timeout(SECOND / 10, case.journal.release(owner(0))).await.unwrap().unwrap();
         sleep(SECOND / 10).await;
         assert!(case.journal.stats().checkpoints > 1);
     });
@@ -196,7 +196,7 @@ fn a_fenced_journal_fails_every_call() {
         let lsn = write(&case.journal, &case.block(0)).await;
         assert!(case.journal.failed().await.is_fenced());
         assert!(case.journal.durable(lsn).await.is_err() && case.journal.room().await.is_err());
-        assert!(case.journal.revoke(owner(9)).await.is_err() && case.journal.close().await.is_err());
+        assert!(case.journal.release(owner(9)).await.is_err() && case.journal.close().await.is_err());
     });
 }
 
@@ -383,11 +383,11 @@ fn a_bit_flipped_in_transit_does_not_pass_for_the_end() {
 }
 
 #[test]
-fn a_revoke_commits_the_freeing_of_a_clean_block() {
+fn a_release_commits_the_freeing_of_a_clean_block() {
     case(Config::default(), async |case| {
         let lsn =
             case.journal.append(case.journal.room().await.unwrap(), vec![Change::Forget(case.rig.addr(0))]);
-        case.journal.revoke(owner(0)).await.unwrap();
+        case.journal.release(owner(0)).await.unwrap();
         assert!(case.journal.is_durable(lsn));
     });
 }
@@ -416,7 +416,7 @@ fn an_image_does_not_go_home_while_its_commit_is_in_flight() {
         let (journal, mut block) = (case.journal.clone(), case.block(0));
         case.commit(&block).await;
         sim::on_failpoint(|_, name| match name {
-            "journal.revoke.before_home" => Some(Fault::Delay(SECOND)),
+            "journal.release.before_home" => Some(Fault::Delay(SECOND)),
             "journal.commit.before_write" => Some(Fault::Delay(60 * SECOND)),
             _ => None,
         });

@@ -256,7 +256,7 @@ fn whatever_is_confirmed_survives_and_nothing_else_is_harmed() {
         "a commit wrapped around the ring",
         "a replay ended at a torn commit",
         "a replay found no open journal",
-        "a replay left a revoked block alone",
+        "a replay left a released block alone",
         "a replay went on after losing its session",
         "a torn home block was rebuilt",
         "a transaction waited for room in the journal",
@@ -266,11 +266,11 @@ fn whatever_is_confirmed_survives_and_nothing_else_is_harmed() {
 }
 
 #[test]
-fn replaying_over_revoked_blocks_would_be_caught() {
+fn replaying_over_released_blocks_would_be_caught() {
     let fails = |seed| {
         let outcome = std::panic::catch_unwind(|| {
             let sim = Sim::new(seed);
-            sim::plant(Bug::ReplayOverRevoked);
+            sim::plant(Bug::ReplayOverReleased);
             sim.block_on(run());
         });
         outcome.is_err()

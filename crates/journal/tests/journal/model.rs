@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use allmend_format::{Block, BlockAddr, BlockOwner};
+use allmend_format::{Block, BlockAddr, Owner};
 use allmend_journal::{Change, Lsn};
 
 #[derive(Default)]
@@ -25,20 +25,20 @@ pub struct History {
 pub struct Model {
     pub blocks: BTreeMap<BlockAddr, Block>,
     pub free: BTreeSet<BlockAddr>,
-    pub locks: BTreeMap<BlockOwner, Lock>,
+    pub locks: BTreeMap<Owner, Lock>,
     pub histories: Vec<History>,
 }
 
 impl Model {
-    pub fn blocks_of(&self, owner: BlockOwner) -> Vec<Block> {
+    pub fn blocks_of(&self, owner: Owner) -> Vec<Block> {
         self.blocks.values().filter(|block| block.owner() == owner).cloned().collect()
     }
 
-    pub fn lock(&mut self, owner: BlockOwner) -> &mut Lock {
+    pub fn lock(&mut self, owner: Owner) -> &mut Lock {
         self.locks.get_mut(&owner).unwrap()
     }
 
-    pub fn try_lock(&mut self, owner: BlockOwner, node: usize) -> bool {
+    pub fn try_lock(&mut self, owner: Owner, node: usize) -> bool {
         let lock = self.lock(owner);
         let granted = !lock.busy && lock.holder.is_none_or(|holder| holder == node);
         if granted {

@@ -8,7 +8,7 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::Host;
 use allmend_env::{random, sleep};
 use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, BlockOwner, Damage, GroupId, NodeId, Plan, Superblock,
+    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, GroupId, NodeId, Owner, Plan, Superblock,
 };
 use allmend_iscsi::{Disk, Options};
 use allmend_journal::{Config, Journal, Replayed, Result};
@@ -28,7 +28,7 @@ pub fn pick<T: Clone>(choices: &[T]) -> T {
     choices[below(choices.len() as u64) as usize].clone()
 }
 
-pub fn owner(number: u64) -> BlockOwner {
+pub fn owner(number: u64) -> Owner {
     GroupId(number as u32).into()
 }
 
@@ -106,7 +106,7 @@ impl Rig {
     }
 
     /// A bitmap, because any body will do for one.
-    pub fn block(&self, addr: BlockAddr, owner: BlockOwner) -> Block {
+    pub fn block(&self, addr: BlockAddr, owner: Owner) -> Block {
         Block::new(BlockKind::Bitmap, self.superblock.volume, addr, owner)
     }
 

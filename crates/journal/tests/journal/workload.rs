@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{sleep, spawn};
-use allmend_format::{Block, BlockAddr, BlockOwner, Slot};
+use allmend_format::{Block, BlockAddr, Owner, Slot};
 use allmend_iscsi::Disk;
 use allmend_journal::{Change, Journal, Lsn, MAX_TRANSACTION_BLOCKS, Result};
 
@@ -34,7 +34,7 @@ pub struct Worker {
 
 /// Every transaction writes its number in its node's marker block, so that the disk tells which have lasted.
 pub fn marker_addr(rig: &Rig, node: usize) -> BlockAddr {
-    rig.superblock.slot_list_page(Slot(node as u16), 0)
+    rig.superblock.ledger_page(Slot(node as u16), 0)
 }
 
 impl Worker {
@@ -56,7 +56,7 @@ impl Worker {
         }
     }
 
-    async fn check_some_block(&self, owner: BlockOwner) {
+    async fn check_some_block(&self, owner: Owner) {
         let blocks = self.model.borrow().blocks_of(owner);
         if blocks.is_empty() {
             return;
@@ -68,7 +68,7 @@ impl Worker {
         }
     }
 
-    async fn transact(&self, owners: &[BlockOwner]) -> Result<Lsn> {
+    async fn transact(&self, owners: &[Owner]) -> Result<Lsn> {
         let room = self.journal.room().await?;
         let model = &mut *self.model.borrow_mut();
         let mut untouched: Vec<_> = owners.iter().flat_map(|owner| model.blocks_of(*owner)).collect();
@@ -102,18 +102,18 @@ impl Worker {
         block
     }
 
-    async fn hand_over(&self, owner: BlockOwner) -> Result<()> {
+    async fn hand_over(&self, owner: Owner) -> Result<()> {
         if one_in(4) {
             let journal = self.journal.clone();
-            spawn(async move { journal.revoke(owner).await });
+            spawn(async move { journal.release(owner).await });
         }
-        self.journal.revoke(owner).await?;
+        self.journal.release(owner).await?;
         *self.model.borrow_mut().lock(owner) = Lock::default();
         Ok(())
     }
 
     /// Other workers may go on changing `owner` meanwhile.
-    async fn wait_for_something(&self, owner: BlockOwner, lsn: Lsn) -> Result<()> {
+    async fn wait_for_something(&self, owner: Owner, lsn: Lsn) -> Result<()> {
         match below(12) {
             0..3 => {
                 self.journal.durable(lsn).await?;
@@ -126,7 +126,7 @@ impl Worker {
             6 => self.journal.write_home(owner).await?,
             7 => {
                 let patience = Duration::from_micros(below(1500));
-                allmend_env::timeout(patience, self.journal.revoke(owner)).await.unwrap_or(Ok(()))?;
+                allmend_env::timeout(patience, self.journal.release(owner)).await.unwrap_or(Ok(()))?;
             }
             _ => {}
         }

@@ -1,22 +1,21 @@
 //! Which locks to give up when too many are cached.
 //!
-//! Locks stand in a queue, and are evicted from its front. One that has been used since it joined goes to
+//! Locks stand in a line, and are evicted from its front. One that has been used since it joined goes to
 //! the back instead. A hit thus costs one flag, and a walk over a million files does not push out what is
 //! used again and again.
 
 use std::collections::VecDeque;
 
 use super::Cache;
-use super::lock::CachedLock;
 use crate::key::{Key, Level};
-use crate::message::{Insistence, Recall};
-use crate::outbox::Outbox;
+use crate::message::{Recall, Urge};
+use crate::post::Post;
 
-/// The most that are evicted together, so that their downconverts share disk writes.
+/// The most that are evicted together, so that their surrenders share disk writes.
 const BATCH_MAX: usize = 256;
 
 #[derive(Default)]
-pub(super) struct EvictionQueue {
+pub(super) struct Line {
     /// Every cached lock, and some that have since been given up.
     places: VecDeque<(Key, u32)>,
     last_place: u32,
@@ -26,7 +25,7 @@ pub(super) struct EvictionQueue {
     pub evicting: usize,
 }
 
-impl EvictionQueue {
+impl Line {
     /// Puts a newly cached lock at the back, and returns the number of its place.
     pub(super) fn join(&mut self, key: Key) -> u32 {
         self.cached += 1;
@@ -42,24 +41,24 @@ impl EvictionQueue {
 
 impl Cache {
     /// Starts evicting if there is need. Called whenever a lock has been added.
-    pub(super) fn make_room(&mut self, outbox: &mut Outbox) {
-        let eviction = &self.common.eviction;
-        if eviction.staying() > self.cached_max {
+    pub(super) fn make_room(&mut self, post: &mut Post) {
+        let line = &self.books.line;
+        if line.staying() > self.cached_max {
             let goal = self.cached_max - (self.cached_max / 64).min(BATCH_MAX);
-            let mut steps = 0..2 * eviction.places.len();
-            while self.common.eviction.staying() > goal && steps.next().is_some() {
-                self.step_queue(outbox, true);
+            let mut steps = 0..2 * line.places.len();
+            while self.books.line.staying() > goal && steps.next().is_some() {
+                self.step_line(post, true);
             }
-        } else if eviction.places.len() > 2 * eviction.cached + BATCH_MAX {
-            // Most entries of the queue are for locks that have gone, so clear a few.
-            (0..4).for_each(|_| self.step_queue(outbox, false));
+        } else if line.places.len() > 2 * line.cached + BATCH_MAX {
+            // The line is mostly stale places, so clear a few.
+            (0..4).for_each(|_| self.step_line(post, false));
         }
     }
 
     /// Looks at the lock at the front. A stale place is dropped. An idle lock is given up if the caller is
     /// `evicting`, and any other goes to the back.
-    fn step_queue(&mut self, outbox: &mut Outbox, evicting: bool) {
-        let Some((key, place)) = self.common.eviction.places.pop_front() else { return };
+    fn step_line(&mut self, post: &mut Post, evicting: bool) {
+        let Some((key, place)) = self.books.line.places.pop_front() else { return };
         let Some(entry) = self.entry(key).filter(|entry| entry.place == place && entry.level > Level::Pinned)
         else {
             return;
@@ -67,36 +66,27 @@ impl Cache {
         let idle =
             evicting && !std::mem::take(&mut entry.used) && !entry.has_guards() && entry.traffic.is_none();
         if idle {
-            self.evict(outbox, key);
+            self.evict(post, key);
         } else {
-            self.common.eviction.places.push_back((key, place));
+            self.books.line.places.push_back((key, place));
         }
     }
 
-    pub(super) fn evict(&mut self, outbox: &mut Outbox, key: Key) {
-        self.update(outbox, key, |lock| {
+    pub(super) fn evict(&mut self, post: &mut Post, key: Key) {
+        self.update(post, key, |lock| {
             if lock.entry.level > Level::Pinned {
-                lock.begin_downconvert(Recall { keep: Level::Pinned, insistence: Insistence::Always }, None);
+                lock.give(Recall { keep: Level::Pinned, urge: Urge::Always }, None);
             }
         });
     }
 
-    /// Evicts `key` if it is held shared, and nothing here uses it, pins it or waits for it.
-    pub(crate) fn evict_if_unused(&mut self, outbox: &mut Outbox, key: Key) {
-        let is_unused =
-            |entry: &CachedLock| !entry.has_guards() && entry.pins == 0 && entry.traffic.is_none();
-        if self.entry(key).is_some_and(|entry| entry.level == Level::Shared && is_unused(entry)) {
-            self.evict(outbox, key);
-        }
-    }
-
     /// Evicts locks whether they are used or not, a few batches at a time. True once none is left.
-    pub(crate) fn evict_all(&mut self, outbox: &mut Outbox) -> bool {
-        while self.common.eviction.evicting < 4 * BATCH_MAX
-            && let Some((key, _)) = self.common.eviction.places.pop_front()
+    pub(crate) fn evict_all(&mut self, post: &mut Post) -> bool {
+        while self.books.line.evicting < 4 * BATCH_MAX
+            && let Some((key, _)) = self.books.line.places.pop_front()
         {
-            self.evict(outbox, key);
+            self.evict(post, key);
         }
-        self.common.eviction.cached == 0
+        self.books.line.cached == 0
     }
 }

@@ -8,19 +8,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Cache;
-use super::update::Update;
+use super::lock::Lock;
 use crate::WhenIdle;
 use crate::key::{Key, Level};
-use crate::message::{Insistence, Recall};
-use crate::outbox::Outbox;
+use crate::message::{Recall, Urge};
+use crate::post::Post;
 
 pub(crate) const ROUND: Duration = Duration::from_millis(250);
 
-/// A lock is idle after this long without an exclusive guard, or up to a round longer.
-pub const IDLE_AFTER: Duration = Duration::from_secs(2);
-
-/// One more than fit in that time, since the first has already begun.
-const IDLE_ROUNDS: u32 = (IDLE_AFTER.as_millis() / ROUND.as_millis()) as u32 + 1;
+/// A lock is idle after this many rounds without an exclusive guard. The first has already begun, so that is
+/// 2 to 2.25 s.
+const IDLE_ROUNDS: u32 = 9;
 
 #[derive(Default)]
 pub(super) struct Idling {
@@ -29,20 +27,20 @@ pub(super) struct Idling {
     due: BTreeMap<u32, Vec<Key>>,
 }
 
-impl Update<'_> {
+impl Lock<'_> {
     /// Starts to watch a lock that has just become exclusive.
     pub(super) fn watch_for_idleness(&mut self) {
-        self.entry.written_in = self.common.idling.round;
-        self.look_again_in(self.common.idling.round + IDLE_ROUNDS);
+        self.entry.written_in = self.books.idling.round;
+        self.look_again_in(self.books.idling.round + IDLE_ROUNDS);
     }
 
     fn look_again_in(&mut self, round: u32) {
         self.entry.due_in = round;
-        self.common.idling.due.entry(round).or_default().push(self.key);
+        self.books.idling.due.entry(round).or_default().push(self.key);
     }
 
     fn look_at(&mut self, wish: WhenIdle) {
-        let round = self.common.idling.round;
+        let round = self.books.idling.round;
         let idle_in = self.entry.written_in + IDLE_ROUNDS;
         let keep = match wish {
             WhenIdle::Keep => return self.register_birth(),
@@ -55,8 +53,8 @@ impl Update<'_> {
         };
         match keep {
             Ok(keep) => {
-                self.outbox.stats.idle_downgrades += 1;
-                self.begin_downconvert(Recall { keep, insistence: Insistence::Always }, None);
+                self.post.stats.idle_downgrades += 1;
+                self.give(Recall { keep, urge: Urge::Always }, None);
             }
             Err(later) => {
                 self.register_birth();
@@ -68,34 +66,25 @@ impl Update<'_> {
 
 impl Cache {
     pub(crate) fn needs_rounds(&self) -> bool {
-        !self.common.idling.due.is_empty()
+        !self.books.idling.due.is_empty()
     }
 
     /// Begins a round, and returns the locks that may have to be looked at in it.
     pub(crate) fn next_round(&mut self) -> Vec<Key> {
-        let Idling { round, due } = &mut self.common.idling;
+        let Idling { round, due } = &mut self.books.idling;
         *round += 1;
         due.remove(round).unwrap_or_default()
     }
 
     /// Whether `key` is still exclusive, and this is its round.
     pub(crate) fn is_due(&mut self, key: Key) -> bool {
-        let round = self.common.idling.round;
+        let round = self.books.idling.round;
         self.entry(key).is_some_and(|entry| entry.level == Level::Exclusive && entry.due_in == round)
     }
 
-    /// Starts to downgrade `key` before it is idle, if it is exclusive.
-    pub(crate) fn downgrade(&mut self, outbox: &mut Outbox, key: Key) {
-        self.update(outbox, key, |lock| {
-            if lock.entry.level == Level::Exclusive {
-                lock.begin_downconvert(Recall { keep: Level::Shared, insistence: Insistence::Always }, None);
-            }
-        });
-    }
-
     /// Does as the holder wishes with a lock that is due, if it is idle.
-    pub(crate) fn look_at(&mut self, outbox: &mut Outbox, key: Key, wish: WhenIdle) {
-        self.update(outbox, key, |lock| {
+    pub(crate) fn look_at(&mut self, post: &mut Post, key: Key, wish: WhenIdle) {
+        self.update(post, key, |lock| {
             lock.entry.due_in = 0;
             lock.look_at(wish);
         });

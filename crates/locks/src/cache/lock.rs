@@ -1,258 +1,352 @@
-//! What a node knows of one lock, and which of its own callers may have it.
+//! The holder's side of the protocol, for one key.
 //!
-//! Callers are admitted in order, as far as the lock covers them; one that it does not cover holds up
-//! nobody. Once the lock is asked back, those who were already waiting still get their turn, so every
-//! grant is used before it is given away.
+//! The node's level rises only by a grant for its one open ticket, and falls only after the holder has
+//! surrendered. Whenever a keeper seems to be mistaken, the answer is the same: a release that states
+//! what the node has now.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
-use std::rc::Rc;
-use std::task::Waker;
-
-use allmend_env::Instant;
+use allmend_env::reached;
 use allmend_format::NodeId;
 use bytes::Bytes;
 
-use crate::key::{Level, Mode};
-use crate::message::{Epoch, Grant, Insistence, Obstacle, Recall, Request, Ticket};
+use super::entry::{Asking, Entry, Giving, Outcome, Step, Traffic, Want};
+use super::{Books, Job};
+use crate::VALUE_BYTES_MAX;
+use crate::key::{Key, Level, Mode};
+use crate::message::{Epoch, Grant, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge};
+use crate::placement::Partition;
+use crate::post::{Pace, Post};
 
-/// One lock that this node holds, has pinned or is asking for.
-#[derive(Default)]
-pub(super) struct CachedLock {
-    pub level: Level,
-    /// The grant that `level` stems from.
-    pub ticket: Ticket,
-    /// The epoch of that grant.
-    pub epoch: Epoch,
-    /// False for a key that was created here, until a master asks about it.
-    pub known_to_master: bool,
-    /// Set while the node holds it exclusively as its creator, under no grant.
-    pub is_held_by_birth: bool,
-    /// Set from when it is lost with the lease until it has been downconverted.
-    pub is_void: bool,
-    /// The round in which it last had an exclusive guard, and that in which it may be found idle.
-    pub written_in: u32,
-    pub due_in: u32,
-    /// Whether the grant said that another node may have the key pinned.
-    pub pinned_elsewhere: bool,
-    /// What came with the grant, until a guard takes it.
-    pub lvb: Option<Bytes>,
-    pub sticky: bool,
-    /// The epoch of the master that was told of the sticky mark.
-    pub sticky_told: Option<Epoch>,
-    /// The shared guards that are out.
-    pub readers: u32,
-    /// Whether an exclusive guard is out.
-    pub writer: bool,
-    pub pins: u32,
-    /// Identifies its place in the eviction queue.
-    pub place: u32,
-    /// Whether it was used since it took that place.
-    pub used: bool,
-    /// What is going on with it. For nearly all of the many locks that a node caches, nothing is.
-    pub traffic: Option<Box<Traffic>>,
+/// One key, while something happens to it.
+pub(super) struct Lock<'a> {
+    pub key: Key,
+    pub partition: Partition,
+    pub entry: &'a mut Entry,
+    pub books: &'a mut Books,
+    pub post: &'a mut Post,
 }
 
-/// Who waits for a lock here, and whether it is on its way in or out.
-#[derive(Default)]
-pub(super) struct Traffic {
-    pub waiters: VecDeque<LocalRequest>,
-    pub pending: Option<PendingRequest>,
-    pub downconvert: Option<PendingDownconvert>,
-}
-
-/// A caller on this node.
-pub(super) struct LocalRequest {
-    pub want: Want,
-    pub since: Instant,
-    /// Whether its wait has been logged as a long one.
-    pub reported: bool,
-    /// Whether it came before the lock was asked back, and so is served before the lock goes.
-    pub early: bool,
-    pub completion: Rc<OutcomeCell>,
-}
-
-/// What a caller asks for.
-#[derive(Clone, Copy)]
-pub(crate) struct Want {
-    pub mode: Mode,
-    pub insistence: Insistence,
-    /// Whether to go on waiting once the obstacle is a silent node.
-    pub patient: bool,
-}
-
-/// How a wait ends.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Outcome {
-    /// The caller has the lock, and its guard has been counted already.
-    Admitted,
-    /// The lock was not to be had on the caller's terms.
-    Refused,
-    /// That node has the lock, and has marked it sticky.
-    Sticky(NodeId),
-}
-
-/// Where a waiter's outcome is left.
-#[derive(Default)]
-pub(crate) struct OutcomeCell {
-    pub outcome: Cell<Option<Outcome>>,
-    pub waker: Cell<Option<Waker>>,
-}
-
-impl OutcomeCell {
-    fn complete(&self, outcome: Outcome) {
-        self.outcome.set(Some(outcome));
-        self.waker.take().into_iter().for_each(Waker::wake);
-    }
-}
-
-/// The one request that is open for this key.
-pub(super) struct PendingRequest {
-    pub request: Request,
-    /// How many ticks it has been open for.
-    pub ticks: u32,
-    pub obstacle: Obstacle,
-    /// Whether a master has spoken of it as granted, though the grant has not come.
-    pub listed: bool,
-    /// A recall that overtook the grant.
-    pub recall: Option<(Epoch, Recall)>,
-    /// A grant that came in the middle of a downconvert, which has to end first.
-    pub grant: Option<(Epoch, Grant)>,
-}
-
-/// A lock's way out of this node.
-pub(super) struct PendingDownconvert {
-    pub recall: Recall,
-    /// The epoch of the master that asked for it, if any did.
-    pub asked_by: Option<Epoch>,
-    /// Whether this node also wants to be rid of it.
-    pub evicted: bool,
-    pub step: DownconvertStep,
-}
-
-/// How far the giving up of a lock has come.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum DownconvertStep {
-    /// Nothing is done yet. Those who have the lock may still mark it sticky.
-    Deciding,
-    /// Waiting for guards above this level to be dropped.
-    Draining(Level),
-    /// The [`Holder`](crate::Holder) is making its changes durable, to go down to this level.
-    Downconverting(Level),
-    /// In the middle of that, the holder lets callers have the lock again, at its old level.
-    Lending(Level),
-    /// Waiting for the guards of those callers, before the downconvert goes on.
-    Reclaiming(Level),
-}
-
-impl DownconvertStep {
-    /// Whether the holder has been asked to downconvert, and has not finished.
-    pub(super) fn is_with_holder(self) -> bool {
-        matches!(self, Self::Downconverting(_) | Self::Lending(_) | Self::Reclaiming(_))
-    }
-}
-
-impl CachedLock {
-    pub(super) fn downconvert(&self) -> Option<&PendingDownconvert> {
-        self.traffic.as_ref()?.downconvert.as_ref()
+impl Lock<'_> {
+    /// The lock's traffic, which is started if there was none.
+    pub(super) fn traffic(&mut self) -> &mut Traffic {
+        self.entry.traffic.get_or_insert_with(|| {
+            self.books.busy.insert(self.key);
+            Box::default()
+        })
     }
 
-    pub(super) fn pending(&self) -> Option<&PendingRequest> {
-        self.traffic.as_ref()?.pending.as_ref()
+    /// Sends `news` to the first keeper.
+    pub(super) fn tell(&mut self, pace: Pace, news: ToKeeper) {
+        self.post.send_to_keeper(self.partition, pace, Message::ToKeeper(self.key, news));
     }
 
-    pub(super) fn pending_for(&mut self, ticket: Ticket) -> Option<&mut PendingRequest> {
-        self.traffic.as_mut()?.pending.as_mut().filter(|pending| pending.request.ticket == ticket)
+    /// Tells the keeper what the node has. An open ticket is left out, since its grant may yet come.
+    pub(super) fn release(&mut self, pace: Pace, value: Option<(Epoch, Bytes)>) {
+        let open = self.entry.asking().map(|asking| asking.request.ticket);
+        let ticket = open.map_or(self.books.last_ticket, |open| Ticket(open.0 - 1));
+        self.books.released_in.insert(self.partition);
+        self.tell(pace, ToKeeper::Release { ticket, level: self.entry.level, value });
     }
 
-    pub(super) fn waiters(&self) -> impl Iterator<Item = &LocalRequest> {
-        self.traffic.iter().flat_map(|traffic| &traffic.waiters)
-    }
-
-    pub(super) fn has_guards(&self) -> bool {
-        self.writer || self.readers > 0
-    }
-
-    /// Whether what the node has, and is not giving up, is enough for a caller that wants `mode`.
-    fn covers(&self, mode: Mode, early: bool) -> bool {
-        let limit = self.downconvert().map_or(self.level, |downconvert| match downconvert.step {
-            DownconvertStep::Deciding | DownconvertStep::Draining(_) if early => self.level,
-            DownconvertStep::Deciding => downconvert.recall.keep,
-            DownconvertStep::Lending(_) => self.level,
-            DownconvertStep::Draining(keep)
-            | DownconvertStep::Downconverting(keep)
-            | DownconvertStep::Reclaiming(keep) => keep,
-        });
-        !self.is_void && limit.covers(mode)
-    }
-
-    /// Whether the guards that are out allow one more in `mode`.
-    pub(super) fn has_room_for(&self, mode: Mode) -> bool {
-        !self.writer && (mode == Mode::Shared || self.readers == 0)
-    }
-
-    /// The first waiter that the lock covers: its place in the queue, and the mode that it wants.
-    fn next_covered(&self) -> Option<(usize, Mode)> {
-        let mut waiters = self.waiters().enumerate();
-        let (place, waiter) = waiters.find(|(_, waiter)| self.covers(waiter.want.mode, waiter.early))?;
-        Some((place, waiter.want.mode))
-    }
-
-    /// Every guard is counted here, so none exists that the node's lock or its other guards forbid.
-    pub(super) fn count_guard(&mut self, mode: Mode) {
-        assert!(self.level.covers(mode) && !self.is_void, "a {mode} guard needs a lock that covers it");
-        assert!(self.has_room_for(mode), "a {mode} guard conflicts with one that is out");
-        match mode {
-            Mode::Shared => self.readers += 1,
-            Mode::Exclusive => self.writer = true,
+    pub(super) fn set_level(&mut self, level: Level) {
+        match (self.entry.level.mode(), level.mode()) {
+            (None, Some(_)) => self.entry.place = self.books.line.join(self.key),
+            (Some(_), None) => self.books.line.cached -= 1,
+            _ => {}
+        }
+        let before = std::mem::replace(&mut self.entry.level, level);
+        if std::mem::take(&mut self.entry.is_held_by_birth) {
+            self.books.births.settle(self.key);
+            self.books.has_settled = true;
+        }
+        self.books.voids.count -= usize::from(std::mem::take(&mut self.entry.is_void));
+        self.books.voids.readers.remove(&self.key);
+        if level == Level::Exclusive && before < level {
+            self.watch_for_idleness();
+        } else if self.post.placement.is_void(self.post.me) {
+            self.void_if_shared();
+        }
+        if level == Level::Nothing {
+            self.entry.ticket = Ticket::BIRTH;
         }
     }
 
-    /// Whether a caller can have the lock without joining the queue.
-    pub(super) fn admits_newcomer(&self, mode: Mode) -> bool {
-        self.covers(mode, false) && self.has_room_for(mode) && self.next_covered().is_none()
-    }
-
-    pub(super) fn admit_waiters(&mut self) {
-        while let Some((place, mode)) = self.next_covered()
-            && self.has_room_for(mode)
-            && let Some(waiter) = self.traffic.as_mut().and_then(|traffic| traffic.waiters.remove(place))
-        {
-            self.count_guard(mode);
-            waiter.completion.complete(Outcome::Admitted);
-        }
-    }
-
-    /// Ends the wait of those among `whom` that need more than the node has.
-    pub(super) fn refuse_waiters(&mut self, outcome: Outcome, whom: impl Fn(Want) -> bool) {
-        let Some(traffic) = &mut self.traffic else { return };
-        traffic.waiters.retain(|waiter| {
-            let goes = !self.level.covers(waiter.want.mode) && whom(waiter.want);
-            if goes {
-                waiter.completion.complete(outcome);
+    /// Handles a message from the keepers of `epoch`.
+    pub(super) fn receive(&mut self, epoch: Epoch, news: ToHolder) {
+        self.entry.known_to_keepers = true;
+        match news {
+            ToHolder::Grant(ticket, grant, recall) => self.granted(epoch, ticket, grant, recall),
+            ToHolder::Recall(ticket, recall) => self.recalled(epoch, ticket, recall),
+            ToHolder::Refuse(ticket, sticky_holder) => self.refused(ticket, sticky_holder),
+            ToHolder::Waiting(ticket, obstacle) => {
+                self.entry.asking_for(ticket).into_iter().for_each(|asking| asking.obstacle = obstacle);
             }
-            !goes
+            ToHolder::Audit(ticket, level) => {
+                if let Some(asking) = self.entry.asking_for(ticket) {
+                    asking.listed = true;
+                } else if self.entry.level < level {
+                    reached("an audit found a lost release");
+                    self.release(Pace::Lazy, None);
+                }
+            }
+        }
+    }
+
+    /// Keeps a grant that answers the open request. Any other is handed back.
+    fn granted(&mut self, epoch: Epoch, ticket: Ticket, grant: Grant, recall: Option<Recall>) {
+        match self.entry.asking_for(ticket) {
+            Some(asking) if asking.request.mode == grant.mode => {
+                asking.grant.get_or_insert((epoch, grant));
+            }
+            _ if recall.is_none() => self.release(Pace::Urgent, None),
+            _ => {}
+        }
+        if let Some(recall) = recall {
+            self.recalled(epoch, ticket, recall);
+        }
+    }
+
+    /// Handles a recall of what was granted under `ticket`. If that grant has not come yet, the recall is
+    /// kept for it.
+    fn recalled(&mut self, epoch: Epoch, ticket: Ticket, recall: Recall) {
+        if let Some(asking) = self.entry.asking_for(ticket) {
+            asking.listed = true;
+            let earlier = asking.recall.unwrap_or((epoch, recall));
+            asking.recall = Some((epoch.max(earlier.0), merge(recall, earlier.1)));
+            return;
+        }
+        let recall = Recall { keep: recall.keep.max(Level::Pinned), ..recall };
+        if ticket != self.entry.ticket || self.entry.level <= recall.keep {
+            self.release(Pace::Urgent, None);
+        }
+        if ticket < self.entry.ticket || self.entry.level <= recall.keep {
+            return;
+        }
+        if recall.urge != Urge::IfIdle {
+            self.give(recall, Some(epoch));
+        } else if self.entry.is_drained_to(recall.keep)
+            && self.entry.waiters().next().is_none()
+            && !self.entry.sticky
+        {
+            self.give(Recall { urge: Urge::Always, ..recall }, Some(epoch));
+        } else {
+            self.tell(Pace::Urgent, ToKeeper::Busy);
+        }
+    }
+
+    /// Ends the open request, and the wait of those callers whose terms cannot be met.
+    fn refused(&mut self, ticket: Ticket, sticky_holder: Option<NodeId>) {
+        if self.entry.asking_for(ticket).is_none_or(|asking| asking.grant.is_some()) {
+            return;
+        }
+        self.entry.turn_away(Outcome::Refused, |want| want.urge == Urge::IfIdle);
+        if let Some(holder) = sticky_holder {
+            self.entry.turn_away(Outcome::Sticky(holder), |want| want.urge == Urge::UnlessSticky);
+        }
+        self.close_ticket();
+    }
+
+    /// Gives up on the open request. If its grant still comes, it is handed straight back.
+    pub(super) fn close_ticket(&mut self) {
+        if self.traffic().asking.take().is_some_and(|asking| asking.listed || asking.grant.is_some()) {
+            self.release(Pace::Urgent, None);
+        }
+    }
+
+    /// Starts the lock on its way out, or adds to what is already asked.
+    pub(super) fn give(&mut self, recall: Recall, asked_by: Option<Epoch>) {
+        if self.entry.giving().is_none() {
+            self.entry.favour_waiters();
+        }
+        let giving = self.traffic().giving.get_or_insert(Giving {
+            recall,
+            asked_by,
+            evicted: false,
+            step: Step::Deciding,
         });
+        giving.recall = merge(giving.recall, recall);
+        giving.asked_by = giving.asked_by.max(asked_by);
+        if asked_by.is_none() && !std::mem::replace(&mut giving.evicted, true) {
+            self.books.line.evicting += 1;
+        }
     }
 
-    /// Promises all who wait now that they will be served before the lock goes.
-    pub(super) fn favour_waiters(&mut self) {
-        self.traffic
-            .iter_mut()
-            .flat_map(|traffic| &mut traffic.waiters)
-            .for_each(|waiter| waiter.early = true);
-    }
-
-    /// Whether a guard is out that needs more than `level`.
-    pub(super) fn has_guards_above(&self, level: Level) -> bool {
-        self.writer && !level.covers(Mode::Exclusive) || self.readers > 0 && !level.covers(Mode::Shared)
-    }
-
-    /// Whether nothing above `keep` is in use, or promised to a waiter.
-    pub(super) fn is_drained_to(&self, keep: Level) -> bool {
-        let promised = |waiter: &LocalRequest| {
-            !keep.covers(waiter.want.mode) && self.covers(waiter.want.mode, waiter.early)
+    /// Lowers the level once the holder has surrendered, and tells the keeper, who passes `value` on.
+    pub(super) fn surrendered(&mut self, value: Option<Bytes>) {
+        let Some(giving @ Giving { step: Step::Surrendering(keep), .. }) = self.traffic().giving.take()
+        else {
+            unreachable!("only a surrender that began can end");
         };
-        !self.writer && (keep.covers(Mode::Shared) || self.readers == 0) && !self.waiters().any(promised)
+        let value =
+            value.filter(|value| self.entry.level == Level::Exclusive && value.len() <= VALUE_BYTES_MAX);
+        self.set_level(if keep == Level::Pinned && self.entry.pins == 0 { Level::Nothing } else { keep });
+        (self.entry.sticky, self.entry.sticky_told) = (false, None);
+        self.traffic().waiters.iter_mut().for_each(|waiter| waiter.early = false);
+        if giving.asked_by.is_some() {
+            self.post.stats.handoffs += 1;
+            self.books.heat.count(self.key);
+            self.release(Pace::Urgent, giving.asked_by.zip(value));
+        } else if self.entry.known_to_keepers {
+            self.release(Pace::Lazy, None);
+        }
+        if giving.recall.keep < keep {
+            self.traffic().giving = Some(Giving { step: Step::Deciding, ..giving });
+        } else if giving.evicted {
+            self.post.stats.evictions += u64::from(keep < Level::Shared);
+            self.books.line.evicting -= 1;
+        }
     }
+
+    /// Does all that the state of the lock now allows. It is called after every event.
+    pub(super) fn advance(&mut self) {
+        if self.entry.traffic.is_none() {
+            return;
+        }
+        if self.entry.is_void && self.entry.giving().is_none() {
+            self.give(Recall { keep: Level::Pinned, urge: Urge::Always }, None);
+        }
+        self.accept_grant();
+        self.entry.admit_waiters();
+        while self.step_giving() {
+            self.entry.admit_waiters();
+        }
+        self.ask();
+        let idle = |traffic: &mut Box<Traffic>| {
+            traffic.waiters.is_empty() && traffic.asking.is_none() && traffic.giving.is_none()
+        };
+        if self.entry.traffic.take_if(idle).is_some() {
+            self.books.busy.remove(&self.key);
+        }
+    }
+
+    /// Raises the level by a grant that has come, unless a surrender is still under way.
+    fn accept_grant(&mut self) {
+        if self.entry.giving().is_some_and(|giving| giving.step.is_with_holder()) {
+            return;
+        }
+        let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
+        let Some(Asking { request, recall, grant: Some((epoch, grant)), .. }) = granted else { return };
+        self.post.stats.grants += 1;
+        self.post.stats.values += u64::from(grant.value.is_some());
+        self.set_level(grant.mode.into());
+        (self.entry.ticket, self.entry.epoch) = (request.ticket, epoch);
+        self.entry.pinned_elsewhere = grant.pinned_elsewhere;
+        if !grant.void_readers.is_empty() {
+            self.books.voids.readers.insert(self.key, grant.void_readers);
+        }
+        // A value that nobody is waiting for would only take up room.
+        self.entry.value = grant.value.filter(|_| self.entry.waiters().next().is_some());
+        self.entry.favour_waiters();
+        if let Some((epoch, recall)) = recall {
+            self.recalled(epoch, request.ticket, recall);
+        }
+    }
+
+    /// Takes the next step towards giving the lock up, if one can be taken.
+    fn step_giving(&mut self) -> bool {
+        let Some(&Giving { recall, asked_by, step, .. }) = self.entry.giving() else { return false };
+        let may_stick = recall.urge == Urge::UnlessSticky && self.entry.level == Level::Exclusive;
+        match step {
+            Step::Deciding if may_stick && self.entry.sticky => {
+                self.traffic().giving = None;
+                self.entry.sticky_told = asked_by;
+                asked_by.into_iter().for_each(|epoch| self.tell(Pace::Urgent, ToKeeper::Sticky(epoch, true)));
+            }
+            Step::Deciding if may_stick && !self.entry.is_drained_to(Level::Shared) => return false,
+            Step::Deciding => self.step_to(Step::Draining(recall.keep.max(Level::Pinned))),
+            Step::Draining(keep) if self.entry.is_drained_to(keep) => {
+                let held = self.entry.level.mode().expect("only a held lock is given up");
+                self.step_to(Step::Surrendering(keep));
+                self.books.jobs.push(Job { key: self.key, held, keep: keep.mode() });
+            }
+            Step::Reclaiming(keep) if self.entry.is_drained_to(keep) => {
+                self.step_to(Step::Surrendering(keep));
+                self.books.has_reclaimed = true;
+            }
+            Step::Draining(_) | Step::Surrendering(_) | Step::Lending(_) | Step::Reclaiming(_) => {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Starts or ends a loan in the middle of a surrender.
+    pub(super) fn set_lent(&mut self, is_lent: bool) {
+        match (self.entry.giving().map(|giving| giving.step), is_lent) {
+            (Some(Step::Surrendering(keep)), true) => self.step_to(Step::Lending(keep)),
+            (Some(Step::Lending(keep)), false) => self.step_to(Step::Reclaiming(keep)),
+            _ => unreachable!("a lock is lent only by its surrender, and once at a time"),
+        }
+    }
+
+    fn step_to(&mut self, step: Step) {
+        self.traffic().giving.as_mut().expect("the lock is on its way out").step = step;
+    }
+
+    /// Keeps a request open for the first caller that needs one.
+    fn ask(&mut self) {
+        let stalled = self.entry.asking().filter(|asking| asking.obstacle.stalled && asking.grant.is_none());
+        let want = match stalled.map(|asking| asking.request.mode) {
+            None if self.entry.asking().is_some() => None,
+            None => self.first_needy(|_| true),
+            Some(asked) => {
+                self.entry.turn_away(Outcome::Refused, |want| !want.patient && want.mode >= asked);
+                // Our own readers, too, pass a writer that waits on a silent node.
+                self.first_needy(|want| want.mode < asked)
+            }
+        };
+        want.into_iter().for_each(|want| self.request(want.mode, want.urge));
+    }
+
+    /// Asks for a lock that is held by birth, so that the keepers list it and the watermark can pass it.
+    pub(super) fn register_birth(&mut self) {
+        if self.entry.is_held_by_birth && self.entry.asking().is_none() && self.entry.giving().is_none() {
+            reached("a new key that stayed in use was registered");
+            self.request(Mode::Exclusive, Urge::Always);
+        }
+    }
+
+    /// Opens a new request, unless its grant could revive a void lock or be void itself.
+    fn request(&mut self, mode: Mode, urge: Urge) {
+        if self.entry.is_void || self.post.placement.is_void(self.post.me) {
+            return;
+        }
+        self.close_ticket();
+        self.books.last_ticket.0 += 1;
+        let request = Request { ticket: self.books.last_ticket, mode, urge };
+        let obstacle = Obstacle { node: self.post.placement.first_keeper(self.partition), stalled: false };
+        self.traffic().asking =
+            Some(Asking { request, ticks: 0, obstacle, listed: false, recall: None, grant: None });
+        self.tell(Pace::Urgent, ToKeeper::Request(request));
+    }
+
+    /// What the first waiter wants, `among` those that need more than the node has.
+    fn first_needy(&self, among: impl Fn(&Want) -> bool) -> Option<Want> {
+        self.entry
+            .waiters()
+            .map(|waiter| waiter.want)
+            .filter(among)
+            .find(|want| !self.entry.level.covers(want.mode))
+    }
+
+    /// Repeats the open request, if it has not been granted.
+    pub(super) fn ask_again(&mut self) {
+        if let Some(&Asking { request, grant: None, .. }) = self.entry.asking() {
+            self.tell(Pace::Urgent, ToKeeper::Request(request));
+        }
+    }
+
+    pub(super) fn drop_guard(&mut self, mode: Mode) {
+        match mode {
+            Mode::Shared => self.entry.readers -= 1,
+            Mode::Exclusive => (self.entry.writer, self.entry.written_in) = (false, self.books.idling.round),
+        }
+        // The value is only for the first guards. A writer among them may have made it stale.
+        if !self.entry.has_guards() {
+            self.entry.value = None;
+        }
+    }
+}
+
+fn merge(one: Recall, other: Recall) -> Recall {
+    Recall { keep: one.keep.min(other.keep), urge: one.urge.max(other.urge) }
 }

@@ -2,13 +2,13 @@
 //!
 //! It guarantees that guards exclude each other as their modes say, that none outlasts the node's hold
 //! on the lock, and that a request is repeated until it is answered. It relies on whoever takes a
-//! [`Downconvert`] to report its end.
+//! [`Job`] to report its end.
 
+mod entry;
 mod eviction;
 mod heat;
 mod idle;
 mod lock;
-mod update;
 mod void;
 
 use std::collections::BTreeSet;
@@ -19,21 +19,20 @@ use allmend_env::{Instant, reached};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::eviction::EvictionQueue;
+use self::entry::{Entry, Waiter};
+pub(crate) use self::entry::{Outcome, Promise, Want};
+use self::eviction::Line;
 use self::heat::Heat;
-pub use self::idle::IDLE_AFTER;
 use self::idle::Idling;
 pub(crate) use self::idle::ROUND as IDLE_ROUND;
-use self::lock::{CachedLock, LocalRequest};
-pub(crate) use self::lock::{Outcome, OutcomeCell, Want};
-use self::update::Update;
+use self::lock::Lock;
 use self::void::Voids;
 use crate::births::{Births, Watermarks};
+use crate::keeper::{Row, Table};
 use crate::key::{Key, Level, Mode};
-use crate::master::{Row, Table};
-use crate::message::{Epoch, Insistence, Message, Obstacle, Ticket, ToHolder, ToMaster};
-use crate::outbox::{Outbox, Priority};
+use crate::message::{Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper, Urge};
 use crate::placement::{Partition, Placement};
+use crate::post::{Pace, Post};
 use crate::{Hot, Stats, Wait};
 
 /// A wait this long is logged.
@@ -42,9 +41,9 @@ const LONG_WAIT: Duration = Duration::from_secs(3);
 /// Forgotten locks are gathered for this many ticks.
 const FORGET_TICKS: u32 = 4;
 
-/// A downconvert for the [`Holder`](crate::Holder) to carry out.
+/// A surrender for the [`Holder`](crate::Holder) to carry out.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Downconvert {
+pub(crate) struct Job {
     pub key: Key,
     pub held: Mode,
     pub keep: Option<Mode>,
@@ -54,7 +53,7 @@ pub(crate) struct Downconvert {
 pub(crate) struct Cache {
     /// One for each partition, so that neither a report nor a table's growth touches all entries.
     shards: Vec<Shard>,
-    common: Common,
+    books: Books,
     pub(crate) cached_max: usize,
     /// The keys of deleted things, whose locks are to be given up together.
     forgotten: Vec<Key>,
@@ -63,7 +62,7 @@ pub(crate) struct Cache {
 
 #[derive(Default)]
 struct Shard {
-    entries: FxHashMap<Key, CachedLock>,
+    entries: FxHashMap<Key, Entry>,
     /// Grants from before this epoch are refused, because they are missing from what this node reported to
     /// it.
     floor: Epoch,
@@ -71,17 +70,17 @@ struct Shard {
 
 /// What is kept across all keys.
 #[derive(Default)]
-struct Common {
+struct Books {
     last_ticket: Ticket,
     /// The keys with traffic.
     busy: FxHashSet<Key>,
-    /// The partitions to whose masters this node has sent a release.
+    /// The partitions to whose keepers this node has sent a release.
     released_in: BTreeSet<Partition>,
-    /// The downconverts that are ready to be carried out.
-    downconverts: Vec<Downconvert>,
+    /// The surrenders that are ready to be carried out.
+    jobs: Vec<Job>,
     /// Whether a lock that was lent has come back since this was last taken.
     has_reclaimed: bool,
-    eviction: EvictionQueue,
+    line: Line,
     heat: Heat,
     idling: Idling,
     births: Births,
@@ -93,30 +92,25 @@ struct Common {
 impl Cache {
     pub(crate) fn new(partitions: u16, cached_max: usize) -> Self {
         let shards = (0..partitions).map(|_| Shard::default()).collect();
-        Self { shards, common: Common::default(), cached_max, forgotten: Vec::new(), ticks: 0 }
+        Self { shards, books: Books::default(), cached_max, forgotten: Vec::new(), ticks: 0 }
     }
 
-    fn entry(&mut self, key: Key) -> Option<&mut CachedLock> {
+    fn entry(&mut self, key: Key) -> Option<&mut Entry> {
         let partition = Partition::of(key, self.shards.len());
         self.shards[partition.index()].entries.get_mut(&key)
     }
 
     /// The entry of a key for which a guard or a pin is out.
-    fn guarded(&mut self, key: Key) -> &mut CachedLock {
+    fn guarded(&mut self, key: Key) -> &mut Entry {
         self.entry(key).expect("a guard or a pin keeps its entry")
     }
 
     /// Lets `event` work on one lock, and then does whatever that has made possible.
-    fn update<T>(&mut self, outbox: &mut Outbox, key: Key, event: impl FnOnce(&mut Update) -> T) -> T {
+    fn update<T>(&mut self, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock) -> T) -> T {
         let partition = Partition::of(key, self.shards.len());
         let entries = &mut self.shards[partition.index()].entries;
-        let mut lock = Update {
-            key,
-            partition,
-            entry: entries.entry(key).or_default(),
-            common: &mut self.common,
-            outbox,
-        };
+        let mut lock =
+            Lock { key, partition, entry: entries.entry(key).or_default(), books: &mut self.books, post };
         let output = event(&mut lock);
         lock.advance();
         if lock.entry.level == Level::Nothing && lock.entry.traffic.is_none() {
@@ -126,108 +120,91 @@ impl Cache {
     }
 
     /// Counts a guard, if the caller need not wait for one.
-    pub(crate) fn admit(&mut self, outbox: &mut Outbox, key: Key, mode: Mode) -> bool {
+    pub(crate) fn admit(&mut self, post: &mut Post, key: Key, mode: Mode) -> bool {
         let Some(entry) = self.entry(key).filter(|entry| entry.admits_newcomer(mode)) else { return false };
         entry.count_guard(mode);
         entry.used = true;
-        outbox.stats.hits += 1;
+        post.stats.hits += 1;
         true
     }
 
     /// Takes a newborn key, and counts an exclusive guard.
-    pub(crate) fn create(&mut self, outbox: &mut Outbox, key: Key) {
-        assert!(key.born == Some(outbox.me) && self.entry(key).is_none(), "{key} is not ours to create");
-        self.update(outbox, key, |lock| {
+    pub(crate) fn create(&mut self, post: &mut Post, key: Key) {
+        assert!(key.born == Some(post.me) && self.entry(key).is_none(), "{key} is not ours to create");
+        self.update(post, key, |lock| {
             lock.set_level(Level::Exclusive);
             lock.entry.is_held_by_birth = true;
-            lock.common.births.hold(key);
+            lock.books.births.hold(key);
             lock.entry.count_guard(Mode::Exclusive);
         });
-        self.make_room(outbox);
+        self.make_room(post);
     }
 
     pub(crate) fn births(&mut self) -> &mut Births {
-        &mut self.common.births
+        &mut self.books.births
     }
 
     pub(crate) fn has_settled_births(&self) -> bool {
-        self.common.has_settled
+        self.books.has_settled
     }
 
     /// This node's watermarks, if they have changed.
-    pub(crate) fn take_watermarks(&mut self, outbox: &Outbox) -> Option<&Watermarks> {
-        self.common.has_settled = false;
-        self.common.births.take_changed(outbox.me)
+    pub(crate) fn take_watermarks(&mut self, post: &Post) -> Option<&Watermarks> {
+        self.books.has_settled = false;
+        self.books.births.take_news(post.me)
     }
 
     /// Queues a caller, and returns where its outcome will be left.
-    pub(crate) fn enqueue(
-        &mut self,
-        outbox: &mut Outbox,
-        key: Key,
-        want: Want,
-        now: Instant,
-    ) -> Rc<OutcomeCell> {
-        let completion = Rc::new(OutcomeCell::default());
-        outbox.stats.waits += 1;
-        self.update(outbox, key, |lock| {
+    pub(crate) fn enqueue(&mut self, post: &mut Post, key: Key, want: Want, now: Instant) -> Rc<Promise> {
+        let promise = Rc::new(Promise::default());
+        post.stats.waits += 1;
+        self.update(post, key, |lock| {
             let free = lock.entry.traffic.is_none() && lock.entry.has_room_for(want.mode);
-            if want.insistence == Insistence::IfIdle && !free && !lock.entry.admits_newcomer(want.mode) {
-                return completion.outcome.set(Some(Outcome::Refused));
+            if want.urge == Urge::IfIdle && !free && !lock.entry.admits_newcomer(want.mode) {
+                return promise.outcome.set(Some(Outcome::Refused));
             }
-            let waiter = LocalRequest {
-                want,
-                since: now,
-                reported: false,
-                early: false,
-                completion: completion.clone(),
-            };
+            let waiter = Waiter { want, since: now, reported: false, early: false, promise: promise.clone() };
             lock.traffic().waiters.push_back(waiter);
         });
-        completion
+        promise
     }
 
     /// Takes a caller that has stopped waiting off the queue. A request that was made for it runs on, and
     /// the lock is then cached.
-    pub(crate) fn cancel(&mut self, outbox: &mut Outbox, key: Key, completion: &Rc<OutcomeCell>) {
-        self.update(outbox, key, |lock| {
-            lock.traffic().waiters.retain(|waiter| !Rc::ptr_eq(&waiter.completion, completion))
+    pub(crate) fn cancel(&mut self, post: &mut Post, key: Key, promise: &Rc<Promise>) {
+        self.update(post, key, |lock| {
+            lock.traffic().waiters.retain(|waiter| !Rc::ptr_eq(&waiter.promise, promise))
         });
     }
 
-    pub(crate) fn drop_guard(&mut self, outbox: &mut Outbox, key: Key, mode: Mode) {
-        self.update(outbox, key, |lock| lock.drop_guard(mode));
+    pub(crate) fn drop_guard(&mut self, post: &mut Post, key: Key, mode: Mode) {
+        self.update(post, key, |lock| lock.drop_guard(mode));
     }
 
     pub(crate) fn holds(&mut self, key: Key) -> Option<Mode> {
         self.entry(key).filter(|entry| !entry.is_void)?.level.mode()
     }
 
-    pub(crate) fn take_lvb(&mut self, key: Key) -> Option<Bytes> {
-        self.guarded(key).lvb.take()
+    pub(crate) fn take_value(&mut self, key: Key) -> Option<Bytes> {
+        self.guarded(key).value.take()
     }
 
     pub(crate) fn is_wanted(&mut self, key: Key) -> bool {
-        self.entry(key)
-            .and_then(|entry| entry.downconvert())
-            .is_some_and(|downconvert| downconvert.asked_by.is_some())
+        self.entry(key).and_then(|entry| entry.giving()).is_some_and(|giving| giving.asked_by.is_some())
     }
 
-    pub(crate) fn set_sticky(&mut self, outbox: &mut Outbox, key: Key, sticky: bool) {
-        self.update(outbox, key, |lock| {
+    pub(crate) fn set_sticky(&mut self, post: &mut Post, key: Key, sticky: bool) {
+        self.update(post, key, |lock| {
             lock.entry.sticky = sticky && lock.entry.level == Level::Exclusive;
             if let Some(epoch) = lock.entry.sticky_told.take_if(|_| !sticky) {
-                lock.tell(Priority::Urgent, ToMaster::Sticky(epoch, false));
+                lock.tell(Pace::Urgent, ToKeeper::Sticky(epoch, false));
             }
         });
     }
 
     pub(crate) fn is_sticky(&mut self, key: Key) -> bool {
         self.entry(key).is_some_and(|entry| {
-            entry.sticky
-                && entry
-                    .downconvert()
-                    .is_none_or(|downconvert| downconvert.step == lock::DownconvertStep::Deciding)
+            entry.sticky && entry.giving().is_none_or(|giving| giving.step == entry::Step::Deciding)
         })
     }
 
@@ -240,13 +217,13 @@ impl Cache {
         self.guarded(key).pins += 1;
     }
 
-    pub(crate) fn unpin(&mut self, outbox: &mut Outbox, key: Key) {
-        self.update(outbox, key, |lock| {
+    pub(crate) fn unpin(&mut self, post: &mut Post, key: Key) {
+        self.update(post, key, |lock| {
             lock.entry.pins -= 1;
             if lock.entry.pins == 0 && lock.entry.level == Level::Pinned {
                 lock.set_level(Level::Nothing);
-                if lock.entry.known_to_master {
-                    lock.release(Priority::Urgent, None);
+                if lock.entry.known_to_keepers {
+                    lock.release(Pace::Urgent, None);
                 }
             }
         });
@@ -266,92 +243,90 @@ impl Cache {
         self.forgotten.push(key);
     }
 
-    pub(crate) fn receive(&mut self, outbox: &mut Outbox, key: Key, epoch: Epoch, message: ToHolder) {
-        let is_grant = matches!(message, ToHolder::Grant(..));
-        let partition = outbox.placement.partition_of(key);
+    pub(crate) fn receive(&mut self, post: &mut Post, key: Key, epoch: Epoch, news: ToHolder) {
+        let is_grant = matches!(news, ToHolder::Grant(..));
+        let partition = post.placement.partition_of(key);
         if is_grant && epoch < self.shards[partition.index()].floor {
             reached("a grant from before a rebuild was refused");
-            // The takeover that rebuilt may have failed, and left the refused epoch in charge. Its master
+            // The takeover that rebuilt may have failed, and left the refused epoch in charge. Its keeper
             // must then start a new one.
-            return outbox.send_to_master(partition, Priority::Urgent, Message::Outdated(partition, epoch));
+            return post.send_to_keeper(partition, Pace::Urgent, Message::Outdated(partition, epoch));
         }
-        self.update(outbox, key, |lock| lock.receive(epoch, message));
+        self.update(post, key, |lock| lock.receive(epoch, news));
         if is_grant {
-            self.make_room(outbox);
+            self.make_room(post);
         }
     }
 
-    pub(crate) fn has_downconverts(&self) -> bool {
-        !self.common.downconverts.is_empty()
+    pub(crate) fn has_jobs(&self) -> bool {
+        !self.books.jobs.is_empty()
     }
 
-    pub(crate) fn take_downconverts(&mut self) -> Vec<Downconvert> {
-        std::mem::take(&mut self.common.downconverts)
+    pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.books.jobs)
     }
 
-    pub(crate) fn set_lent(&mut self, outbox: &mut Outbox, key: Key, is_lent: bool) {
-        self.update(outbox, key, |lock| lock.set_lent(is_lent));
+    pub(crate) fn set_lent(&mut self, post: &mut Post, key: Key, is_lent: bool) {
+        self.update(post, key, |lock| lock.set_lent(is_lent));
     }
 
     pub(crate) fn is_reclaiming(&mut self, key: Key) -> bool {
-        self.guarded(key)
-            .downconvert()
-            .is_some_and(|downconvert| matches!(downconvert.step, lock::DownconvertStep::Reclaiming(_)))
+        self.guarded(key).giving().is_some_and(|giving| matches!(giving.step, entry::Step::Reclaiming(_)))
     }
 
     pub(crate) fn take_has_reclaimed(&mut self) -> bool {
-        std::mem::take(&mut self.common.has_reclaimed)
+        std::mem::take(&mut self.books.has_reclaimed)
     }
 
-    pub(crate) fn downconverted(&mut self, outbox: &mut Outbox, key: Key, lvb: Option<Bytes>) {
-        self.update(outbox, key, |lock| lock.downconverted(lvb));
+    pub(crate) fn surrendered(&mut self, post: &mut Post, key: Key, value: Option<Bytes>) {
+        self.update(post, key, |lock| lock.surrendered(value));
     }
 
-    /// An encoded table of all that this node holds in `partition`, for a master that is rebuilding it.
+    /// An encoded table of all that this node holds in `partition`, for keepers that are rebuilding it.
     /// From now on the node accepts no grant from before `epoch`, so the report stays true.
-    pub(crate) fn report(&mut self, outbox: &Outbox, partition: Partition, epoch: Epoch) -> Option<Bytes> {
+    pub(crate) fn report(&mut self, post: &Post, partition: Partition, epoch: Epoch) -> Option<Bytes> {
         let shard = self.shards.get_mut(partition.index())?;
         shard.floor = shard.floor.max(epoch);
-        // A watermark may have let others share these, though no master has spoken of them.
-        shard.entries.values_mut().for_each(|entry| entry.known_to_master |= !entry.is_held_by_birth);
-        let row = |(key, entry): (&Key, &CachedLock)| -> Row {
-            match entry.pending().filter(|pending| pending.grant.is_some()) {
-                Some(pending) => (*key, outbox.me, pending.request.ticket, pending.request.mode.into()),
-                None => (*key, outbox.me, entry.ticket, entry.level),
+        // A watermark may have let others share these, though no keeper has spoken of them.
+        shard.entries.values_mut().for_each(|entry| entry.known_to_keepers |= !entry.is_held_by_birth);
+        let row = |(key, entry): (&Key, &Entry)| -> Row {
+            match entry.asking().filter(|asking| asking.grant.is_some()) {
+                Some(asking) => (*key, post.me, asking.request.ticket, asking.request.mode.into()),
+                None => (*key, post.me, entry.ticket, entry.level),
             }
         };
-        Some(Table::encode(shard.entries.iter().filter(|(_, entry)| entry.known_to_master).map(row)))
+        Some(Table::encode(shard.entries.iter().filter(|(_, entry)| entry.known_to_keepers).map(row)))
     }
 
-    /// Repeats the open requests, and has new masters check for releases that went to the old ones.
-    pub(crate) fn view_changed(&mut self, outbox: &mut Outbox, before: &Placement) {
-        if outbox.placement.is_void(outbox.me) && !before.is_void(outbox.me) {
-            self.become_void(outbox);
+    /// Repeats the open requests, and has new first keepers check for releases that went to the old ones.
+    pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
+        if post.placement.is_void(post.me) && !before.is_void(post.me) {
+            self.become_void(post);
         }
         for key in self.busy_keys() {
-            self.update(outbox, key, |lock| lock.ask_again());
+            self.update(post, key, |lock| lock.ask_again());
         }
-        for &partition in &self.common.released_in {
-            if before.master(partition) != outbox.placement.master(partition) {
-                outbox.send_to_master(partition, Priority::Lazy, Message::Recheck(partition));
+        for &partition in &self.books.released_in {
+            if before.first_keeper(partition) != post.placement.first_keeper(partition) {
+                post.send_to_keeper(partition, Pace::Lazy, Message::Recheck(partition));
             }
         }
     }
 
     pub(crate) fn needs_ticks(&self) -> bool {
-        !self.common.busy.is_empty() || !self.forgotten.is_empty()
+        !self.books.busy.is_empty() || !self.forgotten.is_empty()
     }
 
     /// Repeats requests that are overdue, and gives up forgotten locks. Returns the waits that have newly
     /// grown long, one for each lock.
-    pub(crate) fn tick(&mut self, outbox: &mut Outbox, now: Instant) -> Vec<Wait> {
+    pub(crate) fn tick(&mut self, post: &mut Post, now: Instant) -> Vec<Wait> {
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(FORGET_TICKS) {
-            std::mem::take(&mut self.forgotten).into_iter().for_each(|key| self.evict(outbox, key));
+            std::mem::take(&mut self.forgotten).into_iter().for_each(|key| self.evict(post, key));
         }
         let mut long_waits = Vec::new();
         for key in self.busy_keys() {
-            self.update(outbox, key, |lock| {
+            self.update(post, key, |lock| {
                 repeat_request(lock);
                 long_waits.extend(newly_long_wait(lock, now));
             });
@@ -360,52 +335,52 @@ impl Cache {
     }
 
     fn busy_keys(&self) -> Vec<Key> {
-        self.common.busy.iter().copied().collect()
+        self.books.busy.iter().copied().collect()
     }
 
-    pub(crate) fn waits(&mut self, outbox: &Outbox, now: Instant) -> Vec<Wait> {
+    pub(crate) fn waits(&mut self, post: &Post, now: Instant) -> Vec<Wait> {
         let mut waits = Vec::new();
         for key in self.busy_keys() {
             let entry = &*self.guarded(key);
-            waits.extend(entry.waiters().map(|waiter| describe(outbox, key, entry, waiter, now)));
+            waits.extend(entry.waiters().map(|waiter| describe(post, key, entry, waiter, now)));
         }
         waits.sort_by_key(|wait| std::cmp::Reverse(wait.waited));
         waits
     }
 
     pub(crate) fn take_hottest(&mut self) -> Vec<Hot> {
-        self.common.heat.take_hottest()
+        self.books.heat.take_hottest()
     }
 
     /// Fills in the gauges of `stats`.
     pub(crate) fn gauge(&self, stats: &mut Stats) {
-        stats.cached = self.common.eviction.cached;
+        stats.cached = self.books.line.cached;
         stats.entries = self.shards.iter().map(|shard| shard.entries.len()).sum();
     }
 }
 
-/// Repeats a request after 3, 8 and then every 16 ticks, and checks that its replicas are there.
-fn repeat_request(lock: &mut Update) {
-    let Some(pending) = &mut lock.traffic().pending else { return };
-    pending.ticks = pending.ticks.wrapping_add(1);
-    if matches!(pending.ticks, 3 | 8) || pending.ticks.is_multiple_of(16) {
+/// Repeats a request after 3, 8 and then every 16 ticks, and checks that its keepers are there.
+fn repeat_request(lock: &mut Lock) {
+    let Some(asking) = &mut lock.traffic().asking else { return };
+    asking.ticks = asking.ticks.wrapping_add(1);
+    if matches!(asking.ticks, 3 | 8) || asking.ticks.is_multiple_of(16) {
         lock.ask_again();
-        let placement = lock.outbox.placement.clone();
-        placement.replica_set(lock.partition).iter().for_each(|replica| lock.outbox.probe(*replica));
+        let placement = lock.post.placement.clone();
+        placement.keepers(lock.partition).iter().for_each(|keeper| lock.post.probe(*keeper));
     }
 }
 
-fn newly_long_wait(lock: &mut Update, now: Instant) -> Option<Wait> {
-    let is_long = |waiter: &LocalRequest| !waiter.reported && now - waiter.since >= LONG_WAIT;
+fn newly_long_wait(lock: &mut Lock, now: Instant) -> Option<Wait> {
+    let is_long = |waiter: &Waiter| !waiter.reported && now - waiter.since >= LONG_WAIT;
     let waiter = lock.entry.waiters().find(|waiter| is_long(waiter))?;
-    let wait = describe(lock.outbox, lock.key, lock.entry, waiter, now);
+    let wait = describe(lock.post, lock.key, lock.entry, waiter, now);
     lock.traffic().waiters.iter_mut().for_each(|waiter| waiter.reported |= is_long(waiter));
     Some(wait)
 }
 
-fn describe(outbox: &Outbox, key: Key, entry: &CachedLock, waiter: &LocalRequest, now: Instant) -> Wait {
-    let pending = entry.pending().filter(|_| !entry.level.covers(waiter.want.mode));
+fn describe(post: &Post, key: Key, entry: &Entry, waiter: &Waiter, now: Instant) -> Wait {
+    let asking = entry.asking().filter(|_| !entry.level.covers(waiter.want.mode));
     let Obstacle { node: on, stalled } =
-        pending.map_or(Obstacle { node: Some(outbox.me), stalled: false }, |pending| pending.obstacle);
+        asking.map_or(Obstacle { node: Some(post.me), stalled: false }, |asking| asking.obstacle);
     Wait { key, mode: waiter.want.mode, waited: now - waiter.since, on, stalled }
 }

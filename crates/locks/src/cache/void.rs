@@ -1,8 +1,8 @@
 //! What a node does with its locks when it finds that its lease was declared void.
 //!
-//! Masters with that view pass over its shared locks. So each is marked *void*: it admits nobody, and is
-//! downconverted before it is asked for again. Until the view trusts the node once more, it asks for nothing,
-//! and a downgrade leaves a void lock too. Whatever it sends after that brings the master's view along.
+//! Keepers with that view pass over its shared locks. So each is marked *void*: it admits nobody, and is
+//! surrendered before it is asked for again. Until the view trusts the node once more, it asks for nothing,
+//! and a downgrade leaves a void lock too. Whatever it sends after that brings the keeper's view along.
 //!
 //! The node that gets such a lock exclusively is told whom it has passed. These *void readers* answer no
 //! call, but their kernels may still show pages.
@@ -12,27 +12,27 @@ use allmend_format::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::Cache;
-use super::update::Update;
+use super::lock::Lock;
 use crate::key::{Key, Level};
 use crate::message::Ticket;
-use crate::outbox::Outbox;
+use crate::post::Post;
 
 #[derive(Default)]
 pub(super) struct Voids {
     /// How many of this node's locks are void.
     pub count: usize,
-    /// Those that nothing has started to downconvert. The last go first.
+    /// Those that nothing has started to surrender. The last go first.
     pub backlog: Vec<Key>,
     /// For the locks that are held exclusively here, the void readers that are not known to have let go.
     pub readers: FxHashMap<Key, Vec<NodeId>>,
 }
 
-impl Update<'_> {
+impl Lock<'_> {
     /// Marks the lock as void, if it is held shared.
     pub(super) fn void_if_shared(&mut self) {
         if self.entry.level == Level::Shared && !std::mem::replace(&mut self.entry.is_void, true) {
-            self.common.voids.count += 1;
-            self.common.voids.backlog.push(self.key);
+            self.books.voids.count += 1;
+            self.books.voids.backlog.push(self.key);
         }
     }
 }
@@ -40,51 +40,50 @@ impl Update<'_> {
 impl Cache {
     /// Disowns every shared lock, and every grant that may be on its way. The upgrade of a void lock would
     /// carry a stale copy into the exclusive one.
-    pub(super) fn become_void(&mut self, outbox: &mut Outbox) {
+    pub(super) fn become_void(&mut self, post: &mut Post) {
         for key in self.busy_keys() {
-            self.update(outbox, key, |lock| lock.close_ticket());
+            self.update(post, key, |lock| lock.close_ticket());
         }
         let entries = self.shards.iter().flat_map(|shard| &shard.entries);
         let shared = entries.filter(|(_, entry)| entry.level == Level::Shared);
-        // Locks that were used lately are queued last, and so downconverted first: a reply that rests on one of
-        // them may not have reached the kernel's cache yet.
+        // Those in use come last, to be surrendered first: the kernel may start a timeout of theirs late.
         let mut shared: Vec<_> = shared.map(|(key, entry)| (entry.used, *key)).collect();
         shared.sort_by_key(|(used, _)| *used);
         for (_, key) in shared {
-            self.update(outbox, key, |lock| lock.void_if_shared());
+            self.update(post, key, |lock| lock.void_if_shared());
         }
     }
 
     pub(crate) fn is_void(&mut self, key: Key) -> bool {
-        self.common.voids.count > 0 && self.entry(key).is_some_and(|entry| entry.is_void)
+        self.books.voids.count > 0 && self.entry(key).is_some_and(|entry| entry.is_void)
     }
 
-    /// Starts to downconvert `key` if it is void, and says whether it is.
-    pub(crate) fn downconvert_if_void(&mut self, outbox: &mut Outbox, key: Key) -> bool {
+    /// Starts to surrender `key` if it is void, and says whether it is.
+    pub(crate) fn surrender_if_void(&mut self, post: &mut Post, key: Key) -> bool {
         let is_void = self.is_void(key);
         if is_void {
-            self.evict(outbox, key);
+            self.evict(post, key);
         }
         is_void
     }
 
     pub(crate) fn has_void_backlog(&self) -> bool {
-        !self.common.voids.backlog.is_empty()
+        !self.books.voids.backlog.is_empty()
     }
 
-    /// Starts to downconvert up to `count` void locks.
-    pub(crate) fn work_off_voids(&mut self, outbox: &mut Outbox, count: usize) {
-        let backlog = &mut self.common.voids.backlog;
+    /// Starts to surrender up to `count` void locks.
+    pub(crate) fn work_off_voids(&mut self, post: &mut Post, count: usize) {
+        let backlog = &mut self.books.voids.backlog;
         for key in backlog.split_off(backlog.len().saturating_sub(count)) {
-            if self.downconvert_if_void(outbox, key) {
-                reached("a void lock was downconverted in the background");
+            if self.surrender_if_void(post, key) {
+                reached("a void lock was surrendered in the background");
             }
         }
     }
 
     /// A void reader that the grant of `key` has passed, and that grant's ticket.
     pub(crate) fn void_reader(&mut self, key: Key) -> Option<(NodeId, Ticket)> {
-        let reader = *self.common.voids.readers.get(&key)?.first()?;
+        let reader = *self.books.voids.readers.get(&key)?.first()?;
         Some((reader, self.guarded(key).ticket))
     }
 
@@ -92,7 +91,7 @@ impl Cache {
     /// anew.
     pub(crate) fn strike_void_reader(&mut self, key: Key, (reader, ticket): (NodeId, Ticket)) {
         if self.entry(key).is_some_and(|entry| entry.ticket == ticket)
-            && let Some(readers) = self.common.voids.readers.get_mut(&key)
+            && let Some(readers) = self.books.voids.readers.get_mut(&key)
         {
             readers.retain(|other| *other != reader);
         }

@@ -1,4 +1,4 @@
-//! Random load under random faults. `truth` checks every guard, lock value block and pin; when the faults stop,
+//! Random load under random faults. `truth` checks every guard, value and pin; when the faults stop,
 //! every wait must end, and once all is given up nothing may be left or be sent.
 //!
 //! `ALLMEND_SEEDS=100000 cargo test --release -p allmend-locks random_faults -- --nocapture` runs more.
@@ -23,36 +23,24 @@ use crate::farm::{Farm, Node, Use, key, messages, ms, until};
 const DIRECTORY: Key = Key { space: 0, id: 0, serial: 0, born: None };
 
 /// A campaign of the usual size takes each of these paths.
-const PATHS: [&str; 12] = [
+const PATHS: [&str; 16] = [
+    "a lock became void before its caller had it",
+    "a new key that stayed in use was registered",
+    "a void node came back",
+    "a watermark freed a silent creator's key",
     "a caller dropped its locks rather than wait on a silent node",
-    "a master had missed a view that replaced it",
+    "a first keeper had missed a view that replaced it",
     "a grant was repeated",
     "a rebuild waited for a replay",
     "a request passed a stalled one",
     "a seal stopped a change",
     "a successor sealed a copy that was still in use",
-    "a suspected replica was replaced",
+    "a suspected keeper was replaced",
     "a takeover was overtaken",
-    "all replicas of a partition were dead",
+    "all keepers of a partition were dead",
     "an audit found a lost release",
     "the view changed in the middle of a takeover",
 ];
-
-/// With [`Workload::Downgrading`] it takes these too.
-const PATHS_OF_THE_SILENT: [&str; 4] = [
-    "a lock became void before its caller had it",
-    "a new key that stayed in use was registered",
-    "a void node came back",
-    "a watermark freed a silent creator's key",
-];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Workload {
-    /// A node keeps each lock until it is recalled or evicted, so the dead hold as much as they can.
-    Keeping,
-    /// Idle exclusive locks are downgraded, and a writer sometimes waits for the void readers that it passed.
-    Downgrading,
-}
 
 fn below(limit: u64) -> u64 {
     random() % limit
@@ -154,7 +142,7 @@ impl Run {
             }
             29 => {
                 let partition = below(self.farm.superblock.partitions().into()) as u16;
-                disk.poke(self.farm.superblock.master_record_offset(partition), &[0xff; 8]);
+                disk.poke(self.farm.superblock.keepers_offset(partition), &[0xff; 8]);
             }
             _ => {
                 let farm = self.farm.clone();
@@ -289,7 +277,7 @@ impl Worker {
                     farm.truth.borrow().assert_unpinned(*id, key);
                 }
             }
-            5 if farm.downgrades.get() && held.guard.has_void_readers() => {
+            5 if held.guard.has_void_readers() => {
                 drop(held);
                 locks.outlast_void_readers(key).await?;
             }
@@ -306,10 +294,10 @@ impl Worker {
 }
 
 /// Returns how many faults it injected, and how many guards it checked.
-async fn simulate(workload: Workload) -> (u64, u64) {
+async fn simulate() -> (u64, u64) {
     let size = pick(&[1, 2, 3, 3, 4, 4, 5, 5, 6, 8, 12]);
     let farm = Farm::new(size as u16 + below(2) as u16).await;
-    farm.downgrades.set(workload == Workload::Downgrading);
+    farm.downgrades.set(true);
     farm.cached_max.set(pick(&[1, 4, 1000]));
     farm.work_max.set(pick(&[Duration::from_micros(10), ms(1), ms(30)]));
     if one_in(2) {
@@ -354,7 +342,7 @@ async fn simulate(workload: Workload) -> (u64, u64) {
             keys.iter()
                 .filter(|key| node.locks.holds(**key).is_some())
                 .for_each(|key| node.locks.forget(*key));
-            stats.entries + stats.listed + stats.queues == 0
+            stats.entries + stats.kept + stats.queues == 0
         };
         nodes.iter().filter(|node| is_empty(node)).count() == nodes.len()
     })
@@ -378,23 +366,13 @@ fn seeds() -> Range<u64> {
 }
 
 #[test]
-fn random_faults_cause_no_conflict_stale_lvb_hang_or_leak() {
-    campaign(Workload::Keeping, &PATHS);
-}
-
-#[test]
-fn random_faults_do_no_harm_while_idle_locks_are_downgraded() {
-    campaign(Workload::Downgrading, &[&PATHS[..], &PATHS_OF_THE_SILENT].concat());
-}
-
-/// Runs every seed, and checks that each of `paths` was taken in some.
-fn campaign(workload: Workload, paths: &[&str]) {
+fn random_faults_cause_no_conflict_stale_value_hang_or_leak() {
     let (todo, failed, counts) = (Mutex::new(seeds()), Mutex::new(Vec::new()), Mutex::new(BTreeMap::new()));
     let work = || {
         while let Some(seed) = { todo.lock().unwrap().next() } {
             let outcome = std::panic::catch_unwind(|| {
                 let sim = Sim::new(seed);
-                let (faults, uses) = sim.block_on(simulate(workload));
+                let (faults, uses) = sim.block_on(simulate());
                 sim.reached_counts().into_iter().chain([("(faults)", faults), ("(guards checked)", uses)])
             });
             match outcome {
@@ -411,17 +389,15 @@ fn campaign(workload: Workload, paths: &[&str]) {
     let (failed, counts) = (failed.into_inner().unwrap(), counts.into_inner().unwrap());
     counts.iter().for_each(|(path, count)| println!("{count:>12}  {path}"));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-    let missed: Vec<_> = paths.iter().filter(|path| !counts.contains_key(*path)).collect();
+    let missed: Vec<_> = PATHS.into_iter().filter(|path| !counts.contains_key(path)).collect();
     assert!(missed.is_empty() || seeds().count() < 200, "never reached: {missed:?}");
 }
 
 #[test]
 fn the_same_seed_gives_the_same_run() {
-    let trace = |workload| {
+    let trace = || {
         let sim = Sim::new(11);
-        (sim.block_on(simulate(workload)), sim.trace_hash())
+        (sim.block_on(simulate()), sim.trace_hash())
     };
-    for workload in [Workload::Keeping, Workload::Downgrading] {
-        assert_eq!(trace(workload), trace(workload));
-    }
+    assert_eq!(trace(), trace());
 }

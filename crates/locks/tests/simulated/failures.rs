@@ -5,7 +5,8 @@ use std::rc::Rc;
 use allmend_cluster::Standing;
 use allmend_env::sim::{self, Fault};
 use allmend_env::sleep;
-use allmend_format::NodeId;
+use allmend_format::keepers::KeeperRecord;
+use allmend_format::{InSector, NodeId, SECTOR_BYTES};
 use allmend_locks::Key;
 use allmend_locks::Mode::{self, Exclusive, Shared};
 use futures::future::join_all;
@@ -21,8 +22,9 @@ fn standing(observer: &Node, of: &Node) -> Option<Standing> {
     observer.cluster.view().standing(of.id)
 }
 
-fn replicas(farm: &Farm, partition: u16) -> Vec<NodeId> {
-    farm.master_record(partition).unwrap().replicas
+fn keepers(farm: &Farm, partition: u16) -> Vec<NodeId> {
+    let sector = farm.disk.peek(farm.superblock.keepers_offset(partition), SECTOR_BYTES);
+    KeeperRecord::decode(&sector.try_into().unwrap(), farm.superblock.volume, partition).unwrap().keepers
 }
 
 fn rebuilds(nodes: &[Rc<Node>]) -> u64 {
@@ -110,7 +112,7 @@ fn a_refused_try_for_a_suspects_born_key_leaves_nothing_behind() {
             assert!(!nodes[1].can_try(file, Shared).await);
         }
         nodes[0].host.resume();
-        until(|| nodes.iter().all(|node| node.locks.stats().listed == 0)).await;
+        until(|| nodes.iter().all(|node| node.locks.stats().kept == 0)).await;
     });
 }
 
@@ -130,9 +132,9 @@ fn nobody_holds_one_lock_while_waiting_on_the_dead_for_another() {
 }
 
 #[test]
-fn a_partition_whose_replicas_all_died_is_rebuilt_after_their_replays() {
+fn a_partition_whose_keepers_all_died_is_rebuilt_after_their_replays() {
     story(6, async |farm, nodes| {
-        let doomed = replicas(farm, 0);
+        let doomed = keepers(farm, 0);
         let (dead, alive): (Vec<_>, Vec<_>) =
             nodes.iter().cloned().partition(|node| doomed.contains(&node.id));
         touch_many(&dead[0], 0, Exclusive).await;
@@ -151,7 +153,7 @@ fn a_partition_whose_replicas_all_died_is_rebuilt_after_their_replays() {
 }
 
 #[test]
-fn the_table_outlives_all_who_ever_mastered_it() {
+fn the_table_outlives_all_who_ever_kept_it() {
     story(3, async |farm, nodes| {
         let (mut nodes, mut newcomers) = (nodes.to_vec(), Vec::new());
         for index in 3..9 {
@@ -192,7 +194,7 @@ fn a_successor_may_die_at_any_step_of_its_takeover() {
 
 #[test]
 fn a_holder_may_die_at_any_step_of_a_handoff() {
-    for step in ["before_downconvert", "after_downconvert"] {
+    for step in ["before_surrender", "after_surrender"] {
         story(4, async |_, nodes| {
             nodes[0].touch(key(1), Exclusive).await;
             let host = nodes[0].host;

@@ -8,8 +8,7 @@ use allmend_cluster::{Cluster, Replay, format_disk};
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{Task, random, sleep};
-use allmend_format::masters::MasterRecord;
-use allmend_format::{InSector, NodeId, Plan, SECTOR_BYTES, Superblock};
+use allmend_format::{NodeId, Plan, Superblock};
 use allmend_iscsi::Options;
 use allmend_locks::{Config, Guard, Holder, Key, Locks, Mode, WhenIdle};
 use bytes::Bytes;
@@ -57,7 +56,7 @@ pub struct Farm {
     pub replays_held: Cell<bool>,
     /// Whether nodes downgrade the locks that lie idle.
     pub downgrades: Cell<bool>,
-    /// The longest that a downconvert or a replay takes.
+    /// The longest that a surrender or a replay takes.
     pub work_max: Cell<Duration>,
 }
 
@@ -78,12 +77,6 @@ impl Farm {
             downgrades: false.into(),
             work_max: Duration::from_micros(300).into(),
         })
-    }
-
-    /// What the disk records of `partition`, unless that is blank or damaged.
-    pub fn master_record(&self, partition: u16) -> Option<MasterRecord> {
-        let sector = self.disk.peek(self.superblock.master_record_offset(partition), SECTOR_BYTES);
-        MasterRecord::decode(&sector.try_into().unwrap(), self.superblock.volume, partition)
     }
 
     pub fn host(index: usize) -> Host {
@@ -140,7 +133,7 @@ impl Farm {
                 && view.active().count() == nodes.len()
                 && node.locks.stats().taking_over == 0
         };
-        let copies = || nodes.iter().map(|node| node.locks.stats().replicas).sum::<usize>();
+        let copies = || nodes.iter().map(|node| node.locks.stats().copies).sum::<usize>();
         nodes.iter().all(is_ready)
             && copies() == usize::from(self.superblock.partitions()) * nodes.len().min(3)
     }
@@ -152,7 +145,7 @@ pub struct Node {
     pub cluster: Cluster,
     pub locks: Locks,
     pub farm: Rc<Farm>,
-    /// What it was asked to downconvert, and to keep.
+    /// What it was asked to surrender, and to keep.
     pub calls: RefCell<Vec<(Key, Option<Mode>)>>,
 }
 
@@ -174,9 +167,6 @@ impl Node {
     /// Shows the model a guard. One that was kept over an `await` may have outlived the lease.
     pub fn enter(self: &Rc<Self>, guard: Guard) -> Use {
         self.farm.truth.borrow_mut().enter(self.id, &guard);
-        if let Some(record) = self.farm.master_record(self.locks.partition_of(guard.key())) {
-            self.farm.truth.borrow().assert_listed(self.id, &guard, &record);
-        }
         Use { guard, node: self.clone() }
     }
 
@@ -221,7 +211,7 @@ impl Holder for Node {
         if self.farm.downgrades.get() { WhenIdle::Downgrade } else { WhenIdle::Keep }
     }
 
-    fn downconvert(
+    fn surrender(
         self: Rc<Self>,
         key: Key,
         held: Mode,
@@ -235,7 +225,7 @@ impl Holder for Node {
             if held == Mode::Exclusive && self.farm.truth.borrow().is_fenced(self.id) {
                 return std::future::pending().await;
             }
-            self.farm.truth.borrow_mut().downconvert(self.id, key, keep)
+            self.farm.truth.borrow_mut().surrender(self.id, key, keep)
         }
         .boxed_local()
     }

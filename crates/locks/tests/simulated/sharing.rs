@@ -52,20 +52,20 @@ fn a_born_key_that_nobody_asks_for_lives_and_dies_without_a_message() {
 }
 
 #[test]
-fn a_writer_asked_back_by_a_reader_keeps_reading_and_sends_its_lvb_along() {
+fn a_writer_asked_back_by_a_reader_keeps_reading_and_sends_its_value_along() {
     story(4, async |_, nodes| {
         let file = born(&nodes[0], 1);
         nodes[0].run(async move |node| drop(node.enter(node.locks.create(file)))).await;
         for reader in &nodes[1..] {
             reader.touch(file, Shared).await;
-            assert_eq!(reader.locks.stats().lvbs, 1);
+            assert_eq!(reader.locks.stats().values, 1);
         }
         assert_eq!(*nodes[0].calls.borrow(), [(file, Some(Shared))]);
     });
 }
 
 #[test]
-fn an_upgrade_without_a_rival_downconverts_nothing() {
+fn an_upgrade_without_a_rival_surrenders_nothing() {
     story(3, async |_, nodes| {
         join_all(nodes.iter().map(|node| node.touch(key(1), Shared))).await;
         nodes[0].touch(key(1), Exclusive).await;
@@ -92,7 +92,7 @@ fn writers_are_served_in_order_and_readers_together() {
         drop(first);
         join_all(turns).await;
         assert_eq!(*served.borrow(), [Some(1), None, None, None, Some(3), Some(5)]);
-        assert_eq!(sent(nodes, "copy_grant") - copies_before, 4 * 2, "four rounds, past two more replicas");
+        assert_eq!(sent(nodes, "copy_grant") - copies_before, 4 * 2, "four rounds, past two more keepers");
         assert_eq!(sent(nodes, "recall"), 2, "only the first two writers were asked separately");
     });
 }
@@ -195,7 +195,7 @@ fn a_walk_stays_within_bounds_and_spares_what_is_in_use() {
             walker.touch(key(id), Shared).await;
         }
         sleep(ms(200)).await;
-        let kept: usize = nodes.iter().chain([&walker]).map(|node| node.locks.stats().listed).sum();
+        let kept: usize = nodes.iter().chain([&walker]).map(|node| node.locks.stats().kept).sum();
         assert!(walker.locks.stats().entries <= 64 && kept <= 3 * 64, "{kept}");
         assert!(walker.calls.borrow().iter().all(|(given_up, _)| *given_up != key(0)));
     });

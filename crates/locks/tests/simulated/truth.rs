@@ -1,14 +1,13 @@
 //! A model file system with one number under each lock, and the checks that it makes possible.
 //!
 //! A node caches the number while it holds the lock, journals its changes, and writes them home when
-//! it downconverts or is replayed. So a lock that moves too early shows as a conflict or a stale number.
+//! it surrenders or is replayed. So a lock that moves too early shows as a conflict or a stale number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_cluster::{Cluster, Standing};
 use allmend_env::sim::Host;
 use allmend_format::NodeId;
-use allmend_format::masters::MasterRecord;
 use allmend_locks::{Guard, Key, Locks, Mode};
 use bytes::Bytes;
 
@@ -85,8 +84,11 @@ impl Truth {
         }
         thing.guards.push((node, mode));
 
-        let sent_along = guard.take_lvb().map(|lvb| u64::from_le_bytes(lvb[..].try_into().unwrap()));
-        assert!(sent_along.is_none_or(|number| number == thing.latest), "{node} got a stale LVB with {key}");
+        let sent_along = guard.take_value().map(|value| u64::from_le_bytes(value[..].try_into().unwrap()));
+        assert!(
+            sent_along.is_none_or(|number| number == thing.latest),
+            "{node} got a stale value with {key}"
+        );
         let copy = thing.copies.entry(node).or_insert(Copy { number: thing.home, dirty: false });
         assert_eq!(copy.number, thing.latest, "{node} read a stale {key}");
         if mode == Mode::Exclusive && !self.fenced.contains(&node) {
@@ -100,19 +102,19 @@ impl Truth {
         remove_one(&mut self.things.get_mut(&guard.key()).unwrap().guards, (node, guard.mode()));
     }
 
-    pub fn downconvert(&mut self, node: NodeId, key: Key, keep: Option<Mode>) -> Option<Bytes> {
+    pub fn surrender(&mut self, node: NodeId, key: Key, keep: Option<Mode>) -> Option<Bytes> {
         let thing = self.things.get_mut(&key)?;
         let in_use = thing.guards.iter().any(|&(user, mode)| user == node && Some(mode) > keep);
-        assert!(!in_use, "{node} downconverts {key} while it is in use");
+        assert!(!in_use, "{node} surrenders {key} while it is in use");
         let copy = thing.copies.get_mut(&node)?;
         if std::mem::take(&mut copy.dirty) {
             thing.home = copy.number;
         }
-        let lvb = Bytes::copy_from_slice(&copy.number.to_le_bytes());
+        let value = Bytes::copy_from_slice(&copy.number.to_le_bytes());
         if keep.is_none() {
             thing.copies.remove(&node);
         }
-        Some(lvb)
+        Some(value)
     }
 
     pub fn fence(&mut self, node: NodeId) {
@@ -140,18 +142,6 @@ impl Truth {
 
     pub fn unpin(&mut self, node: NodeId, key: Key) {
         remove_one(&mut self.things.get_mut(&key).unwrap().pins, node);
-    }
-
-    /// Checks the lock manager's invariant for a guard that has just been handed out: every replica of the epoch
-    /// that the disk has recorded lists it.
-    pub fn assert_listed(&self, node: NodeId, guard: &Guard, record: &MasterRecord) {
-        let (key, mode) = (guard.key(), guard.mode());
-        for replica in &record.replicas {
-            let (host, _, locks) = &self.members[replica];
-            let is_omitted =
-                host.is_running() && host.enter(|| locks.replica_omits(record.epoch, key, node, mode));
-            assert!(!is_omitted, "{replica} does not list that {node} has {key} {mode:?}");
-        }
     }
 
     /// Checks a "no" from `pinned_elsewhere`.

@@ -1,9 +1,8 @@
 //! Who may use an owned directory, and what it hands down, known without asking its owner.
 //!
 //! Every call in a directory begins with a check of its permissions. They hardly ever change, so they have a
-//! lock of their own, [`Lock::Access`], which the requesters keep while the directory's own lock is
-//! elsewhere. What an owner says of them is remembered only if that lock has been here since before the
-//! query.
+//! lock of their own, [`Lock::Access`], which the askers keep while the directory's own lock is elsewhere.
+//! What an owner says of them is remembered only if that lock has been here since before the question.
 //!
 //! Whoever changes them, or moves, removes or frees the directory, takes that lock too. Most directories never
 //! have an owner and are spared that: an owner sets [`Flag::Described`], durably, before it describes one.
@@ -13,19 +12,17 @@ use std::rc::Rc;
 
 use allmend_cluster::Channel;
 use allmend_format::inode::Flag;
-use allmend_format::quota::QuotaId;
 use allmend_format::{BlockAddr, FileId};
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{DirQuery, KnownNames, ReadAt};
-use crate::inode::{Exclusive, Inode, InodeCache, Provisional, Shared, Tree};
-use crate::names::Directories;
+use super::{Consulted, KnownNames, Question};
+use crate::inode::{Exclusive, Inode, Provisional, Shared};
 use crate::silent::restart_if_void;
-use crate::volume::Volume;
-use crate::{Lock, Permissions, Result, acl, peers};
+use crate::tree::Tree;
+use crate::{Fs, Lock, Permissions, Result, acl, peers};
 
 /// All that a call needs of a directory besides its entries.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +30,12 @@ pub struct Description {
     pub permissions: Permissions,
     /// What a new file's ACL starts from.
     pub default_acl: Option<Vec<u8>>,
-    /// The quota that a new file is charged to.
-    pub quota: Option<QuotaId>,
 }
 
 impl Description {
-    pub(crate) async fn of(volume: &Volume, dir: &Shared) -> Result<Self> {
-        let (permissions, quota) = (dir.permissions(volume).await?, dir.fields().handed_down());
-        Ok(Self { permissions, quota, default_acl: Tree::of(volume, dir).xattr(acl::DEFAULT).await? })
+    pub(crate) async fn of(fs: &Fs, dir: &Shared) -> Result<Self> {
+        let permissions = dir.permissions(fs).await?;
+        Ok(Self { permissions, default_acl: Tree::of(fs, dir).xattr(acl::DEFAULT).await? })
     }
 }
 
@@ -48,16 +43,16 @@ impl Description {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Describe;
 
-impl DirQuery for Describe {
+impl Question for Describe {
     const CHANNEL: Channel = peers::DESCRIBE;
     type Answer = Description;
 
-    async fn answer(&self, volume: &Volume, _: &InodeCache, dir: &Shared) -> Result<Description> {
-        Description::of(volume, dir).await
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Description> {
+        Description::of(fs, dir).await
     }
 
-    fn last_change(&self, _: &Volume, dir: &Inode) -> Lsn {
-        dir.ownership.log(|log| log.last_of_attributes()).unwrap_or(dir.last_change.get())
+    fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
+        dir.tenure.log(|log| log.last_of_attributes()).unwrap_or(dir.last_change.get())
     }
 }
 
@@ -79,17 +74,14 @@ impl Accesses {
     }
 }
 
-impl Directories {
+impl Fs {
     /// Who may use `file`. This leaves an owned directory's lock where it is.
     pub async fn permissions(&self, file: FileId) -> Result<Permissions> {
-        let at_once = self.inodes.shared_at_once(file).and_then(|locked| locked.known_permissions());
+        let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
         match at_once.or_else(|| self.remembered_permissions(file)) {
             Some(permissions) => Ok(permissions),
             None if !file.is_directory() => {
-                Box::pin(restart_if_void(async || {
-                    self.inodes.shared(file).await?.permissions(&self.volume).await
-                }))
-                .await
+                Box::pin(restart_if_void(async || self.shared(file).await?.permissions(self).await)).await
             }
             None => Ok(Box::pin(self.describe_directory(file)).await?.description.permissions.clone()),
         }
@@ -101,8 +93,8 @@ impl Directories {
     }
 
     pub(super) fn remembered_access(&self, dir: FileId) -> Option<Rc<Access>> {
-        let access = self.accesses.0.borrow().get(&dir.block())?.get(&dir)?.clone();
-        let _guard = self.volume.locks.lock_cached(Lock::Access(dir.block()).key(), Mode::Shared)?;
+        let access = self.directories.accesses.0.borrow().get(&dir.block())?.get(&dir)?.clone();
+        let _guard = self.locks.lock_cached(Lock::Access(dir.block()).key(), Mode::Shared)?;
         self.is_owned_elsewhere(dir).then_some(access)
     }
 
@@ -112,49 +104,44 @@ impl Directories {
             return Ok(access);
         }
         let guard = match self.is_owned_elsewhere(dir) {
-            true => Some(self.volume.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
+            true => Some(self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
             false => None,
         };
-        let describe = async |provisional: &Provisional<'_>| match self
-            .lock_or_ask(provisional, dir, &Describe)
-            .await?
-        {
-            ReadAt::Local(locked) => Ok((Description::of(&self.volume, &locked).await?, false)),
-            ReadAt::Owner(description) => Ok((description, true)),
-        };
+        let describe =
+            async |provisional: &Provisional<'_>| match self.consult(provisional, dir, &Describe).await? {
+                Consulted::Here(locked) => Ok((Description::of(self, &locked).await?, false)),
+                Consulted::There(description) => Ok((description, true)),
+            };
         let (description, is_an_owners) =
-            restart_if_void(async || self.inodes.provisionally(&describe).await).await?;
+            restart_if_void(async || self.provisionally(&describe).await).await?;
         let access = Rc::new(Access { description, names: KnownNames::new(Vec::new()) });
         if guard.is_some() && is_an_owners {
-            let mut accesses = self.accesses.0.borrow_mut();
+            let mut accesses = self.directories.accesses.0.borrow_mut();
             accesses.entry(dir.block()).or_default().insert(dir, access.clone());
         }
         Ok(access)
     }
 
     /// Locks `file` for a change of its owner, group, mode or ACLs.
-    pub async fn exclusive_access(&self, file: FileId) -> Result<(Exclusive, Option<Guard>)> {
+    pub(crate) async fn exclusive_access(&self, file: FileId) -> Result<(Exclusive, Option<Guard>)> {
         if !self.is_owned_elsewhere(file) {
-            let locked = self.inodes.exclusive(file).await?;
+            let locked = self.exclusive(file).await?;
             if !locked.fields().has(Flag::Described) {
                 return Ok((locked, None));
             }
         }
-        let access = self.volume.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
-        self.accesses.forget(file.block());
-        Ok((self.inodes.exclusive(file).await?, Some(access)))
+        let access = self.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
+        self.directories.accesses.forget(file.block());
+        Ok((self.exclusive(file).await?, Some(access)))
     }
 
-    /// The access lock of `dir`, which is about to be freed, unless somebody is using it or awaits a
-    /// completion record.
-    pub async fn try_end_access(&self, dir: FileId) -> Result<Option<Guard>> {
-        let Some(guard) =
-            self.volume.locks.try_lock(Lock::Access(dir.block()).key(), Mode::Exclusive).await?
-        else {
+    /// The access lock of `dir`, which is about to be freed, unless somebody is using it or awaits a receipt.
+    pub(crate) async fn try_end_access(&self, dir: FileId) -> Result<Option<Guard>> {
+        let Some(guard) = self.locks.try_lock(Lock::Access(dir.block()).key(), Mode::Exclusive).await? else {
             return Ok(None);
         };
-        self.accesses.forget(dir.block());
-        let is_awaited = self.tags.awaits(dir) || self.volume.locks.pinned_elsewhere(&guard).await?;
+        self.directories.accesses.forget(dir.block());
+        let is_awaited = self.directories.lanes.awaits(dir) || self.locks.pinned_elsewhere(&guard).await?;
         Ok((!is_awaited).then_some(guard))
     }
 }

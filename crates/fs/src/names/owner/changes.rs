@@ -15,14 +15,14 @@ const RECENT_CHANGES: usize = 32;
 
 pub(crate) struct ChangeLog {
     /// Oldest first.
-    changes: VecDeque<LoggedChange>,
+    changes: VecDeque<Change>,
     /// It has every change since the directory had this version, and they are all changes of entries.
     since_version: u64,
     /// The transaction that made that version.
     since_lsn: Lsn,
 }
 
-struct LoggedChange {
+struct Change {
     key: u64,
     version: u64,
     lsn: Lsn,
@@ -38,7 +38,7 @@ impl ChangeLog {
         if keys.is_empty() {
             *self = Self::starting_at(version, lsn);
         }
-        self.changes.extend(keys.iter().map(|&key| LoggedChange { key, version, lsn }));
+        self.changes.extend(keys.iter().map(|&key| Change { key, version, lsn }));
         while self.changes.len() > CHANGES_MAX
             && let Some(oldest) = self.changes.pop_front()
         {

@@ -1,9 +1,8 @@
 //! A caller's credentials, as far as they can travel.
 //!
-//! A [`Caller`] finds its groups and capabilities only when it is asked, and on its own machine. So a
-//! forwarded call carries the answers that the requester expects to be needed. Any other check counts against
-//! the caller. If the call is then refused, the owner sends those checks back, and the requester tries again
-//! with their answers.
+//! A [`Caller`] finds its groups and capabilities only when it is asked, and on its own machine. So a forwarded call
+//! carries the answers that the asker expects to be needed. Any other question counts against the caller. If the
+//! call is then refused, the owner sends those questions back, and the asker tries again with their answers.
 
 use std::cell::RefCell;
 
@@ -14,39 +13,35 @@ use crate::{Caller, Capability};
 
 /// One of the things that a [`Caller`] can be asked.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum CallerCheck {
+pub(super) enum Query {
     IsInGroup(u32),
     IsCapable(Capability, u32, u32),
+    MayRemove(Option<FileId>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Credentials {
     uid: u32,
-    doomed: Vec<FileId>,
-    answers: Vec<(CallerCheck, Option<bool>)>,
+    answers: Vec<(Query, Option<bool>)>,
     #[serde(skip)]
-    unanswered: RefCell<Vec<CallerCheck>>,
+    unanswered: RefCell<Vec<Query>>,
 }
 
 impl Credentials {
     pub fn of(caller: &dyn Caller) -> Self {
-        Self {
-            uid: caller.uid(),
-            doomed: caller.doomed().to_vec(),
-            answers: Vec::new(),
-            unanswered: RefCell::default(),
-        }
+        Self { uid: caller.uid(), answers: Vec::new(), unanswered: RefCell::default() }
     }
 
     /// What it has been asked and could not tell, since the last call.
-    pub fn take_unanswered(&self) -> Vec<CallerCheck> {
+    pub fn take_unanswered(&self) -> Vec<Query> {
         self.unanswered.take()
     }
 
-    pub fn learn(&mut self, caller: &dyn Caller, queries: impl IntoIterator<Item = CallerCheck>) {
+    pub fn learn(&mut self, caller: &dyn Caller, queries: impl IntoIterator<Item = Query>) {
         let ask = |query| match query {
-            CallerCheck::IsInGroup(gid) => caller.is_in_group(gid),
-            CallerCheck::IsCapable(capability, uid, gid) => Some(caller.is_capable(capability, uid, gid)),
+            Query::IsInGroup(gid) => caller.is_in_group(gid),
+            Query::IsCapable(capability, uid, gid) => Some(caller.is_capable(capability, uid, gid)),
+            Query::MayRemove(victim) => Some(caller.may_remove(victim)),
         };
         self.answers.extend(queries.into_iter().map(|query| (query, ask(query))));
     }
@@ -58,7 +53,7 @@ impl Credentials {
         }
     }
 
-    fn answer(&self, query: CallerCheck) -> Option<bool> {
+    fn answer(&self, query: Query) -> Option<bool> {
         let known = self.answers.iter().find(|(asked, _)| *asked == query);
         if known.is_none() {
             self.unanswered.borrow_mut().push(query);
@@ -73,14 +68,14 @@ impl Caller for Credentials {
     }
 
     fn is_in_group(&self, gid: u32) -> Option<bool> {
-        self.answer(CallerCheck::IsInGroup(gid))
+        self.answer(Query::IsInGroup(gid))
     }
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
-        self.answer(CallerCheck::IsCapable(capability, uid, gid)) == Some(true)
+        self.answer(Query::IsCapable(capability, uid, gid)) == Some(true)
     }
 
-    fn doomed(&self) -> &[FileId] {
-        &self.doomed
+    fn may_remove(&self, victim: Option<FileId>) -> bool {
+        self.answer(Query::MayRemove(victim)) == Some(true)
     }
 }

@@ -1,31 +1,28 @@
 //! Forwarded calls: a removal or a rename that the owner runs as if it were its own.
 //!
-//! The requester holds no lock. The owner fetches the files and the other directory, makes one transaction
-//! over them all, and keeps the files. That serves what no update can express. And since the owner decides
-//! which files the names stand for, it cannot lose a race: the files of a name that all nodes fight over
-//! gather at the owner.
+//! The asker holds no lock. The owner fetches the files and the other directory, makes one transaction over them all,
+//! and keeps the files. That serves what no update can express. And since the owner decides which files the names
+//! stand for, it cannot lose a race: the files of a name that all nodes fight over gather at the owner.
 
 use std::borrow::Cow;
 
-use allmend_env::{self as env, Instant, failpoint};
+use allmend_env::{self as env, failpoint};
 use allmend_format::item::DirEntry;
 use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
-use super::completion::{CallId, Tag};
-use super::credentials::{CallerCheck, Credentials};
-use super::deadline::{Deadline, OwnerTime};
+use super::credentials::{Credentials, Query};
+use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
-use crate::inode::{Edit, Exclusive, Provisional};
-use crate::names::Directories;
+use crate::inode::{Exclusive, Provisional};
 use crate::names::entries::Target;
-use crate::names::locking::Origin;
 use crate::space::Reservation;
-use crate::{Caller, Error, Lock, Rename, Renamed, Result, peers};
+use crate::txn::Edit;
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
 
-/// The errors that are a call's proper answer. After any other, the requester runs the call itself.
-const REFUSALS: [Error; 10] = [
+/// The errors that are a call's proper answer. After any other, the asker runs the call itself.
+const REFUSALS: [Error; 9] = [
     Error::NotFound,
     Error::Exists,
     Error::NotDirectory,
@@ -35,10 +32,9 @@ const REFUSALS: [Error; 10] = [
     Error::NotPermitted,
     Error::Denied,
     Error::Displaced,
-    Error::OtherQuota,
 ];
 
-/// How often a call is sent, if it comes too late or the owner asks for more of the caller's credentials.
+/// How often an owner may ask for more of the caller's credentials.
 const ROUNDS_MAX: u32 = 6;
 
 /// What can be forwarded.
@@ -57,26 +53,16 @@ pub enum Call<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-enum ForwardReply {
+enum Reply {
     Done(Renamed),
     /// With one of [`REFUSALS`], unless the answer to one of these queries would have changed that.
-    Refused(usize, Vec<CallerCheck>),
-    /// Its deadline had passed.
-    Late,
+    Refused(usize, Vec<Query>),
     NotOwner,
     Failed,
 }
 
-/// What an owner knows of a call that it runs for another node.
-#[derive(Clone, Copy)]
-pub struct Forwarded {
-    id: CallId,
-    deadline: Deadline,
-    pub arrived: Instant,
-}
-
 /// A call, the file that its first name is thought to stand for, and its caller.
-type ForwardRequest = (CallId, Call<'static>, Option<Target>, Credentials);
+type Request = (CallId, Call<'static>, Option<Target>, Credentials);
 
 impl Call<'_> {
     fn names(&self) -> &[(FileId, Cow<'_, [u8]>)] {
@@ -87,10 +73,10 @@ impl Call<'_> {
     }
 }
 
-impl Directories {
+impl Fs {
     /// Has `owner`, which owns `dir`, run `call`. `None` means that nothing has changed, and the call is to be
     /// tried again. If it would fail again at an owner, this uses up its `tries`.
-    pub(in crate::names) async fn forward(
+    pub(crate) async fn forward(
         &self,
         (dir, owner): (FileId, NodeId),
         call: &Call<'_>,
@@ -98,42 +84,40 @@ impl Directories {
         tries: &mut u32,
     ) -> Result<Option<Renamed>> {
         env::reached("a call was forwarded");
-        let (hints, names) = (&self.hints, call.names());
-        let guess = hints.guess(names[0].0, &names[0].1);
+        let (hints, names) = (&self.directories.hints, call.names());
+        let guesses: Vec<_> = names.iter().map(|(dir, name)| hints.guess(*dir, name)).collect();
         let mut credentials = Credentials::of(caller);
+        let directories = guesses.iter().flatten().filter(|guess| guess.is_directory());
+        credentials
+            .learn(caller, directories.map(|guess| Some(guess.file)).chain([None]).map(Query::MayRemove));
         for (dir, _) in names {
             let permissions = self.permissions(*dir).await?;
             credentials.learn_for(caller, |credentials| permissions.check_change(credentials).is_ok());
         }
 
-        let tag = Tag::take(self, dir).await?;
+        let lane = Lane::take(self, dir).await?;
         for _ in 0..ROUNDS_MAX {
             // A crash must not keep this change and lose what the caller did before it.
-            self.volume.journal.durable(self.inodes.last_for_call()).await?;
+            self.journal.durable(self.journal.last()).await?;
             failpoint("fs.update.before_request").await;
-            let Some(clock) = self.read_clock(owner, dir).await else { return Ok(None) };
-            let request = (tag.id, call, guess, &credentials);
-            let reply = self.request_change((owner, clock), dir, peers::FORWARD, &request).await?;
+            let reply = self.ask(owner, peers::FORWARD, &(lane.id, call, guesses[0], &credentials)).await;
             failpoint("fs.update.after_answer").await;
             match reply {
-                Some(ForwardReply::Done(files)) => return Ok(Some(files)),
-                Some(ForwardReply::Refused(_, queries)) if !queries.is_empty() => {
-                    credentials.learn(caller, queries)
-                }
-                Some(ForwardReply::Refused(error, _)) if error < REFUSALS.len() => {
+                Some(Reply::Done(files)) => return Ok(Some(files)),
+                Some(Reply::Refused(_, queries)) if !queries.is_empty() => credentials.learn(caller, queries),
+                Some(Reply::Refused(error, _)) if error < REFUSALS.len() => {
                     return Err(REFUSALS[error].clone());
                 }
-                Some(ForwardReply::Late) => {}
-                Some(ForwardReply::Refused(..) | ForwardReply::Failed) => break,
-                Some(ForwardReply::NotOwner) => {
-                    self.routes.forget(dir);
+                Some(Reply::Refused(..) | Reply::Failed) => break,
+                Some(Reply::NotOwner) => {
+                    self.directories.routes.forget(dir);
                     return Ok(None);
                 }
                 None => {
-                    self.routes.forget(dir);
-                    let completion = tag.completion().await?;
-                    completion.inspect(|_| env::reached("a dead owner had left a completion record"));
-                    return Ok(completion);
+                    self.directories.routes.forget(dir);
+                    let receipt = lane.receipt().await?;
+                    receipt.inspect(|_| env::reached("a dead owner had left a receipt"));
+                    return Ok(receipt);
                 }
             }
         }
@@ -142,127 +126,84 @@ impl Directories {
     }
 
     pub(super) fn serve_forwarded_calls(&self) {
-        self.volume.serve(
-            self.this.clone(),
-            peers::FORWARD,
-            async |dirs, requester, (deadline, request): (Deadline, ForwardRequest)| {
-                (dirs.serve_forwarded(requester, deadline, request).await, OwnerTime::now())
-            },
-        );
-    }
-
-    async fn serve_forwarded(
-        &self,
-        requester: NodeId,
-        deadline: Deadline,
-        request: ForwardRequest,
-    ) -> ForwardReply {
-        let (id, call, guess, credentials) = request;
-        let is_owner = self.volume.locks.is_sticky(Lock::File(id.dir).key());
-        let Some(turn) = self.volume.background_turn().filter(|_| is_owner) else {
-            return ForwardReply::NotOwner;
-        };
-        let is_sound =
-            |(dir, name): &(FileId, Cow<[u8]>)| self.could_be_directory(*dir) && DirEntry::is_name(name);
-        let names = call.names();
-        if id.requester != requester
-            || !names.iter().all(is_sound)
-            || names.iter().all(|(dir, _)| *dir != id.dir)
-        {
-            return ForwardReply::Failed;
-        }
-        let forwarded = Forwarded { id, deadline, arrived: env::now() };
-        let outcome = self.run_forwarded(forwarded, &call, guess, &credentials).await;
-        // A node that is leaving fails a wait for space as `Stopped`, and must then be able to go.
-        drop(turn);
-        let reply = match outcome {
-            Ok(files) => ForwardReply::Done(files),
-            // The change may yet be replayed, so this node, which is stopping, must not deny it.
-            Err(Error::Stopped) => std::future::pending().await,
-            Err(Error::Contended) => ForwardReply::NotOwner,
-            Err(Error::Interrupted) => ForwardReply::Late,
-            Err(error) => {
-                let is_it =
-                    |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);
-                let refusal = REFUSALS.iter().position(is_it);
-                refusal.map_or(ForwardReply::Failed, |it| {
-                    ForwardReply::Refused(it, credentials.take_unanswered())
-                })
+        self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
+            let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
+            let Some(_turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
+            let is_sound =
+                |(dir, name): &(FileId, Cow<[u8]>)| fs.could_be_directory(*dir) && DirEntry::is_name(name);
+            let names = call.names();
+            if id.asker != asker || !names.iter().all(is_sound) || names.iter().all(|(dir, _)| *dir != id.dir)
+            {
+                return Reply::Failed;
             }
-        };
-        failpoint("fs.update.owner_before_answer").await;
-        reply
+            let reply = match fs.run_forwarded(id, &call, guess, &credentials).await {
+                Ok(files) => Reply::Done(files),
+                // The change may yet be replayed, so this node, which is stopping, must not deny it.
+                Err(Error::Stopped) => std::future::pending().await,
+                Err(error) => {
+                    let is_it =
+                        |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);
+                    let refusal = REFUSALS.iter().position(is_it);
+                    refusal.map_or(Reply::Failed, |it| Reply::Refused(it, credentials.take_unanswered()))
+                }
+            };
+            failpoint("fs.update.owner_before_answer").await;
+            reply
+        });
     }
 
     async fn run_forwarded(
         &self,
-        forwarded: Forwarded,
+        id: CallId,
         call: &Call<'_>,
         guess: Option<Target>,
         caller: &Credentials,
     ) -> Result<Renamed> {
         // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
         // by side.
-        let guess = guess.filter(|guess| self.volume.is_plausible(guess.file));
-        if let (Some(_), (dir, name)) = (guess, &call.names()[0]) {
-            self.hints.note(*dir, name, guess);
+        if let Some(guess) = guess.filter(|guess| self.is_plausible(guess.file)) {
+            let (dir, name) = &call.names()[0];
+            self.directories.hints.note(*dir, name, Some(guess));
+            drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
         }
         if let Call::Rename { names, joins: true, .. } = call {
-            self.own_together(names.each_ref().map(|(dir, name)| (*dir, &**name))).await?;
-        }
-        if let Some(guess) = guess {
-            drop(self.volume.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
+            for (dir, _) in names {
+                self.owner_of(*dir, TRIES_MAX).await?;
+            }
         }
         let run = async |provisional: &Provisional<'_>, space: &Reservation| {
             let outcome = match call {
                 Call::Remove { name: (dir, name), is_directory } => {
-                    let removed = self.remove_here(
-                        provisional,
-                        (*dir, name),
-                        *is_directory,
-                        caller,
-                        space,
-                        Origin::Forwarded(forwarded),
-                    );
+                    let removed =
+                        self.remove_here(provisional, (*dir, name), *is_directory, caller, space, Some(id));
                     removed.await.map(|moved| Renamed { moved, other: None })
                 }
                 Call::Rename { names, rule, .. } => {
                     let names = names.each_ref().map(|(dir, name)| (*dir, &**name));
-                    self.rename_here(provisional, names, *rule, caller, space, Origin::Forwarded(forwarded))
-                        .await
+                    self.rename_here(provisional, names, *rule, caller, space, Some(id)).await
                 }
             };
-            provisional.rest_on(self.volume.journal.last());
+            provisional.rest_on(self.journal.last());
             failpoint("fs.update.owner_before_durable").await;
             outcome
         };
-        self.allocator
-            .with_space(async |space| self.inodes.provisionally(async |it| run(it, space).await).await)
-            .await
+        self.with_space(async |space| self.provisionally(async |it| run(it, space).await).await).await
     }
 
-    /// Commits the `edits` of a removal or a rename over `inodes`. If the call was forwarded, the commit carries
-    /// the completion record for its `files`.
-    pub(in crate::names) async fn commit_call(
+    /// Commits the `edits` of a removal or a rename over `inodes`. If the call was `forwarded`, the commit carries
+    /// the receipt for its `files`.
+    pub(crate) async fn commit_call(
         &self,
-        provisional: &Provisional<'_>,
-        origin: Origin,
+        forwarded: Option<CallId>,
         inodes: &[Exclusive],
         mut edits: Vec<Edit<'_>>,
         files: Renamed,
     ) -> Result<()> {
-        let Origin::Forwarded(Forwarded { id, deadline, .. }) = origin else {
-            return self.inodes.commit(edits).await.map(drop);
-        };
+        let Some(id) = forwarded else { return self.commit(edits).await.map(drop) };
         let edit = edits.iter_mut().find(|edit| edit.file() == id.dir).expect("the call names the directory");
-        edit.record_completion(id, files).await?;
-        let deadline = self.renew_if_passed(id, deadline).await;
+        edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();
         inodes.sort_by_key(|inode| inode.id != id.dir);
-        if self.commit_for(provisional, (id.requester, deadline), &inodes, edits).await? {
-            Ok(())
-        } else {
-            Err(Error::Interrupted)
-        }
+        if self.commit_for(id.asker, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
     }
 }

@@ -13,9 +13,8 @@ use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use allmend_locks::Mode;
 
-use crate::Lock;
-use crate::names::Directories;
 use crate::names::entries::Target;
+use crate::{Fs, Lock};
 
 /// A file with more names than this has the oldest forgotten.
 const NAMES_MAX: usize = 4;
@@ -45,7 +44,7 @@ impl KnownNames {
         self.names.borrow().iter().any(|known| known.0 == dir && *known.1 == *name)
     }
 
-    /// Whether the answer to a query that was asked at that time still holds for this file.
+    /// Whether the answer to a question that was asked at that time still holds for this file.
     pub fn is_steady_since(&self, asked_at: Instant) -> bool {
         self.steady_since.get() < asked_at
     }
@@ -66,43 +65,39 @@ impl KnownNames {
     }
 }
 
-impl Directories {
+impl Fs {
     /// What `name` stands for in a directory that another node owns, if a lock that is here vouches for it.
-    pub(in crate::names) fn known_name(&self, dir: FileId, name: &[u8]) -> Option<Target> {
-        let target = self.is_owned_elsewhere(dir).then(|| self.hints.guess(dir, name))??;
+    pub(crate) fn known_name(&self, dir: FileId, name: &[u8]) -> Option<Target> {
+        let target = self.is_owned_elsewhere(dir).then(|| self.directories.hints.guess(dir, name))??;
         self.with_known_names(target.file, |names| names.has(dir, name)).filter(|has| *has)?;
         env::reached("a name was answered for by its file's lock");
         self.check_route(dir);
-        let is_own = target.file.creator() == Some(self.volume.cluster.me())
-            && self.volume.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive);
-        self.routes.with(dir, |route| route.has_found_own = is_own && !target.is_directory());
+        let is_own = target.file.creator() == Some(self.cluster.me())
+            && self.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive);
+        self.directories.routes.with(dir, |route| route.has_found_own = is_own && !target.is_directory());
         Some(target)
     }
 
-    /// Notes what the owner of `dir` has said of `name`, to a query that was asked at that time.
-    pub(in crate::names) fn learn_name(
-        &self,
-        dir: FileId,
-        name: &[u8],
-        found: Option<Target>,
-        asked_at: Instant,
-    ) {
+    /// Notes what the owner of `dir` has said of `name`, to a question that was asked at that time.
+    pub(crate) fn learn_name(&self, dir: FileId, name: &[u8], found: Option<Target>, asked_at: Instant) {
         match found {
             Some(target) => self.with_known_names(target.file, |names| {
                 if names.is_steady_since(asked_at) {
                     names.add(dir, name);
                 }
             }),
-            None => self.routes.with(dir, |route| route.last_absent = Some((name.into(), asked_at))),
+            None => {
+                self.directories.routes.with(dir, |route| route.last_absent = Some((name.into(), asked_at)))
+            }
         };
     }
 
     /// Shows `work` the known names of `file`, if a lock on which they rest is here and no call is changing them.
     fn with_known_names<T>(&self, file: FileId, work: impl FnOnce(&KnownNames) -> T) -> Option<T> {
-        let inode = self.inodes.get(file).filter(|inode| !inode.is_prepared());
+        let inode = self.inodes.borrow().get(&file).filter(|inode| !inode.is_prepared()).cloned();
         match inode {
             Some(inode) => {
-                let _guard = self.volume.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?;
+                let _guard = self.locks.lock_cached(Lock::File(file).key(), Mode::Shared)?;
                 Some(work(&inode.names))
             }
             None => Some(work(&self.remembered_access(file)?.names)),

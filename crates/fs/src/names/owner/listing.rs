@@ -1,17 +1,15 @@
 //! Listings of owned directories, which are kept and brought up to date by their changes.
 //!
-//! A copy is no lease: each listing begins with a query, which names the copy's version. The owner answers
-//! with the entries that have changed since, if its log reaches back that far. The later calls of that
-//! listing go on in the copy. That is as good as the directory, since names that come or go during a listing
-//! may or may not show.
+//! A copy is no lease: each listing begins with a question, which names the copy's version. The owner answers with
+//! the entries that have changed since, if its log reaches back that far. The later calls of that listing go on in the
+//! copy. That is as good as the directory, since names that come or go during a listing may or may not show.
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_cluster::Channel;
-use allmend_env::{self as env, Instant};
+use allmend_env as env;
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_format::item::DirEntry;
@@ -22,12 +20,11 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{DirQuery, ReadAt};
-use crate::inode::{InodeCache, Provisional, Shared, Tree};
-use crate::names::Directories;
+use super::{Consulted, Question};
+use crate::inode::{Provisional, Shared};
 use crate::names::list::list_locked;
-use crate::volume::Volume;
-use crate::{Listed, Result, peers};
+use crate::tree::Tree;
+use crate::{Fs, Listed, Result, peers};
 
 /// A larger directory is not copied, but sent in parts of about as much as `readdir` takes at a time.
 const COPIED_ENTRIES_MAX: u64 = 8192;
@@ -37,14 +34,8 @@ const PART_BYTES: usize = 48 << 10;
 const COPIES_MAX: usize = 1024;
 const COPIES_BYTES_MAX: usize = 32 << 20;
 
-/// To pass this many unchanged entries costs about as much as a new descent of the tree.
-const PASSED_MAX: usize = 24;
-
 /// How many listings of one directory can be under way in its copy.
 const STOPS_MAX: usize = 16;
-
-/// A program that looks a name up this soon after a listing has probably taken it from there.
-const A_MOMENT: Duration = Duration::from_millis(100);
 
 /// This node's copies.
 pub struct Listings(RefCell<LruCache<FileId, Rc<RefCell<DirCopy>>, FxBuildHasher>>);
@@ -53,8 +44,6 @@ pub struct Listings(RefCell<LruCache<FileId, Rc<RefCell<DirCopy>>, FxBuildHasher
 struct DirCopy {
     /// The directory's version, and all its names then. `None` until the first answer.
     names: Option<(u64, Bytes)>,
-    /// When a listing last went through it.
-    listed_at: Option<Instant>,
     /// The positions from which listings will go on.
     stops: Vec<u64>,
 }
@@ -69,15 +58,6 @@ impl Listings {
     /// A listing that has not used the copy may have begun after it was made, and so must not go on in it.
     pub fn forget(&self, dir: FileId) {
         self.0.borrow_mut().remove(&dir);
-    }
-
-    /// The file that had `name` in a listing of a moment ago.
-    pub fn just_listed(&self, dir: FileId, name: &[u8]) -> Option<FileId> {
-        let copy = self.0.borrow().peek(&dir)?.clone();
-        let copy = copy.borrow();
-        let (_, names) =
-            copy.names.as_ref().filter(|_| copy.listed_at.is_some_and(|at| at.elapsed() < A_MOMENT))?;
-        unpack(names).find(|listed| listed.name == name).map(|listed| listed.file)
     }
 
     fn of(&self, dir: FileId) -> Rc<RefCell<DirCopy>> {
@@ -107,7 +87,7 @@ pub(super) struct List {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum ListReply {
+pub(super) enum Names {
     /// The directory's version, and all its names.
     All(u64, Bytes),
     /// Its version, and the entries that have changed. One that has gone has no name.
@@ -116,78 +96,55 @@ pub(super) enum ListReply {
     Part(Bytes, bool),
 }
 
-impl DirQuery for List {
+impl Question for List {
     const CHANNEL: Channel = peers::LIST;
-    type Answer = ListReply;
+    type Answer = Names;
 
-    async fn answer(&self, volume: &Volume, _: &InodeCache, dir: &Shared) -> Result<ListReply> {
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Names> {
         dir.expect_directory()?;
         let (mut names, version, entries) = (Vec::new(), dir.block().version(), dir.fields().size.get());
         let is_copied = entries <= COPIED_ENTRIES_MAX;
         let mut add = |listed: Listed<'_>| {
-            volume.counters.entries_sent.update(|count| count + 1);
+            fs.counters.entries_sent.update(|count| count + 1);
             pack(listed, &mut names);
             is_copied || names.len() < PART_BYTES
         };
         let changed =
-            self.version.filter(|_| is_copied).and_then(|it| dir.ownership.log(|log| log.keys_since(it))?);
+            self.version.filter(|_| is_copied).and_then(|it| dir.tenure.log(|log| log.keys_since(it))?);
         let Some(keys) = changed else {
-            list_locked(volume, dir, if is_copied { 0 } else { self.from }, add).await?;
+            list_locked(fs, dir, if is_copied { 0 } else { self.from }, add).await?;
             let is_last = names.len() < PART_BYTES;
             return Ok(if is_copied {
-                ListReply::All(version, names.into())
+                Names::All(version, names.into())
             } else {
-                ListReply::Part(names.into(), is_last)
+                Names::Part(names.into(), is_last)
             });
         };
-        list_keys(volume, dir, keys, |listed| _ = add(listed)).await?;
-        Ok(ListReply::Changes(version, names.into()))
-    }
-}
-
-/// Shows `take` the entry under each of the sorted `keys`, with no name if there is none. Keys that lie close together
-/// share one descent of the tree.
-async fn list_keys(
-    volume: &Volume,
-    dir: &Shared,
-    keys: Vec<u64>,
-    mut take: impl FnMut(Listed<'_>),
-) -> Result<()> {
-    let gone = |key| Listed { name: b"", file: dir.id, kind: FileKind::Directory, next: key + 1 };
-    let (tree, last) = (Tree::of(volume, dir), keys.last().copied().unwrap_or_default());
-    let mut keys = keys.into_iter().peekable();
-    while let Some(&first) = keys.peek() {
-        let mut passed = 0;
-        let visit = |key, value: &[u8]| {
-            while let Some(absent) = keys.next_if(|wanted| *wanted < key) {
-                take(gone(absent));
-            }
-            passed += 1;
-            if keys.next_if_eq(&key).is_some() {
+        let tree = Tree::of(fs, dir);
+        for key in keys {
+            let visit = |_, value: &[u8]| {
                 let DirEntry { file, kind, name } = DirEntry::decode(value)?;
-                take(Listed { name, file, kind, next: key + 1 });
-                passed = 0;
+                Ok(ControlFlow::Break(add(Listed { name, file, kind, next: key + 1 })))
+            };
+            if tree.scan(key..=key, visit).await?.is_none() {
+                add(Listed { name: b"", file: dir.id, kind: FileKind::Directory, next: key + 1 });
             }
-            Ok(if passed < PASSED_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-        };
-        if tree.scan(first..=last, visit).await?.is_none() {
-            keys.by_ref().map(gone).for_each(&mut take);
         }
+        Ok(Names::Changes(version, names.into()))
     }
-    Ok(())
 }
 
-impl Directories {
+impl Fs {
     /// Shows `take` the names of `dir` from position `from` on, as long as another node owns it. If the lock turns
     /// out to be here, returns the directory and the position that has been reached.
-    pub(in crate::names) async fn list_owned(
+    pub(crate) async fn list_owned(
         &self,
         provisional: &Provisional<'_>,
         dir: FileId,
         mut from: u64,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Option<(Shared, u64)>> {
-        let listings = &self.listings;
+        let listings = &self.directories.listings;
         loop {
             if !self.is_owned_elsewhere(dir) {
                 listings.forget(dir);
@@ -199,18 +156,18 @@ impl Directories {
                 copy.borrow_mut().stops.remove(stop);
                 old
             } else {
-                let query = List { from, version: old.as_ref().map(|old| old.0) };
-                match self.lock_or_ask(provisional, dir, &query).await? {
-                    ReadAt::Local(locked) => {
+                let question = List { from, version: old.as_ref().map(|old| old.0) };
+                match self.consult(provisional, dir, &question).await? {
+                    Consulted::Here(locked) => {
                         listings.forget(dir);
                         return Ok(Some((locked, from)));
                     }
-                    ReadAt::Owner(ListReply::All(version, names)) => (version, names),
-                    ReadAt::Owner(ListReply::Changes(version, changes)) => {
+                    Consulted::There(Names::All(version, names)) => (version, names),
+                    Consulted::There(Names::Changes(version, changes)) => {
                         env::reached("a listing was brought up to date by its changes");
                         (version, merge(&old.clone().unwrap_or_default().1, &changes))
                     }
-                    ReadAt::Owner(ListReply::Part(names, is_last)) => {
+                    Consulted::There(Names::Part(names, is_last)) => {
                         listings.forget(dir);
                         if !unpack(&names).inspect(|listed| from = listed.next).all(&mut take) || is_last {
                             return Ok(None);
@@ -220,7 +177,6 @@ impl Directories {
                 }
             };
             let mut copy = copy.borrow_mut();
-            copy.listed_at = Some(env::now());
             if copy.names.as_ref().is_none_or(|(kept, _)| *kept < version) {
                 copy.names = Some((version, names.clone()));
             }

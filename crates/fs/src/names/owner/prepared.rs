@@ -1,21 +1,20 @@
 //! Prepared links: how a change that lies in two journals stays atomic.
 //!
-//! A file's link count is in the requester's journal and its name in the owner's, whose commit decides. So
-//! before it asks, the requester makes the link durable as *prepared*: the inode counts it, and says where
-//! the name would be. Afterwards it *resolves* the link, by keeping it or dropping it.
+//! A file's link count is in the asker's journal and its name in the owner's, whose commit decides. So before it
+//! asks, the asker makes the link durable as *prepared*: the inode counts it, and says where the name would be.
+//! Afterwards it *resolves* the link, by keeping it or dropping it.
 //!
-//! If the requester dies in between, the next node to lock the file resolves the link, by looking whether the
-//! name exists. Nothing but that one request can have changed the answer, since the file has been locked
-//! throughout. And the request cannot take effect after the look, since its deadline passes before the
-//! requester is recovered.
+//! If the asker dies in between, the next node to lock the file resolves the link, by looking whether the name
+//! exists. Nothing but that one request can have changed the answer, since the file has been locked throughout.
+//! And the request cannot take effect after the look, since no owner serves a node that has been recovered.
 //!
 //! A directory is made or removed in the same way. It is empty while its link is prepared, and stays so, because
 //! whoever would look into it or add to it resolves the link first.
 //!
-//! A file that *moves* between an owned directory and one that the requester has to itself gets both names
-//! for a while. The one at the owner is prepared. The other is its *fallback*, and stays only if the prepared
-//! name does not exist. That is the same whichever way the file moves. The fallback's directory is marked,
-//! and whoever locks it resolves the file first, so nobody sees two names or none.
+//! A file that *moves* between an owned directory and one that the asker has to itself gets both names for a while.
+//! The one at the owner is prepared. The other is its *fallback*, and stays only if the prepared name does not exist.
+//! That is the same whichever way the file moves. The fallback's directory is marked, and whoever locks it resolves the
+//! file first, so nobody sees two names or none.
 
 use std::ops::ControlFlow;
 
@@ -27,14 +26,12 @@ use allmend_format::{Damage, FileId};
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
-use super::DirQuery;
-use super::access::Access;
-use crate::inode::{Edit, Exclusive, Fate, InodeCache, Shared, Tree, now};
-use crate::names::Directories;
-use crate::names::entries::LockedTarget;
+use super::Question;
+use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
-use crate::volume::Volume;
-use crate::{Caller, Error, Lock, NewFile, Result, peers};
+use crate::tree::Tree;
+use crate::txn::{Edit, Fate};
+use crate::{Error, Fs, Lock, Result, peers};
 
 /// Asks whether an entry that hashes like `key` stands for `file`.
 #[derive(Serialize, Deserialize)]
@@ -43,28 +40,27 @@ pub(super) struct IsNamed {
     file: FileId,
 }
 
-impl DirQuery for IsNamed {
+impl Question for IsNamed {
     const CHANNEL: Channel = peers::IS_NAMED;
     // Whoever asks holds a file, and may not wait for another. What is prepared here concerns other files.
     const NEEDS_RESOLVED: bool = false;
     type Answer = bool;
 
-    async fn answer(&self, volume: &Volume, _: &InodeCache, dir: &Shared) -> Result<bool> {
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<bool> {
         dir.expect_directory()?;
         let visit = |_, value: &[u8]| match DirEntry::decode(value)?.file == self.file {
             true => Ok(ControlFlow::Break(())),
             false => Ok(ControlFlow::Continue(())),
         };
-        Ok(Tree::of(volume, dir).scan(DirEntry::keys_around(self.key), visit).await?.is_some())
+        Ok(Tree::of(fs, dir).scan(DirEntry::keys_around(self.key), visit).await?.is_some())
     }
 }
 
 impl Edit<'_> {
     /// Marks as prepared the link for `name` in `dir`, which the file's links already count.
     pub(super) fn prepare_link(&mut self, dir: FileId, name: &[u8]) {
-        let key = *DirEntry::keys(name, &self.tree.volume.superblock).start();
+        let key = *DirEntry::keys(name, &self.tree.fs.superblock).start();
         let fields = self.fields();
-        assert!(!fields.has(Flag::PreparedLink), "a file has one prepared link at a time");
         (fields.parent, fields.prepared_key) = (dir, key.into());
         fields.set(Flag::PreparedLink, true);
         self.fate = Fate::Listed;
@@ -79,23 +75,7 @@ impl Edit<'_> {
     }
 }
 
-impl Directories {
-    /// Makes a file whose one link, for `name` in the directory that `access` describes, is prepared.
-    pub(super) async fn prepare_file(
-        &self,
-        (dir, name): (FileId, &[u8]),
-        access: &Access,
-        new: NewFile<'_>,
-        caller: &dyn Caller,
-        space: &Reservation,
-    ) -> Result<Exclusive> {
-        let mut edit = self.new_inode(dir, &access.description, new, caller, space).await?;
-        let file = edit.file();
-        edit.prepare_link(dir, name);
-        self.inodes.commit([edit]).await?;
-        Ok(self.inodes.newborn(file))
-    }
-
+impl Fs {
     /// Whether a name in `dir` that hashes like `key` stands for `file`, durably.
     pub(super) async fn is_named(&self, dir: FileId, key: u64, file: FileId) -> Result<bool> {
         match self.answer(dir, &IsNamed { key, file }).await {
@@ -105,26 +85,24 @@ impl Directories {
     }
 
     /// Resolves what is prepared in `locked`. If that means letting go of it, returns `None`.
-    pub async fn resolve_whatever_is_prepared(&self, locked: Exclusive) -> Result<Option<Exclusive>> {
+    pub(crate) async fn resolve_left_behind(&self, locked: Exclusive) -> Result<Option<Exclusive>> {
         let (fields, id) = (locked.fields(), locked.id);
         if fields.has(Flag::PreparedLink) {
             return self.resolve_by_looking(&locked).await.map(|()| Some(locked));
         }
-        if !id.is_directory() || fields.partner.is_directory() || !self.volume.is_plausible(fields.partner) {
+        if !id.is_directory() || fields.partner.is_directory() || !self.is_plausible(fields.partner) {
             return Err(unmatched(id));
         }
         // The file comes before its fallback's directory in the order of locks.
         drop(locked);
         env::reached("a directory waited for a file that was moving");
-        let file = match Box::pin(self.inodes.exclusive(fields.partner)).await {
+        let file = match Box::pin(self.exclusive(fields.partner)).await {
             Err(Error::Stale) => None,
             file => Some(file?),
         };
         // With the file resolved and still locked, or gone, a mark that names it can only be damage.
-        let dir = self
-            .inodes
-            .load_exclusive(id, self.volume.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?)
-            .await?;
+        let dir =
+            self.load_exclusive(id, self.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?).await?;
         drop(file);
         match dir.fields() {
             now if now.has(Flag::Moving) && now.partner == fields.partner => Err(unmatched(id)),
@@ -133,14 +111,14 @@ impl Directories {
     }
 
     /// Resolves a prepared link that was left behind, if there is one. The caller holds no other inode.
-    pub async fn resolve_by_looking(&self, file: &Exclusive) -> Result<()> {
+    pub(crate) async fn resolve_by_looking(&self, file: &Exclusive) -> Result<()> {
         let (fields, id) = (file.fields(), file.id);
         if !fields.has(Flag::PreparedLink) {
             return Ok(());
         }
         env::reached("a prepared link was resolved by looking");
         if !self.could_be_directory(fields.parent) || fields.parent == id {
-            return Err(self.inodes.diagnose(id).await);
+            return Err(self.diagnose(id).await);
         }
         let exists = self.is_named(fields.parent, fields.prepared_key.get(), id).await?;
         self.resolve_link(file, exists).await
@@ -148,9 +126,8 @@ impl Directories {
 
     /// Keeps the prepared link of `file` if its name `exists`, and otherwise drops it.
     pub(super) async fn resolve_link(&self, file: &Exclusive, exists: bool) -> Result<()> {
-        assert!(file.fields().has(Flag::PreparedLink), "a link is resolved once");
-        let space = self.allocator.empty_reservation();
-        let mut edit = self.inodes.edit(file, &space).non_restartable();
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, file, &space).owed();
         edit.fields().set(Flag::PreparedLink, false);
         if !edit.fields().has(Flag::Trimming) {
             edit.fate = Fate::Unlisted;
@@ -160,41 +137,36 @@ impl Directories {
             edit.lose_name(now())?;
         }
         if is_moving {
-            return Box::pin(self.resolve_move(file, edit, exists)).await;
+            return Box::pin(self.resolve_move(edit, exists)).await;
         }
-        self.inodes.commit([edit]).await.map(drop)
+        self.commit([edit]).await.map(drop)
     }
 
     /// Commits `edit` of a moving file, together with the end of its fallback if the prepared name `exists`.
-    async fn resolve_move(&self, moving: &Exclusive, mut edit: Edit<'_>, exists: bool) -> Result<()> {
+    async fn resolve_move(&self, mut edit: Edit<'_>, exists: bool) -> Result<()> {
         let (file, id, key) = (edit.file(), edit.fields().partner, edit.fields().fallback_key.get());
         if file.is_directory() || !self.could_be_directory(id) {
             return Err(unmatched(file));
         }
-        let dir = self
-            .inodes
-            .load_exclusive(id, self.volume.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?)
-            .await?;
+        let dir =
+            self.load_exclusive(id, self.locks.lock(Lock::File(id).key(), Mode::Exclusive).await?).await?;
         let name_of = |_, value: &[u8]| {
             let entry = DirEntry::decode(value)?;
             Ok(ControlFlow::Break((entry.file == file).then(|| entry.name.to_vec())))
         };
-        let name = Tree::of(&self.volume, &dir)
-            .scan(key..=key, name_of)
-            .await?
-            .flatten()
-            .ok_or_else(|| unmatched(file))?;
-        let mut dir_edit = self.inodes.edit(&dir, edit.space).non_restartable();
+        let name =
+            Tree::of(self, &dir).scan(key..=key, name_of).await?.flatten().ok_or_else(|| unmatched(file))?;
+        let mut dir_edit = Edit::new(self, &dir, edit.space).owed();
         if exists {
-            dir_edit.set_entry(&name, Some(LockedTarget::of(moving)), None, now()).await?;
+            dir_edit.set_entry(&name, None, now()).await?;
         }
         edit.fields().set(Flag::Moving, false);
         dir_edit.fields().set(Flag::Moving, false);
-        self.inodes.commit([edit, dir_edit]).await.map(drop)
+        self.commit([edit, dir_edit]).await.map(drop)
     }
 
     pub(super) fn could_be_directory(&self, dir: FileId) -> bool {
-        dir.is_directory() && (self.volume.is_plausible(dir) || dir == self.volume.root())
+        dir.is_directory() && (self.is_plausible(dir) || dir == self.root())
     }
 }
 

@@ -1,23 +1,30 @@
-//! Finding a directory's owner.
+//! Finding a directory's owner, and reading the directory wherever its lock is.
 //!
-//! An owner marks the lock *sticky*, and the lock manager then names it to whoever would be content with
-//! that. The name is only a hint, so a node that is no longer the owner says so, and the requester looks
-//! again. Whoever insists on the lock itself still gets it, which ends the ownership.
+//! An owner marks the lock *sticky*, and the lock manager then names it to whoever would be content with that.
+//! The name is only a hint, so a node that is no longer the owner says so, and the asker looks again. Whoever
+//! insists on the lock itself still gets it, which ends the ownership.
+//!
+//! An owner tells other nodes only what is durable.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_cluster::Channel;
 use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::access::Describe;
-use super::deadline::ClockReading;
-use super::ownership::IDLE_AFTER;
-use crate::names::Directories;
-use crate::{Lock, Result};
+use super::tenure::LULL;
+use crate::inode::{Inode, Provisional, Shared};
+use crate::silent::restart_if_void;
+use crate::{Fs, Lock, Result};
 
 /// After this many tries at owners, a call insists on the lock, under which it cannot lose a race.
 pub const TRIES_MAX: u32 = 8;
@@ -34,12 +41,10 @@ pub struct Routes(RefCell<LruCache<FileId, Route, FxBuildHasher>>);
 /// What this node knows of one directory's owner.
 pub(super) struct Route {
     owner: NodeId,
-    /// How often this node has turned to it, since [`Directories::take_busy_owners`] was last called.
+    /// How often this node has turned to it, since [`Fs::take_busy_owners`] was last called.
     uses: u64,
-    /// When it last answered a query.
+    /// When it last answered a question.
     heard_at: Instant,
-    /// Its clock, as of its last answer of any kind.
-    clock: Option<ClockReading>,
     /// Whether no change has been sent to it since.
     is_fresh: bool,
     /// The last name that it called absent, and when it was asked.
@@ -75,18 +80,6 @@ impl Routes {
         self.0.borrow_mut().remove(&dir);
     }
 
-    pub(super) fn note_answer(&self, dir: FileId) {
-        self.with(dir, |route| (route.heard_at, route.is_fresh) = (env::now(), true));
-    }
-
-    pub(super) fn clock(&self, dir: FileId, owner: NodeId) -> Option<ClockReading> {
-        self.with(dir, |route| route.clock.filter(|_| route.owner == owner))?
-    }
-
-    pub(super) fn note_clock(&self, dir: FileId, owner: NodeId, reading: ClockReading) {
-        self.with(dir, |route| route.clock = Some(reading).filter(|_| route.owner == owner));
-    }
-
     fn note(&self, dir: FileId, owner: NodeId) {
         self.0.borrow_mut().insert(
             dir,
@@ -94,7 +87,6 @@ impl Routes {
                 owner,
                 uses: 0,
                 heard_at: env::now(),
-                clock: None,
                 is_fresh: false,
                 last_absent: None,
                 fetched: None,
@@ -116,11 +108,6 @@ impl Routes {
         if is_doomed == Some(true) { Mode::Exclusive } else { Mode::Shared }
     }
 
-    /// Whether [`Self::mode_to_fetch`] may be about to say that the file is doomed.
-    pub fn expects_removal(&self, dir: FileId) -> bool {
-        self.with(dir, |route| route.has_found_own || route.removals >= REMOVALS_IN_A_ROW) == Some(true)
-    }
-
     pub(super) fn note_removal(&self, dir: FileId, file: FileId) {
         self.with(dir, |route| {
             let was_fetched = route.fetched.take_if(|fetched| *fetched == file).is_some();
@@ -130,51 +117,66 @@ impl Routes {
 }
 
 /// Where a directory's lock is.
-pub enum LockOrOwner {
-    Lock(Guard),
-    Owner(NodeId),
+pub enum Reach {
+    Here(Guard),
+    There(NodeId),
 }
 
-impl Directories {
+/// Something to read from a directory, on whichever node has its lock.
+pub(crate) trait Question: Serialize {
+    const CHANNEL: Channel;
+    /// Whether the answer could change when a prepared change of the directory is resolved.
+    const NEEDS_RESOLVED: bool = true;
+    type Answer: Serialize + DeserializeOwned;
+
+    /// Reads the answer from `dir`, on the node that has it locked.
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
+
+    /// The last transaction that can have changed the answer.
+    fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
+        dir.last_change.get()
+    }
+}
+
+/// The two ways in which a directory can be read.
+pub(crate) enum Consulted<A> {
+    /// Under its lock, which is here. The question has not been put yet.
+    Here(Shared),
+    /// By its owner.
+    There(A),
+}
+
+impl Fs {
     /// The directories whose owners this node has turned to since the last call, and how often.
     pub fn take_busy_owners(&self) -> Vec<(FileId, u64)> {
-        let mut routes = self.routes.0.borrow_mut();
+        let mut routes = self.directories.routes.0.borrow_mut();
         let used = routes.iter_mut().filter(|(_, route)| route.uses > 0);
         used.map(|(dir, route)| (*dir, std::mem::take(&mut route.uses))).collect()
     }
 
     /// Whether `dir` had an owner on another node when this one last heard.
-    pub(in crate::names) fn is_owned_elsewhere(&self, dir: FileId) -> bool {
-        self.routes.0.borrow().contains_key(&dir) && self.volume.locks.holds(Lock::File(dir).key()).is_none()
-    }
-
-    /// The node that owned `dir` when this one last heard, if that was another.
-    pub(in crate::names) fn known_owner(&self, dir: FileId) -> Option<NodeId> {
-        self.is_owned_elsewhere(dir).then(|| self.routes.with(dir, |route| route.owner))?
+    pub(crate) fn is_owned_elsewhere(&self, dir: FileId) -> bool {
+        self.directories.routes.0.borrow().contains_key(&dir)
+            && self.locks.holds(Lock::File(dir).key()).is_none()
     }
 
     /// Takes the lock of `dir`, or names the node that is thought to own it. `tries` counts how often the
     /// caller has turned to an owner in vain.
-    pub(in crate::names) async fn lock_or_owner(
-        &self,
-        dir: FileId,
-        mode: Mode,
-        tries: u32,
-    ) -> Result<LockOrOwner> {
-        match self.volume.locks.lock_cached(Lock::File(dir).key(), mode) {
-            Some(guard) => Ok(LockOrOwner::Lock(guard)),
-            None => Box::pin(self.fetch_lock_or_owner(dir, mode, tries >= TRIES_MAX)).await,
+    pub(crate) async fn reach(&self, dir: FileId, mode: Mode, tries: u32) -> Result<Reach> {
+        match self.locks.lock_cached(Lock::File(dir).key(), mode) {
+            Some(guard) => Ok(Reach::Here(guard)),
+            None => Box::pin(self.reach_slowly(dir, mode, tries >= TRIES_MAX)).await,
         }
     }
 
     /// The node that is thought to own `dir`, for a caller that wants to change it. Otherwise the lock is fetched.
-    pub(in crate::names) async fn owner_of(&self, dir: FileId, tries: u32) -> Result<Option<NodeId>> {
-        if self.volume.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive) {
+    pub(crate) async fn owner_of(&self, dir: FileId, tries: u32) -> Result<Option<NodeId>> {
+        if self.locks.holds(Lock::File(dir).key()) == Some(Mode::Exclusive) {
             return Ok(None);
         }
-        Ok(match self.lock_or_owner(dir, Mode::Exclusive, tries).await? {
-            LockOrOwner::Lock(_) => None,
-            LockOrOwner::Owner(owner) => Some(owner),
+        Ok(match self.reach(dir, Mode::Exclusive, tries).await? {
+            Reach::Here(_) => None,
+            Reach::There(owner) => Some(owner),
         })
     }
 
@@ -182,56 +184,155 @@ impl Directories {
     /// knows all the names that it uses would otherwise never find out, nor let its kernel cache them.
     pub(super) fn check_route(&self, dir: FileId) {
         let is_due = |route: &mut Route| {
-            let is_due = route.heard_at.elapsed() > IDLE_AFTER;
+            let is_due = route.heard_at.elapsed() > LULL;
             if is_due {
                 (route.heard_at, route.is_fresh) = (env::now(), false);
             }
             is_due.then_some(route.owner)
         };
-        if let Some(owner) = self.routes.with(dir, is_due).flatten() {
-            let dirs = self.strong();
-            env::spawn(
-                async move { drop(env::timeout(IDLE_AFTER, dirs.ask_owner(owner, dir, &Describe)).await) },
-            );
+        if let Some(owner) = self.directories.routes.with(dir, is_due).flatten() {
+            let fs = self.strong();
+            env::spawn(async move { drop(env::timeout(LULL, fs.ask_owner(owner, dir, &Describe)).await) });
         }
     }
 
-    async fn fetch_lock_or_owner(&self, dir: FileId, mode: Mode, insists: bool) -> Result<LockOrOwner> {
-        let (key, routes) = (Lock::File(dir).key(), &self.routes);
-        let held = self.volume.locks.holds(key);
+    async fn reach_slowly(&self, dir: FileId, mode: Mode, insists: bool) -> Result<Reach> {
+        let (key, routes) = (Lock::File(dir).key(), &self.directories.routes);
+        let held = self.locks.holds(key);
         let follow = |route: &mut Route| {
             route.uses += 1;
             route.owner
         };
         if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)).flatten() {
-            return Ok(LockOrOwner::Owner(owner));
+            return Ok(Reach::There(owner));
         }
         let taken = match insists {
-            true => Ok(self.volume.locks.lock(key, mode).await?),
-            false => self.volume.locks.lock_or_holder(key, mode).await?,
+            true => Ok(self.locks.lock(key, mode).await?),
+            false => self.locks.lock_or_holder(key, mode).await?,
         };
         let guard = match taken {
             Ok(guard) => guard,
             Err(owner) => {
                 routes.note(dir, owner);
-                return Ok(LockOrOwner::Owner(owner));
+                return Ok(Reach::There(owner));
             }
         };
         routes.forget(dir);
         if mode == Mode::Shared || held == Some(Mode::Exclusive) {
-            return Ok(LockOrOwner::Lock(guard));
+            return Ok(Reach::Here(guard));
         }
-        let locked = self.inodes.load_exclusive(dir, guard).await?;
+        let locked = self.load_exclusive(dir, guard).await?;
         self.own_if_in_demand(&locked).await?;
-        Ok(LockOrOwner::Lock(locked.into_guard()))
+        Ok(Reach::Here(locked.into_guard()))
+    }
+
+    /// Locks `file` to read it, unless it is a directory whose owner answers `question` instead.
+    pub(crate) async fn consult<Q: Question>(
+        &self,
+        provisional: &Provisional<'_>,
+        file: FileId,
+        question: &Q,
+    ) -> Result<Consulted<Q::Answer>> {
+        if let Some(locked) = self.shared_at_once(file) {
+            return Ok(Consulted::Here(locked));
+        }
+        if !file.is_directory() {
+            return self.shared(file).await.map(Consulted::Here);
+        }
+        Box::pin(self.consult_slowly(provisional, file, question)).await
+    }
+
+    async fn consult_slowly<Q: Question>(
+        &self,
+        provisional: &Provisional<'_>,
+        dir: FileId,
+        question: &Q,
+    ) -> Result<Consulted<Q::Answer>> {
+        for tries in 0.. {
+            match self.reach(dir, Mode::Shared, tries).await? {
+                Reach::Here(guard) => {
+                    let mut locked = match provisional
+                        .load_part(dir, guard, |dir| question.last_change(self, dir))
+                        .await
+                    {
+                        Err(crate::Error::LeaseVoid) => continue,
+                        locked => locked?,
+                    };
+                    if Q::NEEDS_RESOLVED && locked.is_prepared() {
+                        drop(locked);
+                        locked = Box::pin(self.shared(dir)).await?;
+                    }
+                    return Ok(Consulted::Here(locked));
+                }
+                Reach::There(owner) => match self.ask_owner(owner, dir, question).await {
+                    Some(answer) => return Ok(Consulted::There(answer)),
+                    None => continue,
+                },
+            }
+        }
+        unreachable!("a node that insists gets the lock")
+    }
+
+    /// Puts `question` to `owner`. `None` if that is the owner of `dir` no longer.
+    pub(super) async fn ask_owner<Q: Question>(
+        &self,
+        owner: NodeId,
+        dir: FileId,
+        question: &Q,
+    ) -> Option<Q::Answer> {
+        let answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &(dir, question)).await.flatten();
+        match answer {
+            Some(_) => {
+                _ = self.directories.routes.with(dir, |it| (it.heard_at, it.is_fresh) = (env::now(), true))
+            }
+            None => self.directories.routes.forget(dir),
+        }
+        answer
+    }
+
+    /// The answer to `question`. The inode comes with it if the answer was read here, and may be cached.
+    pub(crate) async fn answer<Q: Question>(
+        &self,
+        file: FileId,
+        question: &Q,
+    ) -> Result<(Q::Answer, Option<Rc<Inode>>)> {
+        let answer =
+            async |provisional: &Provisional<'_>| match self.consult(provisional, file, question).await? {
+                Consulted::Here(locked) => {
+                    let is_durable = self.journal.is_durable(locked.rests_on.get());
+                    Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
+                }
+                Consulted::There(answer) => Ok((answer, None)),
+            };
+        restart_if_void(async || self.provisionally(&answer).await).await
     }
 
     /// The lock of `dir`, for another node's request, if this node is its owner.
     pub(super) async fn as_owner(&self, dir: FileId, mode: Mode) -> Option<Guard> {
         let key = Lock::File(dir).key();
-        if !self.volume.locks.is_sticky(key) {
+        if !self.locks.is_sticky(key) {
             return None;
         }
-        self.volume.locks.lock_or_holder(key, mode).await.ok()?.ok()
+        self.locks.lock_or_holder(key, mode).await.ok()?.ok()
+    }
+
+    /// Answers `Q` for the directories that this node owns. For any other directory the answer is `None`.
+    /// It is `None` after an error too: the asker then takes the lock, and meets the error for itself.
+    pub(super) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
+        self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
+            let guard = fs.as_owner(dir, Mode::Shared).await?;
+            fs.counters.questions_answered.update(|count| count + 1);
+            let answer = fs.provisionally(async |provisional| {
+                let locked = provisional.load_part(dir, guard, |dir| question.last_change(&fs, dir)).await?;
+                provisional.rest_on(question.last_change(&fs, &locked));
+                let is_clear = !(Q::NEEDS_RESOLVED && locked.is_prepared());
+                let answer = question.answer(&fs, &locked).await.ok().filter(|_| is_clear);
+                if answer.is_none() || !locked.tenure.is_worth_a_question() {
+                    locked.disown();
+                }
+                Ok(answer)
+            });
+            answer.await.ok()?
+        });
     }
 }

@@ -16,9 +16,6 @@ const MISSES_MIN: usize = 3;
 /// About this many files can be fetched together for the price of one miss. So each step earns as many.
 const FILES_PER_MISS: usize = 32;
 
-/// The most lookups that may be answered in listings before the walk has shown again that it makes them.
-const FORESIGHT_MAX: usize = 4096;
-
 /// The fewest and the most files that are asked for together.
 const BATCH_MIN: usize = 64;
 pub const BATCH_MAX: usize = 512;
@@ -28,7 +25,7 @@ const SUBDIRECTORIES_AT_ONCE: usize = 32;
 
 /// Something that is to be prefetched.
 #[derive(Clone, Copy)]
-pub enum Wanted {
+pub enum Item {
     /// A file's or a directory's lock and inode.
     Inode(FileId),
     /// A directory's entries from one position on, which [`Walk::expand`] turns into further items.
@@ -65,8 +62,7 @@ pub struct Candidate {
 #[derive(Default)]
 pub struct Walk {
     /// What it is expected to want, soonest first.
-    agenda: VecDeque<Wanted>,
-    pub began: Instant,
+    agenda: VecDeque<Item>,
     last_step: Instant,
     /// How many more items its steps have paid for.
     credit: usize,
@@ -79,9 +75,6 @@ pub struct Walk {
     files: usize,
     pub reads: usize,
     pub removals: usize,
-    /// How many lookups have been answered in its listings, and how many more its real ones have paid for.
-    foreseen: usize,
-    foresight: usize,
     /// How many subdirectories it has listed.
     descents: usize,
     /// The order that it was last seen to follow for files, and for subdirectories.
@@ -91,7 +84,7 @@ pub struct Walk {
 
 impl Walk {
     pub fn new() -> Self {
-        Self { began: env::now(), last_step: env::now(), ..Self::default() }
+        Self { last_step: env::now(), ..Self::default() }
     }
 
     pub fn is_over(&self) -> bool {
@@ -105,7 +98,7 @@ impl Walk {
 
     pub fn intent(&self) -> Intent {
         match () {
-            () if 2 * self.removals > self.files + self.foreseen => Intent::Remove,
+            () if 2 * self.removals > self.files => Intent::Remove,
             () if 2 * self.reads > self.files => Intent::Read,
             () => Intent::Stat,
         }
@@ -114,30 +107,13 @@ impl Walk {
     /// Notes that `file` was found in `dir`. It is a miss if the lock had to be asked for.
     pub fn found(&mut self, dir: FileId, file: FileId, is_miss: bool) {
         self.step();
-        if !file.is_directory() {
-            self.files += 1;
-            self.foresight = FORESIGHT_MAX.min(self.foresight + FILES_PER_MISS);
-        }
+        self.files += usize::from(!file.is_directory());
         self.misses += usize::from(is_miss);
         let is_due = self.misses >= MISSES_MIN.max(2 * self.misses_at_start);
         if is_due && self.agenda.is_empty() && !self.is_being_served {
             self.misses_at_start = self.misses;
-            self.agenda.push_back(Wanted::Entries { dir, from: 0 });
+            self.agenda.push_back(Item::Entries { dir, from: 0 });
         }
-    }
-
-    pub fn looks_at_files(&self) -> bool {
-        self.files >= MISSES_MIN
-    }
-
-    pub fn may_foresee(&self) -> bool {
-        self.foresight > 0
-    }
-
-    /// Notes that a listing has answered a lookup in advance. That is a step, but shows nothing, so it earns little.
-    pub fn foresaw(&mut self) {
-        (self.foreseen, self.foresight) = (self.foreseen + 1, self.foresight - 1);
-        (self.credit, self.lead) = (self.credit + 2, self.lead.saturating_sub(1));
     }
 
     /// Notes that `dir`, a subdirectory of `parent`, was listed. If that was not foreseen, the agenda is wrong.
@@ -146,7 +122,7 @@ impl Walk {
         self.descents += 1;
         if !was_foreseen && self.misses >= MISSES_MIN {
             let directories = std::iter::once(dir).chain(self.descends().then_some(parent));
-            self.agenda = directories.map(|dir| Wanted::Entries { dir, from: 0 }).collect();
+            self.agenda = directories.map(|dir| Item::Entries { dir, from: 0 }).collect();
             (self.lead, self.credit) = (0, self.credit.min(BATCH_MAX));
         }
     }
@@ -165,7 +141,7 @@ impl Walk {
         (items >= BATCH_MIN.min(lead_max) && !self.agenda.is_empty()).then_some(items)
     }
 
-    pub fn peek(&self) -> Option<Wanted> {
+    pub fn peek(&self) -> Option<Item> {
         self.agenda.front().copied()
     }
 
@@ -176,16 +152,14 @@ impl Walk {
     }
 
     /// Puts the `entries` of a directory at the head of the agenda, and then the `rest` of a large one.
-    pub fn expand(&mut self, entries: Vec<Candidate>, rest: Option<Wanted>) {
+    pub fn expand(&mut self, entries: Vec<Candidate>, rest: Option<Item>) {
         let (directories, files): (Vec<_>, _) = entries.into_iter().partition(|it| it.file.is_directory());
         // `find` looks at nothing but directories.
         let files = if self.files > 0 { self.orders[0].predict(files) } else { Vec::new() };
-        let mut items: Vec<_> = files.into_iter().map(Wanted::Inode).collect();
+        let mut items: Vec<_> = files.into_iter().map(Item::Inode).collect();
         for chunk in self.orders[1].predict(directories).chunks(SUBDIRECTORIES_AT_ONCE) {
-            items.extend(chunk.iter().copied().map(Wanted::Inode));
-            items.extend(
-                chunk.iter().filter(|_| self.descends()).map(|&dir| Wanted::Entries { dir, from: 0 }),
-            );
+            items.extend(chunk.iter().copied().map(Item::Inode));
+            items.extend(chunk.iter().filter(|_| self.descends()).map(|&dir| Item::Entries { dir, from: 0 }));
         }
         items.into_iter().chain(rest).rev().for_each(|item| self.agenda.push_front(item));
     }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::owned_directory;
 use crate::rig::*;
 
-pub(super) async fn counter(node: &Node, path: &'static str) -> u64 {
+async fn counter(node: &Node, path: &'static str) -> u64 {
     let stats = node.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
     stats.pointer(path).and_then(|count| count.as_u64()).unwrap()
 }
@@ -34,8 +34,8 @@ async fn names(fs: &Fs, dir: FileId) -> Vec<Vec<u8>> {
 #[test]
 fn no_kind_of_change_takes_the_directory_from_its_owner() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
-        let changes = requester.run(async move |fs| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let changes = asker.run(async move |fs| {
             let own = mkdir(fs, fs.root(), "own").await;
             let file = put(fs, own, "file", b"file").await.unwrap();
             mkdir(fs, own, "tree").await;
@@ -63,9 +63,9 @@ fn no_kind_of_change_takes_the_directory_from_its_owner() {
 #[test]
 fn a_publish_is_two_requests_besides_the_lookups() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         let publish = |frame: &'static str| {
-            requester.run(async move |fs| {
+            asker.run(async move |fs| {
                 find(fs, dir, "part").await;
                 put(fs, dir, "part", b"frame").await.unwrap();
                 find(fs, dir, "part").await;
@@ -74,7 +74,7 @@ fn a_publish_is_two_requests_besides_the_lookups() {
             })
         };
         publish("first").await;
-        // Two of the three lookups are questions. The requester knows the name that it has just given.
+        // Two of the three lookups are questions. The asker knows the name that it has just given.
         assert_eq!(rise(&owner, "/cluster/messages_received", publish("second")).await, 2 + 2);
     });
 }
@@ -83,8 +83,8 @@ fn a_publish_is_two_requests_besides_the_lookups() {
 fn a_walk_through_a_busy_directory_to_a_quiet_child_asks_nothing() {
     on_volume(256 * MIB, async |rig| {
         let walker = rig.mount().await;
-        let (owner, requester, dir) = owned_directory(rig).await;
-        let child = requester.run(async move |fs| mkdir(fs, dir, "child").await).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let child = asker.run(async move |fs| mkdir(fs, dir, "child").await).await;
         let walk = || {
             walker.run(async move |fs| {
                 assert_eq!(find(fs, dir, "child").await, Some(child));
@@ -96,10 +96,10 @@ fn a_walk_through_a_busy_directory_to_a_quiet_child_asks_nothing() {
         sleep(Duration::from_millis(1)).await;
         walk().await;
         for round in 0..10 {
-            requester.run(async move |fs| mkdir(fs, dir, &round.to_string()).await).await;
+            asker.run(async move |fs| mkdir(fs, dir, &round.to_string()).await).await;
             assert_eq!(rise(&owner, "/fs/questions_answered", walk()).await, 0, "{round}");
         }
-        requester
+        asker
             .run(async move |fs| fs.rename(dir, b"child", dir, b"moved", Rename::Replace).await)
             .await
             .unwrap();

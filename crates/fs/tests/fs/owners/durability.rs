@@ -9,10 +9,10 @@ use allmend_fs::{FileId, Fs, Lookup, Rename, SetAttr};
 use super::{AFTER, BEFORE, change, owned_directory, state};
 use crate::rig::*;
 
-/// Has `requester` start a [`change`], and returns when the owner has made it in memory only.
-async fn begin_update(requester: &Node, dir: FileId, kind: usize) {
+/// Has `asker` start a [`change`], and returns when the owner has made it in memory only.
+async fn begin_update(asker: &Node, dir: FileId, kind: usize) {
     let trap = Trap::set("fs.update.owner_before_durable", Fault::Delay(Duration::from_secs(1)));
-    requester.run(async move |fs| change(fs, dir, kind).await);
+    asker.run(async move |fs| change(fs, dir, kind).await);
     while !trap.is_sprung() {
         yield_now().await;
     }
@@ -22,13 +22,13 @@ async fn begin_update(requester: &Node, dir: FileId, kind: usize) {
 fn an_owners_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
     for kind in 0..AFTER.len() {
         on_volume(256 * MIB, async |rig| {
-            let (owner, requester, dir) = owned_directory(rig).await;
-            begin_update(&requester, dir, kind).await;
+            let (owner, asker, dir) = owned_directory(rig).await;
+            begin_update(&asker, dir, kind).await;
             let names = async move |fs: &Fs| {
                 [fs.resolve(dir, b"a").await.unwrap().0, fs.resolve(dir, b"c").await.unwrap().0]
             };
             let seen = owner.run(names).await;
-            [owner, requester].iter().for_each(|node| rig.kill(node));
+            [owner, asker].iter().for_each(|node| rig.kill(node));
             assert_eq!(rig.mount().await.run(names).await, seen);
         });
     }
@@ -37,15 +37,15 @@ fn an_owners_own_callers_see_no_change_of_anothers_that_a_crash_can_undo() {
 #[test]
 fn an_owners_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         let modified = async |fs: &Fs| match fs.lookup(fs.root(), b"hot").await.unwrap() {
             Lookup::Found(entry) => entry.attr.unwrap().modified,
             Lookup::Absent { .. } => panic!("the directory has gone"),
         };
         owner.run(async move |fs| (modified(fs).await, fs.sync().await.unwrap())).await;
-        begin_update(&requester, dir, 1).await;
+        begin_update(&asker, dir, 1).await;
         let seen = owner.run(modified).await;
-        [owner, requester].iter().for_each(|node| rig.kill(node));
+        [owner, asker].iter().for_each(|node| rig.kill(node));
         assert_eq!(rig.mount().await.run(modified).await, seen);
     });
 }
@@ -53,12 +53,12 @@ fn an_owners_lookup_of_its_directory_shows_no_change_of_anothers_that_a_crash_ca
 #[test]
 fn an_owners_touch_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         owner.run(async |fs| fs.sync().await.unwrap()).await;
-        begin_update(&requester, dir, 1).await;
+        begin_update(&asker, dir, 1).await;
         let touch = SetAttr { accessed: Some(Default::default()), ..SetAttr::default() };
         let seen = owner.run(async move |fs| fs.setattr(dir, touch).await.unwrap().modified).await;
-        [owner, requester].iter().for_each(|node| rig.kill(node));
+        [owner, asker].iter().for_each(|node| rig.kill(node));
         assert_eq!(
             rig.mount().await.run(async move |fs| fs.getattr(dir).await.unwrap().modified).await,
             seen
@@ -69,13 +69,13 @@ fn an_owners_touch_of_its_directory_shows_no_change_of_anothers_that_a_crash_can
 #[test]
 fn an_owners_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_undo_that() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         let prepare = owner.run(async |fs| {
             put(fs, fs.root(), "new", b"new").await.unwrap();
             fs.sync().await.unwrap();
         });
         prepare.await;
-        begin_update(&requester, dir, 1).await;
+        begin_update(&asker, dir, 1).await;
         owner.run(async move |fs| fs.rename(fs.root(), b"new", dir, b"a", Rename::NoReplace).await);
         let see_it_go = owner.run(async |fs| {
             while fs.resolve(fs.root(), b"new").await.unwrap().0.is_some() {
@@ -83,7 +83,7 @@ fn an_owners_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_
             }
         });
         see_it_go.await;
-        [owner, requester].iter().for_each(|node| rig.kill(node));
+        [owner, asker].iter().for_each(|node| rig.kill(node));
         assert_ne!(state(&rig.mount().await, dir).await, BEFORE);
     });
 }
@@ -110,37 +110,5 @@ fn a_create_whose_node_became_the_owner_under_it_shows_no_unlink_that_a_crash_ca
         creating.await.expect("the unlink came first");
         [old_owner, new_owner].iter().for_each(|node| rig.kill(node));
         assert_ne!(rig.mount().await.run(async move |fs| find(fs, dir, "a").await).await, unlinked);
-    });
-}
-
-#[test]
-fn a_crash_that_keeps_an_update_keeps_what_its_node_had_done_before() {
-    for (kind, after) in AFTER.into_iter().enumerate() {
-        on_volume(256 * MIB, async |rig| {
-            let (owner, requester, dir) = owned_directory(rig).await;
-            let work = requester.run(async move |fs| {
-                mkdir(fs, fs.root(), "earlier").await;
-                change(fs, dir, kind).await;
-            });
-            work.await;
-            rig.kill(&requester);
-            assert_eq!(state(&owner, dir).await, after);
-            assert!(owner.run(async |fs| find(fs, fs.root(), "earlier").await).await.is_some());
-        });
-    }
-}
-
-#[test]
-fn a_frame_that_is_published_at_an_owner_is_whole_though_its_writer_dies_at_once() {
-    on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
-        let publish = requester.run(async move |fs| {
-            put(fs, dir, "part", &noise(1, 64 << 10)).await.unwrap();
-            fs.rename(dir, b"part", dir, b"frame", Rename::Replace).await.unwrap();
-        });
-        publish.await;
-        rig.kill(&requester);
-        let read = owner.run(async move |fs| contents(fs, find(fs, dir, "frame").await.unwrap()).await);
-        assert!(read.await == noise(1, 64 << 10));
     });
 }

@@ -3,13 +3,10 @@
 mod costs;
 mod deaths;
 mod durability;
-mod interrupts;
-mod ownership;
 mod permissions;
 mod races;
-mod ring;
-mod spares;
 mod steps;
+mod tenure;
 
 use allmend_fs::{FileId, Fs, Rename};
 
@@ -21,15 +18,15 @@ const AFTER: [&str; 4] = ["a=a b=b c=", "b=b", "b=b c=a", "b=a"];
 
 /// Two nodes, and a directory with the files `a` and `b` that the first of them holds.
 async fn owned_directory(rig: &Rig) -> (Node, Node, FileId) {
-    let (owner, requester) = (rig.mount().await, rig.mount().await);
-    let dir = requester.run(async |fs| {
+    let (owner, asker) = (rig.mount().await, rig.mount().await);
+    let dir = asker.run(async |fs| {
         let dir = mkdir(fs, fs.root(), "hot").await;
         put(fs, dir, "a", b"a").await.unwrap();
         dir
     });
     let dir = dir.await;
     owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
-    (owner, requester, dir)
+    (owner, asker, dir)
 }
 
 /// Creates, unlinks, renames or replaces, as `kind` is 0 to 3.

@@ -11,8 +11,8 @@ use crate::rig::*;
 #[test]
 fn a_caller_without_the_right_takes_no_name_through_an_owner() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
-        let attempts = requester.run(async move |fs| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let attempts = asker.run(async move |fs| {
             fs.permissions(dir).await.unwrap();
             let stranger = &User { uid: 7, gid: 7 };
             assert!(matches!(fs.remove_for(dir, b"a", false, stranger).await, Err(Error::Denied)));
@@ -28,8 +28,8 @@ fn a_caller_without_the_right_takes_no_name_through_an_owner() {
 #[test]
 fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
-        let remember = requester.run(async move |fs| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let remember = asker.run(async move |fs| {
             while fs.remembered_permissions(dir).is_none() {
                 fs.permissions(dir).await.unwrap();
             }
@@ -44,7 +44,7 @@ fn a_directorys_permissions_are_not_remembered_once_it_is_freed() {
             }
         });
         remove.await;
-        assert!(requester.run(async move |fs| fs.remembered_permissions(dir)).await.is_none());
+        assert!(asker.run(async move |fs| fs.remembered_permissions(dir)).await.is_none());
     });
 }
 
@@ -68,10 +68,10 @@ fn a_forwarded_call_is_judged_by_its_own_callers_groups_and_capabilities() {
     }
 
     on_volume(256 * MIB, async |rig| {
-        let (owner, requester, dir) = owned_directory(rig).await;
+        let (owner, asker, dir) = owned_directory(rig).await;
         let sticky = SetAttr { permissions: Some(0o1770), gid: Some(20), ..SetAttr::default() };
         owner.run(async move |fs| fs.setattr(dir, sticky).await.unwrap()).await;
-        let attempts = requester.run(async move |fs| {
+        let attempts = asker.run(async move |fs| {
             let exchange =
                 async |caller| fs.rename_for([(dir, b"a"), (dir, b"b")], Rename::Exchange, caller).await;
             assert!(matches!(exchange(&User { uid: 7, gid: 7 }).await, Err(Error::Denied)));

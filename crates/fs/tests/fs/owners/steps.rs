@@ -1,7 +1,7 @@
 //! Every kind of change in an owned directory, under load, with a fault at each of its steps.
 //!
-//! A step is a failpoint that the requester or the owner passes while the call runs. Each step of each change
-//! meets one of the faults, in turn. With `ALLMEND_TEST_LONG=1` it meets them all.
+//! A step is a failpoint that the asker or the owner passes while the call runs. Each step of each change meets
+//! one of the faults, in turn. With `ALLMEND_TEST_LONG=1` it meets them all.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Host};
 use allmend_env::{sleep, spawn};
-use allmend_fs::{FileId, FileKind, Fs, NewFile, Rename, Root};
+use allmend_fs::{FileId, FileKind, Fs, NewFile, Rename};
 
-use super::spares::form_habit;
 use crate::rig::*;
 
-/// `hot` has an owner, `other` has another, and the requester has `own` to itself.
+/// `hot` has an owner, `other` has another, and the asker has `own` to itself.
 #[derive(Clone, Copy)]
 struct Dirs {
     hot: FileId,
@@ -25,8 +24,6 @@ struct Dirs {
 #[derive(Clone, Copy, Debug)]
 enum Change {
     Make(FileKind),
-    /// A create whose inode is prepared during its lookup.
-    MakeSpare,
     Link,
     Unlink(&'static str),
     Rmdir,
@@ -46,25 +43,23 @@ enum Blow {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Victim {
     Owner,
-    Requester,
+    Asker,
     Both,
 }
-
-const SPARE: NewFile = NewFile::of(FileKind::Regular, 0o644);
 
 const BRIEF: Duration = Duration::from_millis(1500);
 const LONG: Duration = Duration::from_secs(8);
 
 const FAULTS: [(Victim, Blow); 9] = [
     (Victim::Owner, Blow::Kill),
-    (Victim::Requester, Blow::Kill),
+    (Victim::Asker, Blow::Kill),
     (Victim::Owner, Blow::Pause(LONG)),
     (Victim::Both, Blow::Kill),
     (Victim::Owner, Blow::CutOff(LONG)),
     (Victim::Owner, Blow::Pause(BRIEF)),
-    (Victim::Requester, Blow::Pause(LONG)),
+    (Victim::Asker, Blow::Pause(LONG)),
     (Victim::Owner, Blow::CutOff(BRIEF)),
-    (Victim::Requester, Blow::Pause(BRIEF)),
+    (Victim::Asker, Blow::Pause(BRIEF)),
 ];
 
 #[test]
@@ -75,11 +70,6 @@ fn a_new_name_is_made_once_whatever_fails() {
         Change::Make(FileKind::Symlink),
         Change::Link,
     ]);
-}
-
-#[test]
-fn a_create_that_takes_a_spare_happens_once_whatever_fails() {
-    strike_each_step(&[Change::MakeSpare]);
 }
 
 #[test]
@@ -141,11 +131,8 @@ fn run(change: Change, fault: Option<(usize, (Victim, Blow))>) -> Outcome {
     let mut outcome = Outcome::default();
     on_volume_with_slots(1, 5, 256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
-        let [owner, requester, witness, loader] = &nodes;
-        let dirs = furnish(owner, requester, witness).await;
-        if let Change::MakeSpare = change {
-            requester.run(async move |fs| form_habit(fs, dirs.hot, SPARE).await).await;
-        }
+        let [owner, asker, witness, loader] = &nodes;
+        let dirs = furnish(owner, asker, witness).await;
         outcome.before = BEFORE.map(String::from).into();
         let is_over = Rc::new(Cell::new(false));
         let load = loader.run({
@@ -164,7 +151,7 @@ fn run(change: Change, fault: Option<(usize, (Victim, Blow))>) -> Outcome {
         });
         let has_returned = Rc::new(Cell::new(false));
         let flag = has_returned.clone();
-        requester.run(async move |fs| match make(fs, dirs, change).await {
+        asker.run(async move |fs| match make(fs, dirs, change).await {
             Ok(()) => flag.set(true),
             Err(error) => {
                 assert!(fs.cluster().why_stopped().is_some() || error.errno() == libc::EIO, "{error}")
@@ -181,26 +168,25 @@ fn run(change: Change, fault: Option<(usize, (Victim, Blow))>) -> Outcome {
         load.await;
         sleep(if fault.is_some() { LONG + BRIEF } else { Duration::ZERO }).await;
 
-        let mut is_requester_there = true;
-        for node in [owner, requester] {
+        let mut is_asker_there = true;
+        for node in [owner, asker] {
             if !node.host.is_running() || node.run(async |fs| fs.cluster().why_stopped().is_some()).await {
-                is_requester_there &= node.host != requester.host;
+                is_asker_there &= node.host != asker.host;
                 rig.kill(node);
             }
         }
-        assert!(has_returned.get() || !is_requester_there, "{change:?} hangs after {fault:?}");
-        outcome.has_returned = has_returned.get() && is_requester_there;
+        assert!(has_returned.get() || !is_asker_there, "{change:?} hangs after {fault:?}");
+        outcome.has_returned = has_returned.get() && is_asker_there;
         outcome.after = witness.run(async move |fs| picture(fs, dirs).await).await;
     });
     outcome
 }
 
-/// Deals `blow` to `victim`, from a failpoint on `here`. The first of `hosts` are the owner and the
-/// requester.
+/// Deals `blow` to `victim`, from a failpoint on `here`. The first of `hosts` are the owner and the asker.
 fn strike(victim: Victim, blow: Blow, here: Host, hosts: [Host; 4]) -> Option<sim::Fault> {
     let victims = match victim {
         Victim::Owner => &hosts[..1],
-        Victim::Requester => &hosts[1..2],
+        Victim::Asker => &hosts[1..2],
         Victim::Both => &hosts[..2],
     };
     let later = |delay, undo: Box<dyn FnOnce()>| {
@@ -237,8 +223,8 @@ fn strike(victim: Victim, blow: Blow, here: Host, hosts: [Host; 4]) -> Option<si
 const BEFORE: [&str; 5] =
     ["hot/askers=askers 1", "hot/empty/ 2", "hot/owners=owners 1", "own/file=file 1", "own/tree/ 2"];
 
-async fn furnish(owner: &Node, requester: &Node, second_owner: &Node) -> Dirs {
-    let dirs = requester.run(async |fs| {
+async fn furnish(owner: &Node, asker: &Node, second_owner: &Node) -> Dirs {
+    let dirs = asker.run(async |fs| {
         let (hot, other) = (mkdir(fs, fs.root(), "hot").await, mkdir(fs, fs.root(), "other").await);
         let own = mkdir(fs, fs.root(), "own").await;
         mkdir(fs, own, "tree").await;
@@ -277,10 +263,6 @@ async fn make(fs: &Fs, dirs: Dirs, change: Change) -> allmend_fs::Result<()> {
         Change::Make(kind) => {
             let (dir, name) = look_up("new").await?;
             fs.make(dir, name, NewFile { target: b"there", ..NewFile::of(kind, 0o755) }).await.map(drop)
-        }
-        Change::MakeSpare => {
-            fs.lookup_for(dirs.hot, b"new", &Root).await?;
-            fs.make(dirs.hot, b"new", SPARE).await.map(drop)
         }
         Change::Link => {
             let file = fs.resolve(dirs.own, b"file").await?.0.unwrap();

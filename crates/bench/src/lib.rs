@@ -1,0 +1,45 @@
+//! A load driver for any shared file system: it takes one directory a node, makes only POSIX
+//! calls, times each one and checks each answer. `docs/bench.md` defines what it reports.
+//!
+//! A [`workload`] turns ticket numbers into steps. The `pool` runs each step when it is due, or a
+//! `sequence` runs them one after another, through a `client` that times its calls. A `ledger` says which
+//! answers are right. [`run()`] returns a [`Record`]; the records of several machines merge, and a [`Report`] sums one up.
+
+mod aftermath;
+mod busy;
+mod call;
+mod client;
+mod config;
+mod content;
+mod counters;
+mod figures;
+mod file;
+mod footprint;
+mod handover;
+mod histogram;
+mod ledger;
+mod listener;
+mod load;
+mod log;
+mod marks;
+mod news;
+mod node;
+mod pool;
+mod random;
+mod record;
+mod recorder;
+mod report;
+mod run;
+mod sequence;
+mod shelf;
+mod site;
+mod svg;
+mod table;
+mod user;
+pub mod workload;
+
+pub use config::{Config, Part};
+pub use figures::{Figure, Unit};
+pub use record::Record;
+pub use report::Report;
+pub use run::{Progress, run};

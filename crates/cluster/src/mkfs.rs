@@ -1,0 +1,80 @@
+//! The cluster's part in making a volume: empty slots, an empty view, and the reservation.
+//!
+//! The reservation lets only registered keys write, and lasts while any key is registered. One
+//! key, the sentinel, is never removed, so a fenced node stays fenced after the last unmount. If the
+//! array loses that key, the next process to leave gives its own instead.
+
+use allmend_device::Disk;
+use allmend_format::slot::{Control, ReservationKey};
+use allmend_format::view::Roster;
+use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
+
+use crate::fence::fence_all_but;
+use crate::registrant::{our_keys, register_key, withdraw};
+use crate::{Error, Result, Timing, view_store};
+
+/// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
+pub async fn check_can_fence(disk: &Disk) -> Result<()> {
+    let has = disk.capabilities().await?;
+    let needs = [
+        (has.all_registrants, "the write-exclusive, all-registrants persistent reservation"),
+        (has.aptpl, "reservations that last through a loss of power (APTPL)"),
+        (has.compare_and_write, "COMPARE AND WRITE"),
+    ];
+    needs.into_iter().find(|(has, _)| !has).map_or(Ok(()), |(_, what)| Err(Error::CannotFence(what)))
+}
+
+/// Fails if nodes are running on a volume whose superblock cannot be read.
+///
+/// The tables that they keep writing have the same place on every volume, so any `layout` will do.
+pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
+    // One is the sentinel. Further ones may only be those of nodes that died.
+    if our_keys(disk).await?.len() <= 1 {
+        return Ok(());
+    }
+    let heartbeats = || disk.read(layout.heartbeat_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES);
+    let before = heartbeats().await?;
+    allmend_env::sleep(Timing::default().fence_after).await;
+    match heartbeats().await? == before {
+        true => Ok(()),
+        false => Err(Error::Mounted("nodes that are still writing to it".into())),
+    }
+}
+
+/// Reserves the disk, fences whoever used it before, and writes the slots and the view.
+///
+/// Call it before any other write, since only a registered session may write. The session's key
+/// becomes the sentinel, so do not unregister it. If the session took an [`Exclusive`] on the old
+/// volume, drop that and do not release it.
+///
+/// [`Exclusive`]: crate::Exclusive
+pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let sentinel = match disk.registered_key() {
+        Some(key) => ReservationKey(key),
+        None => register_key(disk).await?,
+    };
+    if let Err(error) = reserve(disk).await {
+        return Err(withdraw(disk, error).await);
+    }
+    fence_all_but(disk, &[sentinel]).await?;
+
+    // Generation 0 is left for files that no node made.
+    let control = Control { generation: 1, ..Control::default() };
+    let controls = superblock.possible_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
+    disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
+    view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
+}
+
+/// Takes the reservation, which lets only registered keys write.
+pub(crate) async fn reserve(disk: &Disk) -> Result<()> {
+    disk.reserve().await.map_err(|error| match error {
+        allmend_device::Error::Fenced => Error::ReservedByOthers,
+        error => error.into(),
+    })
+}
+
+/// Whether the reservation stands, and will outlast the last unmount.
+pub(crate) async fn is_reserved(disk: &Disk, sentinel: ReservationKey) -> Result<bool> {
+    let stands = disk.is_reserved().await?;
+    Ok(stands && disk.read_keys().await?.contains(&sentinel.0))
+}

@@ -1,0 +1,103 @@
+//! Receipts: how the asker of a forwarded call learns what an owner did before it died.
+//!
+//! The transaction that makes the change also writes a receipt into the directory's tree. Its key is the asker's slot
+//! and a *lane*, which the asker uses for one call at a time. So each receipt replaces an older one that nobody wants
+//! any more, and none has to be collected. The asker pins the directory meanwhile, so that it is not freed.
+
+use std::cell::{Cell, RefCell};
+use std::ops::ControlFlow;
+
+use allmend_cluster::Channel;
+use allmend_format::item::Receipt;
+use allmend_format::{FileId, NodeId};
+use allmend_locks::{Mode, Pin};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use super::Question;
+use crate::inode::Shared;
+use crate::tree::Tree;
+use crate::txn::Edit;
+use crate::{Error, Fs, Lock, Renamed, Result, peers};
+
+/// Names one forwarded call, among all that have ever been made.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CallId {
+    pub(super) asker: NodeId,
+    /// The directory whose owner gets the call, and which gets the receipt.
+    pub(super) dir: FileId,
+    lane: u32,
+    serial: u64,
+}
+
+/// The lanes that this node's calls are using, with their directories.
+#[derive(Default)]
+pub struct Lanes {
+    in_use: RefCell<FxHashSet<(FileId, u32)>>,
+    last_serial: Cell<u64>,
+}
+
+impl Lanes {
+    /// Whether a call of this node's may yet want a receipt from `dir`.
+    pub(super) fn awaits(&self, dir: FileId) -> bool {
+        self.in_use.borrow().iter().any(|(used, _)| *used == dir)
+    }
+}
+
+/// One call's lane. The call's receipt stays for as long as this does.
+pub(super) struct Lane<'a> {
+    pub id: CallId,
+    fs: &'a Fs,
+    _pin: Pin,
+}
+
+impl<'a> Lane<'a> {
+    pub async fn take(fs: &'a Fs, dir: FileId) -> Result<Self> {
+        let _pin = fs.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?.pin();
+        let Lanes { in_use, last_serial } = &fs.directories.lanes;
+        let lane = (0..).find(|lane| in_use.borrow_mut().insert((dir, *lane))).expect("calls are fewer");
+        last_serial.update(|serial| serial + 1);
+        Ok(Self { id: CallId { asker: fs.cluster.me(), dir, lane, serial: last_serial.get() }, fs, _pin })
+    }
+
+    /// What the call did, if it happened. Its owner must be gone.
+    pub async fn receipt(&self) -> Result<Option<Renamed>> {
+        match self.fs.answer(self.id.dir, &self.id).await {
+            // It was freed before it was pinned, and so before the call was sent.
+            Err(Error::Stale) => Ok(None),
+            answer => Ok(answer?.0),
+        }
+    }
+}
+
+impl Drop for Lane<'_> {
+    fn drop(&mut self) {
+        self.fs.directories.lanes.in_use.borrow_mut().remove(&(self.id.dir, self.id.lane));
+    }
+}
+
+/// Asks for the call's receipt.
+impl Question for CallId {
+    const CHANNEL: Channel = peers::RECEIPT;
+    type Answer = Option<Renamed>;
+
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Renamed>> {
+        let key = Receipt::key(self.asker.slot, self.lane);
+        let found = Tree::of(fs, dir)
+            .scan(key..=key, |_, value| Receipt::decode(value).map(ControlFlow::Break))
+            .await?;
+        let own = found.filter(|it| (it.generation, it.serial) == (self.asker.generation, self.serial));
+        Ok(own.map(|Receipt { moved, other, .. }| Renamed { moved, other }))
+    }
+}
+
+impl Edit<'_> {
+    pub(super) async fn write_receipt(
+        &mut self,
+        call: CallId,
+        Renamed { moved, other }: Renamed,
+    ) -> Result<()> {
+        let receipt = Receipt { generation: call.asker.generation, serial: call.serial, moved, other };
+        self.insert(Receipt::key(call.asker.slot, call.lane), &receipt.encode()).await
+    }
+}

@@ -1,0 +1,77 @@
+//! Prefetching along a *trail*: a run of directories that hold nothing but the next.
+//!
+//! Whoever enters the first is all but sure to want the rest, and would wait for their locks one after
+//! another. The node that made them knows the whole trail, and sends it along with the first one's lock;
+//! otherwise it is found a step at a time.
+
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env as env;
+use allmend_format::item::{CONTENT, DirEntry};
+use allmend_format::{Block, FileId};
+use allmend_locks::Mode;
+use futures::FutureExt;
+
+use crate::tree::Tree;
+use crate::{FileKind, Fs, Lock};
+
+/// How many directories of a trail are fetched ahead.
+const TRAIL_MAX: usize = 8;
+
+/// How long a directory that was fetched ahead is kept without being used.
+const UNUSED_MAX: Duration = Duration::from_millis(100);
+
+impl Fs {
+    /// The trail below the directory whose inode is `block`, as far as this node has it in memory.
+    pub(crate) fn trail(&self, block: Block) -> Vec<FileId> {
+        let next = |dir: &FileId| self.only_subdirectory(self.inodes.borrow().get(dir)?.block());
+        std::iter::successors(self.only_subdirectory(block), next).take(TRAIL_MAX).collect()
+    }
+
+    /// The one entry of the directory whose inode is `block`, if it has just one and that is a directory.
+    fn only_subdirectory(&self, block: Block) -> Option<FileId> {
+        let fields = block.inode();
+        if fields.kind() != FileKind::Directory
+            || (fields.size.get(), fields.links.get()) != (1, 3)
+            || block.node().level() > 0
+        {
+            return None;
+        }
+        let first = |_, value: &[u8]| Ok(ControlFlow::Break(DirEntry::decode(value)?.file));
+        Tree::new(self, block).scan(CONTENT, first).now_or_never()?.ok()?
+    }
+
+    /// Starts fetching the directories of `trail` side by side.
+    pub(crate) fn follow(&self, trail: Vec<FileId>) {
+        for dir in trail {
+            if dir.is_directory() && self.is_plausible(dir) && !self.is_loaded(dir) {
+                env::spawn(self.strong().warm_briefly(dir));
+            }
+        }
+    }
+
+    /// Fetches `dir`, and gives its lock up again unless it is soon used. If this node died, other nodes
+    /// would have to wait for every lock that it had.
+    async fn warm_briefly(self: Rc<Self>, dir: FileId) {
+        let fs = self.this.clone();
+        if self.warm(dir).await {
+            env::reached("a directory was fetched ahead on a trail");
+        }
+        env::sleep(UNUSED_MAX).await;
+        let Some(fs) = fs.upgrade() else { return };
+        if fs.inodes.borrow().get(&dir).is_some_and(|inode| !inode.is_cached_above.get()) {
+            fs.locks.forget(Lock::File(dir).key());
+        }
+    }
+
+    /// Fetches `file` if nobody is using it, and says whether it did.
+    async fn warm(self: Rc<Self>, file: FileId) -> bool {
+        let Some(_turn) = self.background_turn() else { return false };
+        let Ok(Some(guard)) = self.locks.try_lock(Lock::File(file).key(), Mode::Shared).await else {
+            return false;
+        };
+        self.load_shared(file, guard).await.is_ok()
+    }
+}

@@ -1,0 +1,237 @@
+//! Locking some names: their directories, and the files that they stand for.
+//!
+//! Which files those are is only known under the directories' locks, and those come last in the
+//! order. So the files are guessed, from the lookups with which the kernel precedes every change,
+//! and the guess is checked once everything is locked. The same goes for what lies above a directory
+//! that is to get another parent (`lineage`).
+
+use std::time::Duration;
+
+use allmend_env as env;
+use allmend_format::FileId;
+use allmend_format::inode::Flag;
+use allmend_locks::{Guard, Key, Mode};
+use futures::future::try_join_all;
+use rustc_hash::FxHashMap;
+
+use super::entries::Target;
+use super::lineage::Lineage;
+use crate::inode::{Exclusive, Provisional, Shared};
+use crate::tree::Tree;
+use crate::{Error, Fs, Lock, Result};
+
+/// How long one directory is held at first while another is waited for.
+const PATIENCE: Duration = Duration::from_millis(20);
+
+/// Exclusive locks on `N` names.
+pub struct Scope<const N: usize> {
+    /// What each name stands for.
+    pub targets: [Option<Target>; N],
+    /// Whether each is a directory that has the other name somewhere below it. Not known if the first is absent.
+    pub encloses: [bool; N],
+    /// The directories and targets that have been loaded.
+    pub(super) inodes: Vec<Exclusive>,
+    /// The further directories on whose parents `encloses` rests.
+    pub(super) ancestors: Vec<Shared>,
+    /// The access locks of those targets that other nodes may remember by name.
+    accesses: Vec<Guard>,
+    /// The locks whose inodes have not been loaded.
+    guards: Vec<Guard>,
+}
+
+impl<const N: usize> Scope<N> {
+    /// One of the directories or targets.
+    pub fn inode(&self, file: FileId) -> &Exclusive {
+        self.find(file).expect("the file is in the scope")
+    }
+
+    pub(super) fn find(&self, file: FileId) -> Option<&Exclusive> {
+        self.inodes.iter().find(|inode| inode.id == file)
+    }
+
+    /// The locks that are left once the directories and targets have been loaded.
+    pub(super) fn take_spare_guards(&mut self) -> FxHashMap<Key, Guard> {
+        self.guards.drain(..).map(|guard| (guard.key(), guard)).collect()
+    }
+
+    /// Loads the inode of `file`, unless that has been done.
+    async fn load(&mut self, provisional: &Provisional<'_>, file: FileId) -> Result<()> {
+        if let Some(index) = self.guards.iter().position(|guard| guard.key() == Lock::File(file).key()) {
+            self.inodes.push(provisional.load_exclusive(file, self.guards.swap_remove(index)).await?);
+        }
+        Ok(())
+    }
+
+    fn has(&self, lock: Lock) -> bool {
+        let key = lock.key();
+        self.guards
+            .iter()
+            .chain(self.inodes.iter().map(|inode| inode.guard()))
+            .any(|guard| guard.key() == key)
+    }
+}
+
+impl Fs {
+    /// Locks each of `names`, given as directory and name.
+    pub(super) async fn lock_names<const N: usize>(
+        &self,
+        provisional: &Provisional<'_>,
+        names: [(FileId, &[u8]); N],
+    ) -> Result<Scope<N>> {
+        let mut guesses = names.map(|(dir, name)| self.directories.hints.guess(dir, name));
+        let (mut above, mut described) = (Vec::new(), Vec::new());
+        loop {
+            let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
+            let changed = dirs
+                .chain(locks_of(guesses))
+                .chain(described.iter().copied())
+                .map(|lock| (lock.key(), Mode::Exclusive));
+            let read = above.iter().map(|dir| (Lock::File(*dir).key(), Mode::Shared));
+            let mut keys: Vec<_> = changed.chain(read).collect();
+            keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
+            keys.dedup_by_key(|(key, _)| *key);
+            let guards = self.lock_inodes(&keys).await?;
+            let mut scope = Scope {
+                targets: [None; N],
+                encloses: [false; N],
+                inodes: Vec::new(),
+                ancestors: Vec::new(),
+                accesses: Vec::new(),
+                guards,
+            };
+            for (index, (dir, name)) in names.into_iter().enumerate() {
+                scope.load(provisional, dir).await?;
+                scope.inode(dir).expect_directory()?;
+                scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
+            }
+            let is_complete = self.complete(provisional, &mut scope).await?;
+            let prepared = scope.inodes.iter().find(|inode| inode.is_prepared()).map(|inode| inode.id);
+            if is_complete
+                && prepared.is_none()
+                && self.add_accesses(&mut scope, &mut described)
+                && self.place_in_tree(&mut scope, names, &mut above).await?
+            {
+                for target in scope.targets.into_iter().flatten() {
+                    scope.inode(target.file).names.changed();
+                }
+                return Ok(scope);
+            }
+            guesses = scope.targets;
+            drop(scope);
+            if let Some(file) = prepared {
+                self.resolve_prepared(file).await?;
+            }
+        }
+    }
+
+    /// Adds the access locks of the targets that need one. False if any is missing, and now among `described`.
+    fn add_accesses<const N: usize>(&self, scope: &mut Scope<N>, described: &mut Vec<Lock>) -> bool {
+        for dir in scope.targets.into_iter().flatten().map(|target| target.file) {
+            let lock = Lock::Access(dir.block());
+            if !scope.inode(dir).fields().has(Flag::Described)
+                || scope.accesses.iter().any(|it| it.key() == lock.key())
+            {
+                continue;
+            }
+            let Some(index) = scope.guards.iter().position(|guard| guard.key() == lock.key()) else {
+                described.push(lock);
+                return false;
+            };
+            scope.accesses.push(scope.guards.swap_remove(index));
+            self.directories.accesses.forget(dir.block());
+        }
+        true
+    }
+
+    /// Finds what the targets enclose. False if that takes locks which are busy, and are now among `above`.
+    async fn place_in_tree<const N: usize>(
+        &self,
+        scope: &mut Scope<N>,
+        names: [(FileId, &[u8]); N],
+        above: &mut Vec<FileId>,
+    ) -> Result<bool> {
+        let (dirs, targets) = ([names[0].0, names[N - 1].0], scope.targets);
+        if dirs[0] == dirs[1] || targets[0].is_none() || !targets.iter().flatten().any(|it| it.is_directory())
+        {
+            return Ok(true);
+        }
+        let lineage = Box::pin(self.climb(scope, dirs)).await;
+        // The locks above must all have stood at one moment. They may become void after it: nothing can be
+        // moved to below a directory without reading that directory, which this call has to itself.
+        self.cluster.lease().await?;
+        if matches!(lineage, Err(Error::LeaseVoid)) || scope.ancestors.iter().any(|dir| dir.guard().is_void())
+        {
+            return Ok(false);
+        }
+        match lineage? {
+            Lineage::Whole(passed) => {
+                scope.encloses = targets.map(|target| target.is_some_and(|it| passed.contains(&it.file)));
+                Ok(true)
+            }
+            Lineage::Wanting(wanted) => {
+                // The earlier ones stay, so that directories which keep moving cannot keep this one guessing.
+                above.extend(wanted);
+                Ok(false)
+            }
+        }
+    }
+
+    /// Takes the locks of inodes in their order.
+    ///
+    /// A directory whose link is prepared is held while its parent is waited for, whichever comes first
+    /// in that order. So whoever wants two directories lets go of all from time to time. And since one of
+    /// them may be serving other nodes, it first fetches each lock with nothing held.
+    pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
+        let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
+        if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
+            return Ok(self.locks.lock_all(locks).await?);
+        }
+        let mut patience = PATIENCE;
+        loop {
+            let missing = locks
+                .iter()
+                .filter(|(key, mode)| self.locks.holds(*key) < Some(*mode) || patience > PATIENCE);
+            try_join_all(missing.map(async |&(key, mode)| self.locks.lock(key, mode).await.map(drop)))
+                .await?;
+            if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
+                return Ok(guards?);
+            }
+            env::reached("a caller let go of one directory to wait for another");
+            patience *= 2;
+        }
+    }
+
+    /// Adds the targets' inodes to `scope`. To wait now for a lock that was not guessed would break the
+    /// order, so such a lock is only tried, and not even that while other nodes wait for the directory. False if it was not to be had.
+    async fn complete<const N: usize>(
+        &self,
+        provisional: &Provisional<'_>,
+        scope: &mut Scope<N>,
+    ) -> Result<bool> {
+        for lock in locks_of(scope.targets) {
+            // It may have been taken only to be read, as a directory that lay above.
+            scope.guards.retain(|guard| guard.key() != lock.key() || guard.mode() == Mode::Exclusive);
+            if !scope.has(lock) {
+                let guard = match scope.inodes.iter().any(|dir| dir.tenure.is_serving()) {
+                    true => self.locks.lock_cached(lock.key(), Mode::Exclusive),
+                    false => self.locks.try_lock(lock.key(), Mode::Exclusive).await?,
+                };
+                let Some(guard) = guard else { return Ok(false) };
+                scope.guards.push(guard);
+            }
+        }
+        for target in scope.targets.into_iter().flatten() {
+            match scope.load(provisional, target.file).await {
+                Ok(()) if scope.inode(target.file).kind() == target.kind => {}
+                Ok(()) | Err(Error::Stale) => return Err(self.diagnose(target.file).await),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// The locks that it takes to take their names away from `targets`.
+fn locks_of<const N: usize>(targets: [Option<Target>; N]) -> impl Iterator<Item = Lock> {
+    targets.into_iter().flatten().map(|target| Lock::File(target.file))
+}

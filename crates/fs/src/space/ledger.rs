@@ -1,0 +1,225 @@
+//! A slot's ledger in memory: always equal to what a replay of the journal would leave on the disk.
+//!
+//! It is changed only between getting room in the journal and appending to it, with no yield, and
+//! [`Ledger::drain_changes`] hands the changed pages to that same transaction.
+
+use std::collections::BTreeSet;
+
+use allmend_format::ledger::{Entry, PAGE_CELLS, Summary};
+use allmend_format::{Block, BlockKind, Damage, Extent, FileId, Slot, Superblock};
+use allmend_journal::Change;
+use rustc_hash::FxHashMap;
+
+use super::extent_set::{Delta, ExtentSet};
+use crate::{Error, Fs, Result};
+
+/// What one slot's ledger lists: the extents of its pool, and its orphans.
+pub(crate) struct Ledger {
+    space: ExtentSet,
+    cells: Cells,
+}
+
+/// The pages, and which cell says what.
+struct Cells {
+    superblock: Superblock,
+    slot: Slot,
+    pages: Vec<Block>,
+    changed_pages: BTreeSet<usize>,
+    filled: FxHashMap<Entry, usize>,
+    /// The empty cells. The lowest is used first, which keeps a transaction to few pages.
+    vacant: BTreeSet<usize>,
+}
+
+impl Ledger {
+    /// A ledger without pages, for a node that has not read its own yet.
+    pub fn unread(superblock: &Superblock, slot: Slot) -> Self {
+        let cells = Cells {
+            superblock: superblock.clone(),
+            slot,
+            pages: Vec::new(),
+            changed_pages: BTreeSet::new(),
+            filled: FxHashMap::default(),
+            vacant: BTreeSet::new(),
+        };
+        Self { space: ExtentSet::default(), cells }
+    }
+
+    /// Reads the ledger of `slot`, whose lock the caller holds.
+    pub async fn read(fs: &Fs, slot: Slot) -> Result<Self> {
+        let mut ledger = Self::unread(&fs.superblock, slot);
+        for number in 0..fs.superblock.ledger_pages {
+            let addr = fs.superblock.ledger_page(slot, number);
+            let page = fs.read_block(addr, BlockKind::Ledger, slot.into()).await?;
+            ledger.index(fs, page).map_err(|damage| Error::corrupt(addr, damage))?;
+            if ledger.cells.pages[0].ledger().summary.further_pages == number {
+                break;
+            }
+        }
+        Ok(ledger)
+    }
+
+    /// Takes in the next page that was read, and checks its entries.
+    fn index(&mut self, fs: &Fs, page: Block) -> Result<(), Damage> {
+        for (cell, number) in page.ledger().cells.iter().zip(self.pages() * PAGE_CELLS..) {
+            let Some(entry) = cell.get() else {
+                self.cells.vacant.insert(number);
+                continue;
+            };
+            let sound = match entry {
+                Entry::Space(extent) => fs.superblock.group_of(extent).is_some() && !self.overlaps(extent),
+                Entry::Orphan(file) => fs.is_plausible(file) || file == fs.root(),
+            };
+            if !sound || self.cells.filled.insert(entry, number).is_some() {
+                return Err(Damage::Malformed("it lists something impossible, or something twice"));
+            }
+            if let Entry::Space(extent) = entry {
+                self.space.link(extent);
+            }
+        }
+        self.cells.pages.push(page);
+        Ok(())
+    }
+
+    pub fn pages(&self) -> usize {
+        self.cells.pages.len()
+    }
+
+    /// The first page, which has the summary.
+    pub fn head(&self) -> Option<&Block> {
+        self.cells.pages.first()
+    }
+
+    /// How many cells it can have.
+    pub fn capacity(&self) -> usize {
+        self.cells.superblock.ledger_pages as usize * PAGE_CELLS
+    }
+
+    /// How many cells are filled.
+    pub fn len(&self) -> usize {
+        self.cells.filled.len()
+    }
+
+    /// Whether there are cells for `added` more entries, and for what is left around the extents `removed`.
+    pub fn fits(&self, added: usize, removed: impl Iterator<Item = Extent> + Clone) -> bool {
+        let splits = |part: &Extent| {
+            self.space
+                .overlap(*part)
+                .is_some_and(|whole| whole.start < part.start && part.end() < whole.end())
+        };
+        let fits = |more| self.len() + added + more <= self.capacity();
+        fits(removed.clone().count()) || fits(removed.filter(splits).count())
+    }
+
+    pub fn extents(&self) -> usize {
+        self.space.len()
+    }
+
+    pub fn orphans(&self) -> usize {
+        self.len() - self.extents()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.cells.pages.iter().flat_map(|page| page.ledger().cells.iter().filter_map(|cell| cell.get()))
+    }
+
+    pub fn overlaps(&self, extent: Extent) -> bool {
+        self.space.overlap(extent).is_some()
+    }
+
+    pub fn lists(&self, file: FileId) -> bool {
+        self.cells.filled.contains_key(&Entry::Orphan(file))
+    }
+
+    /// Records that the pool has `extent`.
+    pub fn add(&mut self, extent: Extent) {
+        self.space.insert(extent, |delta| self.cells.follow(delta));
+    }
+
+    /// Records that the pool no longer has `extent`.
+    pub fn remove(&mut self, extent: Extent) {
+        self.space.remove(extent, |delta| self.cells.follow(delta));
+    }
+
+    /// Records that `extent` went from the pool to a file.
+    pub fn spend(&mut self, extent: Extent) {
+        self.remove(extent);
+        let used = &mut self.cells.summary_mut().used_blocks;
+        *used = used.get().wrapping_add_unsigned(extent.blocks).into();
+    }
+
+    /// Records that `extent` went from a file to the pool.
+    pub fn regain(&mut self, extent: Extent) {
+        self.add(extent);
+        let used = &mut self.cells.summary_mut().used_blocks;
+        *used = used.get().wrapping_sub_unsigned(extent.blocks).into();
+    }
+
+    pub fn add_files(&mut self, count: i64) {
+        let files = &mut self.cells.summary_mut().files;
+        *files = files.get().wrapping_add(count).into();
+    }
+
+    pub fn list(&mut self, file: FileId) {
+        if !self.lists(file) {
+            self.cells.fill(Entry::Orphan(file));
+        }
+    }
+
+    pub fn unlist(&mut self, file: FileId) {
+        self.cells.vacate(Entry::Orphan(file));
+    }
+
+    /// Adds the pages that have changed to a transaction.
+    pub fn drain_changes(&mut self, changes: &mut Vec<Change>) {
+        if self.cells.changed_pages.is_empty() {
+            return;
+        }
+        let (entries, further_pages) = (self.cells.filled.len() as u32, self.pages() as u32 - 1);
+        let summary = self.cells.summary_mut();
+        (summary.entries, summary.further_pages) = (entries.into(), further_pages.into());
+        while let Some(number) = self.cells.changed_pages.pop_first() {
+            let page = &mut self.cells.pages[number];
+            page.set_version(page.version().wrapping_add(1));
+            changes.push(Change::Write(page.clone()));
+        }
+    }
+}
+
+impl Cells {
+    fn follow(&mut self, delta: Delta) {
+        match delta {
+            Delta::Added(extent) => self.fill(Entry::Space(extent)),
+            Delta::Removed(extent) => self.vacate(Entry::Space(extent)),
+        }
+    }
+
+    fn fill(&mut self, entry: Entry) {
+        if self.vacant.is_empty() {
+            let number = self.pages.len();
+            assert!(number < self.superblock.ledger_pages as usize, "a transaction first sees that it fits");
+            let addr = self.superblock.ledger_page(self.slot, number as u32);
+            self.pages.push(Block::new(BlockKind::Ledger, self.superblock.volume, addr, self.slot.into()));
+            self.vacant.extend(number * PAGE_CELLS..(number + 1) * PAGE_CELLS);
+        }
+        let number = self.vacant.pop_first().expect("a page was just added");
+        self.filled.insert(entry, number);
+        self.set(number, Some(entry));
+    }
+
+    fn vacate(&mut self, entry: Entry) {
+        if let Some(number) = self.filled.remove(&entry) {
+            self.vacant.insert(number);
+            self.set(number, None);
+        }
+    }
+
+    fn set(&mut self, number: usize, entry: Option<Entry>) {
+        self.changed_pages.insert(number / PAGE_CELLS);
+        self.pages[number / PAGE_CELLS].ledger_mut().cells[number % PAGE_CELLS].set(entry);
+    }
+
+    fn summary_mut(&mut self) -> &mut Summary {
+        self.changed_pages.insert(0);
+        &mut self.pages[0].ledger_mut().summary
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeping the pool fit for use: near its target size, and in few pieces.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, failpoint};
+use futures::future::try_join_all;
+
+use super::groups::Busy;
+use crate::{Fs, Result};
+
+/// A pool in more pieces than this gives back the smallest, down to half as many.
+pub(super) const FRAGMENTS_MAX: usize = 1024;
+
+/// How long frees gather between two rounds.
+const ROUND: Duration = Duration::from_millis(20);
+
+/// How long to leave the groups alone after a search that came up short.
+const BARREN: Duration = Duration::from_secs(5);
+
+impl Fs {
+    /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
+    pub(crate) async fn tend_pool(self: Rc<Self>) {
+        loop {
+            self.pool.stirred.notified().await;
+            let Some(turn) = self.background_turn() else { return };
+            if let Err(error) = self.tend_once().await {
+                tracing::debug!("tending the pool: {error}");
+            }
+            drop(turn);
+            env::sleep(ROUND).await;
+        }
+    }
+
+    async fn tend_once(&self) -> Result<()> {
+        let _tending = self.pool.tending.lock().await;
+        self.end_quarantine().await?;
+        self.shed_surplus().await?;
+        let (pool, target) = (&self.pool, self.pool.target_blocks);
+        if self.lacks_runs(target / 2) {
+            self.fetch_runs().await?;
+        }
+        if pool.spare_blocks() < target / 2 {
+            let goal = pool.spare_blocks() + target;
+            let is_content = || pool.is_frugal() || pool.fragments() > FRAGMENTS_MAX;
+            let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
+            self.borrow_any(wanted).await?;
+            if wanted() > 0 {
+                pool.frugal_until.set(env::now() + BARREN);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives back what the pool has too much of. Runs and crumbs are judged apart, so that neither is given
+    /// away because the other has grown.
+    async fn shed_surplus(&self) -> Result<()> {
+        let (pool, target) = (&self.pool, self.pool.target_blocks);
+        let surplus = || {
+            if pool.fragments() > FRAGMENTS_MAX {
+                pool.surplus(u64::MAX, FRAGMENTS_MAX / 2)
+            } else if pool.spare_in_runs() > 2 * target {
+                pool.surplus_runs(target)
+            } else if pool.blocks_in_crumbs().min(pool.spare_blocks()) > 2 * target {
+                pool.surplus_crumbs(target)
+            } else {
+                Vec::new()
+            }
+        };
+        self.give_back(Busy::Skip, surplus()).await?;
+        if !surplus().is_empty() {
+            pool.stirred.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Makes everything that has been freed so far available.
+    pub(super) async fn end_quarantine(&self) -> Result<()> {
+        let _turn = self.pool.quarantine_turn.lock().await;
+        let freed = self.pool.take_quarantine();
+        if freed.is_empty() {
+            return Ok(());
+        }
+        self.journal.settled(self.journal.last()).await?;
+        try_join_all(
+            freed.iter().filter_map(|freed| freed.tombstone).map(|owner| self.journal.release(owner)),
+        )
+        .await?;
+        failpoint("fs.quarantine.before_end").await;
+        freed.into_iter().for_each(|freed| self.pool.end_quarantine(freed));
+        Ok(())
+    }
+}

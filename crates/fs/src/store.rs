@@ -1,0 +1,112 @@
+//! Reading from the disk, and the cache of tree nodes.
+//!
+//! What is read under a lock is only as good as the lock. A node that was paused meanwhile may
+//! have lost it, and the blocks may be another file's by now, so every read ends by checking the
+//! lease, and that the lock has not become void. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
+//! version is current.
+
+use allmend_env::failpoint;
+use allmend_format::node::Child;
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
+use bytes::Bytes;
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+
+use crate::{Error, Fs, Result};
+
+/// A block that fails its checksum is read until it reads the same twice, in case the fault was on
+/// the way. One that keeps changing for this long has been freed, and is being written as data.
+const READS_MAX: u32 = 16;
+
+/// Two blocks this close together are cheaper to read with what lies between them than in two commands.
+const GAP_BLOCKS: u64 = 6;
+
+/// The most blocks that such a read covers.
+const RUN_BLOCKS: u64 = 256;
+
+impl Fs {
+    pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+        failpoint("fs.read.before").await;
+        let bytes = self.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await?;
+        self.cluster.lease().await?;
+        Ok(bytes)
+    }
+
+    /// The newest image of the block at `addr`, or why it is not a block of `kind` and `owner`.
+    pub(crate) async fn probe_block(
+        &self,
+        addr: BlockAddr,
+        kind: BlockKind,
+        owner: Owner,
+    ) -> Result<Result<Block, Damage>> {
+        let mut found = self.journal.dirty(addr).ok_or(Damage::Checksum);
+        let mut last_read = Bytes::new();
+        for _ in 0..READS_MAX {
+            if !matches!(found, Err(Damage::Checksum | Damage::Magic)) {
+                break;
+            }
+            let bytes = self.read_extent(addr.into()).await?;
+            if matches!(kind, BlockKind::Inode | BlockKind::Node) {
+                self.expect_not_void(owner.as_file())?;
+            }
+            if bytes == last_read {
+                break;
+            }
+            found = Block::verify(&bytes, self.superblock.seal_key, addr);
+            last_read = bytes;
+        }
+        Ok(found.and_then(|block| block.is(kind, owner).then_some(block).ok_or(Damage::Misplaced)))
+    }
+
+    /// Those of the blocks at `addrs` that can be read and are sound, as the disk has them. Neighbours share a read.
+    pub(crate) async fn read_scattered(&self, mut addrs: Vec<BlockAddr>) -> FxHashMap<BlockAddr, Block> {
+        addrs.sort_unstable();
+        let are_neighbours = |low: &BlockAddr, high: &BlockAddr| {
+            high.0 - low.0 <= GAP_BLOCKS && high.0 / RUN_BLOCKS == low.0 / RUN_BLOCKS
+        };
+        let read = async |run: &[BlockAddr]| {
+            let extent = Extent { start: run[0], blocks: run[run.len() - 1].0 - run[0].0 + 1 };
+            let bytes = self.read_extent(extent).await.ok()?;
+            let verify = |addr: &BlockAddr| {
+                let image = &bytes[(addr.offset() - extent.start.offset()) as usize..][..BLOCK_BYTES];
+                Some((*addr, Block::verify(image, self.superblock.seal_key, *addr).ok()?))
+            };
+            Some(run.iter().filter_map(verify).collect::<Vec<_>>())
+        };
+        join_all(addrs.chunk_by(are_neighbours).map(read)).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// The newest image of a block that must be there.
+    pub(crate) async fn read_block(&self, addr: BlockAddr, kind: BlockKind, owner: Owner) -> Result<Block> {
+        self.probe_block(addr, kind, owner).await?.map_err(|damage| Error::corrupt(addr, damage))
+    }
+
+    /// The tree node that `child` points to, if it is cached.
+    pub(crate) fn cached_node(&self, child: Child, owner: Owner) -> Option<Block> {
+        let mut nodes = self.nodes.borrow_mut();
+        nodes
+            .get(&child.addr())
+            .filter(|node| node.version() == child.version() && node.owner() == owner)
+            .cloned()
+    }
+
+    /// The tree node that `child` points to.
+    pub(crate) async fn read_node(&self, child: Child, owner: Owner) -> Result<Block> {
+        if self.superblock.group_of(child.addr().into()).is_none() {
+            return Err(Error::corrupt(
+                owner.as_file().block(),
+                Damage::Malformed("its tree leaves the volume"),
+            ));
+        }
+        let node = self.read_block(child.addr(), BlockKind::Node, owner).await?;
+        if node.version() != child.version() || node.node().is_empty() {
+            return Err(Error::corrupt(child.addr(), Damage::Misplaced));
+        }
+        self.cache_node(node.clone());
+        Ok(node)
+    }
+
+    pub(crate) fn cache_node(&self, node: Block) {
+        self.nodes.borrow_mut().insert(node.addr(), node);
+    }
+}

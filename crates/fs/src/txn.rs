@@ -1,0 +1,313 @@
+//! Transactions: changes to some files, and to this node's ledger, that happen whole or not at all.
+//!
+//! An [`Edit`] changes private copies of one file's blocks, and can only be had for an
+//! [`Exclusive`] inode. Dropping it undoes nothing, because nothing has happened yet. In
+//! [`Fs::commit`] everything happens without a yield: journal, ledger and cache change as one.
+
+use std::rc::Rc;
+
+use allmend_env::{Instant, failpoint};
+use allmend_format::inode::{self, Flag, Time};
+use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
+use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
+use allmend_locks::Birth;
+
+use crate::inode::{Exclusive, Inode};
+use crate::space::{Claim, Reservation};
+use crate::tree::Tree;
+use crate::{Error, Fs, Lack, Lock, Result, interrupt};
+
+/// How many changed tree nodes go along with a lock.
+const RECENT_NODES: usize = 4;
+
+/// What one more change to a tree may add to a transaction: two splits a level, and ledger pages.
+const STEP_BLOCKS_MAX: usize = 48;
+/// How many extents an edit may take and free before it counts as full.
+const EXTENTS_MAX: usize = 128;
+
+/// What becomes of a file when an edit commits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It stays as listed or unlisted as it was.
+    Unchanged,
+    /// The ledger lists it as an orphan.
+    Listed,
+    /// The ledger stops listing it.
+    Unlisted,
+    /// It is unlisted, and its inode is freed. It must own nothing else.
+    Deleted,
+}
+
+/// Uncommitted changes to one file.
+pub(crate) struct Edit<'a> {
+    pub tree: Tree<'a>,
+    pub space: &'a Reservation,
+    pub fate: Fate,
+    /// The keys of the directory entries that it changes.
+    pub entry_keys: Vec<u64>,
+    is_owed: bool,
+    /// How many pages the ledger had when this began.
+    ledger_pages: usize,
+    /// `None` for a file that this edit creates.
+    locked: Option<&'a Exclusive>,
+    /// For such a file, what allows its lock to be created once this has committed.
+    _birth: Option<Birth>,
+    /// The blocks that the file gains.
+    claims: Vec<Claim>,
+    created_nodes: Vec<BlockAddr>,
+    freed_nodes: Vec<BlockAddr>,
+    /// The blocks that the file loses, those of `freed_nodes` included.
+    freed: Vec<Extent>,
+}
+
+impl<'a> Edit<'a> {
+    /// Starts to change the file that is `locked`. Any blocks that it needs come from `space`.
+    pub fn new(fs: &'a Fs, locked: &'a Exclusive, space: &'a Reservation) -> Self {
+        Self::of_block(fs, locked.block(), Some(locked), space)
+    }
+
+    /// Starts a new file with `mode`, whose inode goes in the block of `claim`.
+    pub fn create(fs: &'a Fs, file: FileId, mode: u32, claim: Claim, space: &'a Reservation) -> Self {
+        let mut block = Block::new(BlockKind::Inode, fs.superblock.volume, file.block(), file.into());
+        block.inode_mut().mode = mode.into();
+        let _birth = Some(fs.locks.expect_birth(Lock::File(file).key()));
+        Self { claims: vec![claim], _birth, ..Self::of_block(fs, block, None, space) }
+    }
+
+    fn of_block(fs: &'a Fs, mut root: Block, locked: Option<&'a Exclusive>, space: &'a Reservation) -> Self {
+        root.set_version(root.version().wrapping_add(1));
+        Self {
+            tree: Tree::new(fs, root),
+            space,
+            fate: Fate::Unchanged,
+            entry_keys: Vec::new(),
+            is_owed: false,
+            ledger_pages: fs.ledger.borrow().pages(),
+            locked,
+            _birth: None,
+            claims: Vec::new(),
+            created_nodes: Vec::new(),
+            freed_nodes: Vec::new(),
+            freed: Vec::new(),
+        }
+    }
+
+    /// Marks it as finishing what a call has promised or begun, so that it is never turned back or interrupted.
+    pub fn owed(self) -> Self {
+        Self { is_owed: true, ..self }
+    }
+
+    pub fn file(&self) -> FileId {
+        self.tree.root.owner().as_file()
+    }
+
+    pub fn fields(&mut self) -> &mut inode::Inode {
+        self.tree.root.inode_mut()
+    }
+
+    /// Stamps a change of the contents.
+    pub fn touch(&mut self, time: Time) {
+        let version = self.tree.root.version();
+        let fields = self.fields();
+        (fields.modified, fields.changed, fields.content_version) = (time, time, version.into());
+    }
+
+    /// Changes the number of links, and lists the file as an orphan if none is left.
+    pub fn add_links(&mut self, links: i32, time: Time) -> Result<()> {
+        let fields = self.fields();
+        let links = fields.links.get().saturating_add_signed(links);
+        if links == u32::MAX {
+            return Err(Error::TooManyLinks);
+        }
+        (fields.links, fields.changed) = (links.into(), time);
+        if links == 0 {
+            self.fate = Fate::Listed;
+        }
+        Ok(())
+    }
+
+    /// Gives the file the blocks of `claim`.
+    pub fn take(&mut self, claim: Claim) {
+        self.add_blocks(claim.extent().blocks as i64);
+        self.claims.push(claim);
+    }
+
+    /// Takes `extent` away from the file.
+    pub fn free(&mut self, extent: Extent) {
+        self.add_blocks(-(extent.blocks as i64));
+        self.freed.push(extent);
+    }
+
+    /// A new, empty tree node.
+    pub fn new_node(&mut self, level: u8) -> Result<Block> {
+        let claim = self.space.claim_block()?;
+        let (addr, root) = (claim.extent().start, &self.tree.root);
+        let mut node = Block::new(BlockKind::Node, self.tree.fs.superblock.volume, addr, root.owner());
+        node.node_mut().reset(level);
+        self.created_nodes.push(addr);
+        self.take(claim);
+        Ok(node)
+    }
+
+    pub fn free_node(&mut self, addr: BlockAddr) {
+        self.tree.changed.retain(|node| node.addr() != addr);
+        self.freed_nodes.push(addr);
+        self.free(addr.into());
+    }
+
+    /// Whether long work must commit now and go on in another transaction.
+    pub fn is_full(&self) -> bool {
+        self.claims.len() + self.freed.len() >= EXTENTS_MAX || self.fills_transaction()
+    }
+
+    /// Whether one more step could make it too large for the journal.
+    fn fills_transaction(&self) -> bool {
+        // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
+        // can be turned back may count on it.
+        let pages_max = if self.is_owed { usize::MAX } else { self.tree.fs.ledger.borrow().pages() + 1 };
+        let ledger_pages = pages_max.min(3 * (self.claims.len() + self.freed.len()));
+        self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
+    }
+
+    fn add_blocks(&mut self, blocks: i64) {
+        let fields = self.fields();
+        fields.blocks = fields.blocks.get().saturating_add_signed(blocks).into();
+    }
+
+    /// Fails if the edit frees a block twice, or one that is free already. A damaged tree could lead to
+    /// that, and two files would then get the block.
+    fn check_frees(&mut self) -> Result<()> {
+        self.freed.sort_unstable();
+        let ledger = self.tree.fs.ledger.borrow();
+        let own = |extent: &Extent| self.claims.iter().any(|claim| claim.extent().contains(*extent));
+        if self.freed.windows(2).any(|pair| pair[0].end() > pair[1].start)
+            || self.freed.iter().any(|extent| ledger.overlaps(*extent) && !own(extent))
+        {
+            return Err(Error::corrupt(
+                self.tree.root.addr(),
+                Damage::Malformed("it maps blocks that are free"),
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Fs {
+    /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
+    /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`),
+    /// and an interrupt fails them.
+    pub(crate) async fn commit<'a, E>(&self, mut edits: E) -> Result<Lsn>
+    where
+        E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
+    {
+        failpoint("fs.commit.before").await;
+        let mut room = self.journal.room().await?;
+        while !self.ledger_admits(edits.as_mut())? {
+            Box::pin(self.shed_fragments()).await?;
+            room = self.journal.room().await?;
+        }
+        if !edits.as_mut().iter().any(|edit| edit.is_owed) {
+            interrupt::check()?;
+        }
+        edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
+        let mut changes = Vec::with_capacity(8);
+        let lsn = Lsn(self.journal.last().0 + 1);
+        let inodes: Vec<_> =
+            edits.into_iter().filter_map(|edit| self.apply(edit, lsn, &mut changes)).collect();
+        self.ledger.borrow_mut().drain_changes(&mut changes);
+        self.counters.transactions.update(|count| count + 1);
+        assert_eq!(self.journal.append(room, changes), lsn);
+        // Any of them may now betray what another rested on: a file's link count, that its new name was vacant.
+        let rests_on = inodes.iter().map(|inode| inode.rests_on.get()).max().unwrap_or_default();
+        for inode in inodes {
+            inode.last_change.set(lsn);
+            inode.rests_on.set(rests_on);
+        }
+        Ok(lsn)
+    }
+
+    /// Whether the ledger has the cells for `edits`. An error if they are to be turned back.
+    fn ledger_admits(&self, edits: &[Edit<'_>]) -> Result<bool> {
+        let ledger = self.ledger.borrow();
+        let listed =
+            edits.iter().filter(|edit| edit.fate == Fate::Listed && !ledger.lists(edit.file())).count();
+        let freed: usize =
+            edits.iter().map(|edit| edit.freed.len() + usize::from(edit.fate == Fate::Deleted)).sum();
+        let taken = edits.iter().flat_map(|edit| &edit.claims).map(Claim::extent);
+        if listed + freed + taken.clone().count() > 0 && !edits.iter().any(|edit| edit.is_owed) {
+            self.expect_room(listed > 0)?;
+            if edits.iter().any(|edit| edit.ledger_pages < ledger.pages() && edit.fills_transaction()) {
+                return Err(Error::Crowded(Lack::Cells));
+            }
+        }
+        Ok(ledger.fits(listed + freed, taken))
+    }
+
+    /// Applies `edit` to the ledger and the caches, and adds its blocks to `changes`. Returns the file's
+    /// inode, unless the file was deleted.
+    fn apply(&self, edit: Edit<'_>, lsn: Lsn, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
+        let file = edit.file();
+        let Tree { root, changed, .. } = edit.tree;
+        let mut ledger = self.ledger.borrow_mut();
+        for claim in edit.claims {
+            ledger.spend(claim.keep());
+        }
+        for extent in edit.freed {
+            ledger.regain(extent);
+            self.pool.quarantine(extent, None);
+        }
+        changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
+        match edit.fate {
+            Fate::Unchanged => {}
+            // The call that prepared the link will resolve it.
+            Fate::Listed if root.inode().has(Flag::PreparedLink) => ledger.list(file),
+            Fate::Listed => self.orphans.list(&mut ledger, file, root.inode().links == 0),
+            Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
+        }
+        if edit.fate == Fate::Deleted {
+            ledger.add_files(-1);
+            ledger.regain(file.block().into());
+            changes.push(self.bury(file));
+            return None;
+        }
+        let inode = match edit.locked {
+            Some(locked) => {
+                changes.push(Change::Write(root.clone()));
+                locked.tenure.record(&edit.entry_keys, root.version(), lsn);
+                locked.set_block(root);
+                locked.inode.clone()
+            }
+            None => {
+                changes.push(Change::Create(root.clone()));
+                ledger.add_files(1);
+                let inode = Inode::new(root, Instant::ZERO, Vec::new());
+                self.inodes.borrow_mut().insert(file, inode.clone());
+                inode
+            }
+        };
+        let mut recent = inode.recent_nodes.borrow_mut();
+        for node in changed {
+            recent.retain(|older| older.addr() != node.addr());
+            recent.truncate(RECENT_NODES - 1);
+            recent.insert(0, node.clone());
+            self.cache_node(node.clone());
+            let created = edit.created_nodes.contains(&node.addr());
+            changes.push(if created { Change::Create(node) } else { Change::Write(node) });
+        }
+        drop(recent);
+        Some(inode)
+    }
+
+    /// Frees an inode's block so that nobody who still has the file's id finds a file there.
+    fn bury(&self, file: FileId) -> Change {
+        if let Some(inode) = self.inodes.borrow_mut().remove(&file) {
+            inode.evicted.set(true);
+        }
+        if self.journal.never_home(file.block()) {
+            self.pool.quarantine(file.block().into(), None);
+            return Change::Forget(file.block());
+        }
+        self.pool.quarantine(file.block().into(), Some(file.into()));
+        Change::Write(Block::new(BlockKind::Tombstone, self.superblock.volume, file.block(), file.into()))
+    }
+}

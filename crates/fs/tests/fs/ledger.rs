@@ -1,0 +1,159 @@
+//! A ledger that is asked to list more than it has cells for. With the smallest journal it has 12,000.
+
+use std::time::Duration;
+
+use allmend_env::sim::{self, Fault};
+use allmend_fs::{Allocate, Error, Fs, Handle, Plan, Rename, SetAttr};
+use futures::future::join_all;
+
+use crate::rig::*;
+
+const OPEN_ORPHANS_MAX: usize = 3000;
+
+async fn reserve(fs: &Fs, file: &Handle, block: u64, blocks: u64) -> allmend_fs::Result<()> {
+    fs.allocate(file, Allocate::Reserve { keep_size: false }, block * 4096, blocks * 4096).await
+}
+
+async fn truncate(fs: &Fs, file: &Handle) {
+    fs.setattr(file.file(), SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+}
+
+/// Has a crowd of truncations all choose what to free before the first commits.
+fn delay_truncations() {
+    sim::on_failpoint(|_, name| {
+        (name == "fs.truncate.before_commit").then_some(Fault::Delay(Duration::from_millis(50)))
+    });
+}
+
+/// Makes `count` files with blocks 1 to 127, no two of which are neighbours on the disk.
+async fn scattered_files(fs: &Fs, count: u64) -> Vec<Handle> {
+    let (spacer, mut files) = (create(fs, fs.root(), "spacer").await.unwrap(), Vec::new());
+    for number in 0..count {
+        let file = create(fs, fs.root(), &number.to_string()).await.unwrap();
+        for block in 1..128 {
+            reserve(fs, &file, block, 1).await.unwrap();
+            reserve(fs, &spacer, number * 128 + block, 1).await.unwrap();
+        }
+        files.push(file);
+    }
+    files
+}
+
+/// Opens and unlinks files until there are `count`, or one is refused.
+async fn hoard(fs: &Fs, prefix: &str, count: usize) -> Vec<Handle> {
+    let mut hoard = Vec::new();
+    while hoard.len() < count {
+        let name = format!("{prefix}-{}", hoard.len());
+        let file = create(fs, fs.root(), &name).await.unwrap();
+        match fs.unlink(fs.root(), name.as_bytes()).await {
+            Ok(_) => hoard.push(file),
+            Err(Error::NoSpace) => break,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    hoard
+}
+
+/// Every sort of call that lists an orphan, or might, on files that nobody has open.
+async fn delete_in_every_way(fs: &Fs) {
+    let root = fs.root();
+    for _ in 0..1000 {
+        put(fs, root, "part", b"data").await.unwrap();
+        fs.rename(root, b"part", root, b"whole", Rename::Replace).await.unwrap();
+    }
+    fs.unlink(root, b"whole").await.unwrap();
+    mkdir(fs, root, "dir").await;
+    fs.rmdir(root, b"dir").await.unwrap();
+    for open in scattered_files(fs, 1).await {
+        reserve(fs, &open, 200, 200).await.unwrap();
+        truncate(fs, &open).await;
+        fs.link(open.file(), root, b"second").await.unwrap();
+        fs.unlink(root, b"second").await.unwrap();
+    }
+}
+
+#[test]
+fn a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume() {
+    on_volume(256 * MIB, async |rig| {
+        let crowd = rig.mount().await.run(async |fs| {
+            let files = scattered_files(fs, 120).await;
+            let ballast = create(fs, fs.root(), "ballast").await.unwrap();
+            let mut blocks = 0;
+            while reserve(fs, &ballast, blocks, 16).await.is_ok() {
+                blocks += 16;
+            }
+            delay_truncations();
+            let renew = async |file: &Handle| {
+                truncate(fs, file).await;
+                // This needs the space that was just freed, and keeps it from being given back.
+                reserve(fs, file, 0, 64).await.unwrap();
+            };
+            join_all(files.iter().map(renew)).await;
+        });
+        crowd.await;
+    });
+}
+
+/// The blocks of one file lie each between those of two others, whose cells come to be all over the ledger.
+#[test]
+fn a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction() {
+    on_planned_volume(1, Plan { slots: Some(1), journal_bytes: Some(64 * MIB) }, 1024 * MIB, async |rig| {
+        let crowd = rig.mount().await.run(async |fs| {
+            let mut files = scattered_files(fs, 256).await;
+            let wedged = create(fs, fs.root(), "wedged").await.unwrap();
+            let gaps = create(fs, fs.root(), "gaps").await.unwrap();
+            for (block, pair) in (0..).zip(files[..128].iter().zip(&files[128..])) {
+                for (file, block) in [(pair.0, 0), (&wedged, block), (pair.1, 0), (&gaps, block)] {
+                    reserve(fs, file, block, 1).await.unwrap();
+                }
+            }
+            files.push(wedged);
+            delay_truncations();
+            join_all(files.iter().map(|file| truncate(fs, file))).await;
+        });
+        crowd.await;
+    });
+}
+
+#[test]
+fn thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files() {
+    on_volume(256 * MIB, async |rig| {
+        let deletions = rig.mount().await.run(async |fs| {
+            let mut open = hoard(fs, "open", 2 * OPEN_ORPHANS_MAX).await;
+            delete_in_every_way(fs).await;
+            assert_eq!(open.len(), OPEN_ORPHANS_MAX);
+            open.truncate(OPEN_ORPHANS_MAX - 5);
+            assert_eq!(hoard(fs, "more", 10).await.len(), 5);
+        });
+        deletions.await;
+    });
+}
+
+#[test]
+fn a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete() {
+    on_volume(256 * MIB, async |rig| {
+        let (heir, victim) = (rig.mount().await, rig.mount().await);
+        let open = heir.run(async |fs| {
+            let mut open = hoard(fs, "own", 2500).await;
+            for number in 0..2500 {
+                open.push(create(fs, fs.root(), &format!("other-{number}")).await.unwrap());
+            }
+            open
+        });
+        let open = open.await;
+        let unlinks = victim.run(async |fs| {
+            for number in 0..2500 {
+                fs.unlink(fs.root(), format!("other-{number}").as_bytes()).await.unwrap();
+            }
+            fs.sync().await.unwrap();
+        });
+        unlinks.await;
+        rig.kill(&victim);
+        allmend_env::sleep(Duration::from_secs(10)).await;
+        let deletions = heir.run(async move |fs| {
+            delete_in_every_way(fs).await;
+            drop(open);
+        });
+        deletions.await;
+    });
+}

@@ -1,0 +1,45 @@
+//! When a directory gets an owner, and when the owner gives it up.
+
+use allmend_disk::Faults;
+use futures::future::join_all;
+
+use super::owned_directory;
+use crate::rig::*;
+
+#[test]
+fn a_node_that_makes_all_the_changes_gets_the_lock() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let flood = asker.run(async move |fs| {
+            for number in 0..200 {
+                create(fs, dir, &number.to_string()).await.unwrap();
+            }
+        });
+        flood.await;
+        let stats = owner.run(async |fs| serde_json::to_value(fs.stats()).unwrap()).await;
+        assert!(matches!(stats["fs"]["changes_served"].as_u64(), Some(1..50)), "{}", stats["fs"]);
+    });
+}
+
+#[test]
+fn a_scratch_directory_on_a_slow_disk_gets_an_owner_and_keeps_it() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await, rig.mount().await];
+        let dir = nodes[0].run(async |fs| mkdir(fs, fs.root(), "scratch").await).await;
+        rig.disk.set_faults(Faults { latency_us: 15_000, ..Faults::default() });
+        let jobs = nodes.iter().enumerate().map(|(job, node)| {
+            node.run(async move |fs| {
+                for _ in 0..25 {
+                    mkdir(fs, dir, &job.to_string()).await;
+                    fs.rmdir(dir, job.to_string().as_bytes()).await.unwrap();
+                }
+            })
+        });
+        join_all(jobs).await;
+        let served = nodes.iter().map(|node| {
+            node.run(async |fs| serde_json::to_value(fs.stats()).unwrap()["fs"]["changes_served"].as_u64())
+        });
+        let served: u64 = join_all(served).await.into_iter().flatten().sum();
+        assert!(served >= 100, "only {served} of the others' 150 changes went through an owner");
+    });
+}

@@ -1,0 +1,238 @@
+//! The walk over all files, and the few bytes that it remembers of each.
+//!
+//! It goes in waves: all inodes that are known and unread are sorted by address and read in merged
+//! runs, and the directories among them make the next wave. Every inode is read once, so loops cost
+//! nothing. Memory grows with files, names and extents, and not with the size of the volume.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId, Superblock};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+
+use crate::claims::{Claim, Claimant};
+use crate::contents::{Contents, Item};
+use crate::finding::Findings;
+use crate::volume::{Fault, Fetched, READS_IN_FLIGHT, Volume, expect, runs};
+use crate::{Problem, Result, tree};
+
+/// A file's place in the census.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FileNumber(pub u32);
+
+impl FileNumber {
+    pub const ROOT: Self = Self(0);
+
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A file that something refers to.
+pub(crate) struct File {
+    pub id: FileId,
+    /// `None` if there is no such inode.
+    pub kind: Option<FileKind>,
+    pub links: u32,
+    pub trimming: bool,
+    /// Whether a ledger has it as an orphan.
+    pub listed: bool,
+}
+
+/// A directory entry, without its name.
+#[derive(Clone, Copy)]
+pub(crate) struct Name {
+    pub directory: FileNumber,
+    /// Enough of its hash to tell it from the file's other names in that directory.
+    pub hash: u32,
+    pub file: FileNumber,
+    pub kind: FileKind,
+}
+
+/// All that has been learnt of the files so far.
+#[derive(Default)]
+pub(crate) struct Census {
+    files: Vec<File>,
+    numbers: FxHashMap<FileId, FileNumber>,
+    /// The files from this one on have not been read.
+    unread: usize,
+    pub names: Vec<Name>,
+    pub claims: Vec<Claim>,
+    /// What each directory takes for its parent.
+    pub parents: FxHashMap<FileNumber, FileId>,
+    /// For each file with a prepared link, where its name would be: its directory and its hash.
+    pub prepared: FxHashMap<FileNumber, (FileId, u32)>,
+    /// For each moving file, and each directory with a fallback: its partner, and the key of that fallback.
+    pub moving: BTreeMap<FileNumber, (FileId, u64)>,
+    /// The fallbacks that count as gone, because their moves have happened: directory, key and file.
+    pub superseded: BTreeSet<(FileNumber, u64, FileId)>,
+    /// Why the files that do not exist do not.
+    pub missing: FxHashMap<FileNumber, Fault>,
+    /// The files that a repair must rewrite.
+    pub flawed: BTreeSet<FileNumber>,
+    pub findings: Findings,
+}
+
+impl Census {
+    pub fn with_root(superblock: &Superblock) -> Self {
+        let mut census = Self::default();
+        census.enrol(superblock.root());
+        census
+    }
+
+    /// The number of `id`. A file that is new to the census is read by the next [`Census::read_all`].
+    pub fn enrol(&mut self, id: FileId) -> FileNumber {
+        *self.numbers.entry(id).or_insert_with(|| {
+            self.files.push(File { id, kind: None, links: 0, trimming: false, listed: false });
+            FileNumber(self.files.len() as u32 - 1)
+        })
+    }
+
+    pub fn find(&self, id: FileId) -> Option<FileNumber> {
+        self.numbers.get(&id).copied()
+    }
+
+    /// How many files are known, whether or not they exist.
+    pub fn len(&self) -> usize {
+        self.files.len()
+    }
+
+    /// The files that exist, with their kinds.
+    pub fn existing(&self) -> impl Iterator<Item = (FileNumber, &File, FileKind)> {
+        self.all().filter_map(|(number, file)| Some((number, file, file.kind?)))
+    }
+
+    /// Every file that something refers to.
+    pub fn all(&self) -> impl Iterator<Item = (FileNumber, &File)> {
+        (0..).map(FileNumber).zip(&self.files)
+    }
+
+    /// Records damage that rewriting `file` will mend.
+    pub fn blame(&mut self, file: FileNumber, problem: Problem, detail: impl std::fmt::Display) {
+        self.flawed.insert(file);
+        self.findings.note(problem, self[file].id, detail);
+    }
+
+    /// Reads the enrolled files and all that they lead to, telling `on_read` of each batch.
+    pub async fn read_all(&mut self, volume: &Volume, on_read: &impl Fn(u64)) -> Result<()> {
+        while self.unread < self.files.len() {
+            let wave = self.next_wave(volume);
+            let census = &RefCell::new(&mut *self);
+            let read_run = async |run: &[(BlockAddr, FileNumber)]| {
+                let blocks = volume.fetch_run(run, |(addr, _)| *addr).await?;
+                for (&(_, number), fetched) in run.iter().zip(blocks) {
+                    examine(volume, census, number, fetched).await?;
+                }
+                on_read(run.len() as u64);
+                Result::<()>::Ok(())
+            };
+            let reads = stream::iter(runs(&wave, |(addr, _)| *addr)).map(read_run);
+            reads.buffer_unordered(READS_IN_FLIGHT).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    /// The files that are known and unread, in the order of their addresses.
+    fn next_wave(&mut self, volume: &Volume) -> Vec<(BlockAddr, FileNumber)> {
+        let mut wave = Vec::with_capacity(self.files.len() - self.unread);
+        for number in (self.unread..self.files.len()).map(|index| FileNumber(index as u32)) {
+            let addr = self[number].id.block();
+            if number == FileNumber::ROOT || volume.superblock.group_of(addr.into()).is_some() {
+                wave.push((addr, number));
+            } else {
+                self.missing.insert(number, Damage::Misplaced.into());
+            }
+        }
+        self.unread = self.files.len();
+        wave.sort_unstable();
+        wave
+    }
+
+    /// Enters the attributes of a file that was just read. Returns its inode, if that is sound.
+    fn record_inode(&mut self, number: FileNumber, fetched: Fetched) -> Option<Block> {
+        let is_root = number == FileNumber::ROOT;
+        let inode = expect(fetched, BlockKind::Inode, self[number].id).and_then(|block| {
+            let fits = !is_root || block.inode().kind() == FileKind::Directory;
+            fits.then_some(block).ok_or(Damage::Malformed("it is no directory").into())
+        });
+        let block = inode.map_err(|fault| self.missing.insert(number, fault)).ok()?;
+        let (inode, file) = (block.inode(), &mut self[number]);
+        (file.kind, file.links) = (Some(inode.kind()), inode.links.get());
+        file.trimming = inode.has(Flag::Trimming);
+        if inode.kind() == FileKind::Directory {
+            self.parents.insert(number, inode.parent);
+        }
+        if inode.has(Flag::PreparedLink) {
+            self.prepared.insert(number, (inode.parent, hash_in(inode.prepared_key.get())));
+            // A repair may move names, so it resolves every prepared link.
+            self.flawed.insert(number);
+        }
+        if inode.has(Flag::Moving) {
+            self.moving.insert(number, (inode.partner, inode.fallback_key.get()));
+            self.flawed.insert(number);
+        }
+        if !is_root {
+            self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
+        }
+        Some(block)
+    }
+
+    fn record_item(&mut self, owner: FileNumber, item: Item<'_>) {
+        match item {
+            Item::Node(addr) => self.claims.push(Claim::new(addr.into(), Claimant::Metadata(owner))),
+            Item::Mapping(mapping) => self.claims.push(Claim::new(mapping.extent, Claimant::Data(owner))),
+            Item::Entry(entry, key) => {
+                let file = self.enrol(entry.file);
+                self.names.push(Name {
+                    directory: owner,
+                    hash: key.map_or(0, hash_in),
+                    file,
+                    kind: entry.kind,
+                });
+            }
+            Item::Bytes(..) => {}
+        }
+    }
+}
+
+/// The part of an entry's key that [`Name`] keeps.
+pub(crate) fn hash_in(key: u64) -> u32 {
+    (key >> 8) as u32
+}
+
+/// Enters one file in the census, with all that its tree holds.
+async fn examine(
+    volume: &Volume,
+    census: &RefCell<&mut Census>,
+    number: FileNumber,
+    fetched: Fetched,
+) -> Result<()> {
+    let Some(block) = census.borrow_mut().record_inode(number, fetched) else { return Ok(()) };
+    let record = |item: Item<'_>| census.borrow_mut().record_item(number, item);
+    let mut contents = Contents::new(&volume.superblock, &block, record);
+    tree::walk(volume, &block, &mut contents).await?;
+    let findings = contents.finish();
+    if !findings.is_empty() {
+        let mut census = census.borrow_mut();
+        census.flawed.insert(number);
+        census.findings.absorb(findings);
+    }
+    Ok(())
+}
+
+impl Index<FileNumber> for Census {
+    type Output = File;
+
+    fn index(&self, number: FileNumber) -> &File {
+        &self.files[number.index()]
+    }
+}
+
+impl IndexMut<FileNumber> for Census {
+    fn index_mut(&mut self, number: FileNumber) -> &mut File {
+        &mut self.files[number.index()]
+    }
+}

@@ -1,0 +1,94 @@
+//! Overwriting metadata without a journal, such that a torn write loses nothing.
+//!
+//! Blocks go in batches, first to a scratch area and then home. The next repair begins by restoring
+//! any home that was torn. The scratch area is the first slot's journal, which is empty under `fsck`
+//! and whose records no sealed block can pass for.
+
+use allmend_device::Error as DiskError;
+use allmend_format::Slot;
+use allmend_format::{BLOCK_BYTES, Block, Damage};
+use futures::future::try_join_all;
+
+use crate::Result;
+use crate::volume::{Fault, Volume};
+
+const BATCH_BLOCKS_MAX: usize = 128;
+
+/// Writes blocks in no order, except across a barrier.
+pub(super) struct Writer<'a> {
+    volume: &'a Volume,
+    batch: Vec<Block>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(volume: &'a Volume) -> Self {
+        Self { volume, batch: Vec::new() }
+    }
+
+    pub async fn write(&mut self, block: &Block) -> Result<()> {
+        self.batch.push(block.clone());
+        if self.batch.len() == BATCH_BLOCKS_MAX { self.barrier().await } else { Ok(()) }
+    }
+
+    /// Returns once all blocks so far are home.
+    pub async fn barrier(&mut self) -> Result<()> {
+        let batch = std::mem::take(&mut self.batch);
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let mut images = Vec::new();
+        batch.iter().for_each(|block| block.seal_into(self.volume.superblock.seal_key, &mut images));
+        fill_scratch(self.volume, images).await?;
+        allmend_env::failpoint("fsck.repair.before_homes").await;
+        write_homes(self.volume, &batch).await
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        self.barrier().await?;
+        fill_scratch(self.volume, Vec::new()).await
+    }
+}
+
+/// Writes blocks that either nothing refers to yet, or the scratch area or a journal has.
+pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
+    for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
+        try_join_all(
+            batch.iter().map(|block| {
+                volume.disk.write(block.addr().offset(), block.sealed(volume.superblock.seal_key))
+            }),
+        )
+        .await?;
+    }
+    Ok(())
+}
+
+/// Completes the writes that were torn when an earlier repair was interrupted.
+pub(crate) async fn restore_torn(volume: &Volume) -> Result<()> {
+    let superblock = &volume.superblock;
+    let images = match volume.disk.read(scratch_offset(volume), BATCH_BLOCKS_MAX * BLOCK_BYTES).await {
+        Err(DiskError::Medium(_)) => return Ok(()),
+        images => images?,
+    };
+    let saved: Vec<_> = (images.chunks(BLOCK_BYTES))
+        .filter_map(|image| Block::verify_anywhere(image, superblock.seal_key).ok())
+        .filter(|block| block.addr() < superblock.copy_addr())
+        .collect();
+    if saved.is_empty() {
+        return Ok(());
+    }
+    let homes = volume.fetch(saved.iter().map(Block::addr)).await?;
+    let torn =
+        saved.into_iter().zip(homes).filter(|(_, home)| *home == Err(Fault::Damaged(Damage::Checksum)));
+    write_homes(volume, &torn.map(|(block, _)| block).collect::<Vec<_>>()).await?;
+    fill_scratch(volume, Vec::new()).await
+}
+
+/// Writes `images` to the scratch area, padded with zeros so that no image of an earlier batch is left.
+async fn fill_scratch(volume: &Volume, mut images: Vec<u8>) -> Result<()> {
+    images.resize(BATCH_BLOCKS_MAX * BLOCK_BYTES, 0);
+    Ok(volume.disk.write(scratch_offset(volume), images.into()).await?)
+}
+
+fn scratch_offset(volume: &Volume) -> u64 {
+    volume.superblock.journal_area(Slot(0)).start
+}

@@ -1,0 +1,153 @@
+//! The connection to the real kernel: requests in; replies and notifications out.
+//!
+//! Each is exactly one system call. No timeout sent from here outlasts the deadline it was given.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use zerocopy::IntoBytes;
+
+use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
+use super::notification::Notification;
+use super::notifier::Notifier;
+use super::procfs::{self, Procfs};
+use super::reply::Reply;
+use super::timeouts::Timeouts;
+use super::{Credentials, Kernel};
+
+/// The kernel refuses to read into a buffer that the largest write would not fit.
+pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
+
+/// An open `/dev/fuse`.
+pub struct Device {
+    fd: AsyncFd<Arc<OwnedFd>>,
+    timeouts: Timeouts,
+    notifier: Notifier,
+    procfs: Procfs,
+}
+
+impl Device {
+    /// `fd` must be mounted already: until then it cannot be polled.
+    pub fn new(fd: OwnedFd, procfs: Procfs) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&fd, true)?;
+        let fd = Arc::new(fd);
+        let notifier = Notifier::new(fd.clone());
+        // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
+        let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
+        Ok(Self { fd, timeouts: Timeouts::new()?, notifier, procfs })
+    }
+
+    /// The next request, or `None` once the file system is unmounted.
+    pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        loop {
+            let mut ready = self.fd.ready(Interest::READABLE | Interest::ERROR).await?;
+            match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
+                Ok(len) => return Ok(Some(&buffer[..len])),
+                Err(Errno::AGAIN) => ready.clear_ready(),
+                Err(Errno::INTR | Errno::NOENT) => {}
+                Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+    }
+}
+
+impl Kernel for Device {
+    fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
+        let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
+        let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
+        let header = OutHeader::before(parts.iter().map(|part| part.iov_len).sum(), error, unique);
+        parts[0] = part(header.as_bytes());
+        match write(self.fd.get_ref(), &parts) {
+            // The connection has been aborted, which `receive` is about to report.
+            Ok(()) | Err(Errno::NOENT) => {}
+            Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
+        }
+    }
+
+    fn expire_attributes(&self, inode: NodeId) -> bool {
+        expire_attributes(self.fd.get_ref().as_fd(), inode)
+    }
+
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
+        self.notifier.start(notification).boxed_local()
+    }
+
+    fn has_request(&self) -> bool {
+        events(self.fd.get_ref()) == PollFlags::IN
+    }
+
+    fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
+        self.procfs.credentials(thread, uid, gid)
+    }
+
+    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
+        procfs::has_run(thread).boxed_local()
+    }
+
+    fn killed(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
+        procfs::killed(thread).boxed_local()
+    }
+
+    fn page_bytes(&self) -> u64 {
+        rustix::param::page_size() as u64
+    }
+}
+
+pub(super) fn expire_attributes(fd: BorrowedFd<'_>, inode: NodeId) -> bool {
+    let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
+    let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
+    was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
+}
+
+/// Sends a notification, and waits for it. False if the kernel had nothing by that name.
+pub(super) fn notify(fd: impl AsFd, notification: &Notification) -> bool {
+    let (bytes, unreadable) = notification.to_bytes();
+    let nothing = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable };
+    match (notification, write(&fd, &[part(&bytes), nothing])) {
+        // The size is raised before either can happen.
+        (Notification::RaiseSize(..), Err(Errno::FAULT | Errno::NOMEM)) => true,
+        (Notification::Prune(_), Err(_)) => false,
+        (_, outcome) => was_found(fd, outcome),
+    }
+}
+
+/// Stops the node if the kernel has refused a notification, since it then keeps what it must not.
+fn was_found(fd: impl AsFd, outcome: Result<(), Errno>) -> bool {
+    match outcome {
+        Ok(()) => true,
+        Err(Errno::NOENT) => false,
+        // Once the connection has ended, kernels refuse any notification, each with its own error.
+        Err(_) if events(fd).contains(PollFlags::ERR) => false,
+        Err(errno) => panic!("the kernel refused to drop something from its caches: {errno}"),
+    }
+}
+
+fn events(fd: impl AsFd) -> PollFlags {
+    let mut wanted = [PollFd::new(&fd, PollFlags::IN)];
+    while poll(&mut wanted, Some(&Timespec::default())) == Err(Errno::INTR) {}
+    wanted[0].revents()
+}
+
+fn part(bytes: &[u8]) -> libc::iovec {
+    libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() }
+}
+
+/// The parts are not slices, because a signal handler may store to one, and another may be unreadable.
+fn write(fd: impl AsFd, parts: &[libc::iovec]) -> Result<(), Errno> {
+    // SAFETY: the kernel only reads the parts, and turns a bad address into `EFAULT`.
+    match unsafe { libc::writev(fd.as_fd().as_raw_fd(), parts.as_ptr(), parts.len() as _) } {
+        0.. => Ok(()),
+        _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
+}

@@ -1,0 +1,134 @@
+//! Tries out, before each mount, the habits of the kernel that coherence rests on and no feature flag promises.
+//!
+//! A scratch mount that is attached nowhere serves one file to a child process, which says by its exit status
+//! which step went wrong. It has to be a process: a thread that waits for its own process cannot be killed.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+use bytes::Bytes;
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
+use rustix::io::{Errno, pread};
+use rustix::process::{Pid, WaitOptions, waitpid};
+use zerocopy::IntoBytes;
+
+use super::abi::{self, Attr, NodeId, Opcode, OpenIn, OpenOut, TransferIn, opened};
+use super::device::{self, REQUEST_BYTES_MAX};
+use super::handshake::agree;
+use super::mountpoint::mount_nowhere;
+use super::notification::Notification;
+use super::reply::{Entry, Reply, Timeout};
+use super::request::Request;
+
+const FILE: NodeId = NodeId(2);
+
+/// What the kernel has failed to do, by the child's exit status less one.
+const HABITS: [&str; 5] = [
+    "serve a file at all",
+    "mark just those reads that bypass the page cache",
+    "show a reply's attributes to its caller, yet discard them after an invalidation",
+    "raise a file's size for a store whose data cannot be read",
+    "leave the cached page alone in such a store",
+];
+
+/// Fails, with the reason, on a kernel that would give wrong answers. It blocks for some milliseconds.
+pub fn probe() -> io::Result<()> {
+    let (device, root) = mount_nowhere()?;
+    // SAFETY: the child makes only async-signal-safe calls and never returns.
+    let child = match unsafe { libc::fork() } {
+        0 => run_child(root),
+        -1 => return Err(io::Error::last_os_error()),
+        child => Pid::from_raw(child),
+    };
+    // The mount now ends with the child.
+    drop(root);
+    let served = serve(&device);
+    drop(device);
+    let status = rustix::io::retry_on_intr(|| waitpid(child, WaitOptions::empty()))?;
+    served?;
+    match status.and_then(|(_, status)| status.exit_status()) {
+        Some(0) => Ok(()),
+        step => {
+            let habit = step.and_then(|step| HABITS.get(step as usize - 1)).unwrap_or(&HABITS[0]);
+            Err(io::Error::other(format!(
+                "this kernel's FUSE does not {habit}, so its caches cannot be kept true"
+            )))
+        }
+    }
+}
+
+fn run_child(root: OwnedFd) -> ! {
+    // SAFETY: plain system calls, in a process that owns its descriptors and uses none but these again.
+    unsafe {
+        libc::dup2(root.as_raw_fd(), 0);
+        libc::syscall(libc::SYS_close_range, 1, libc::c_uint::MAX, 0);
+        libc::_exit(try_habits(BorrowedFd::borrow_raw(0)).unwrap_or(1))
+    }
+}
+
+/// Returns the number of the first habit that is missing, or 0. Each call here has its answer in [`serve`].
+fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
+    let open = |flags| openat(root, c"file", flags, Mode::empty());
+    let (cached, direct) = (open(OFlags::RDONLY)?, open(OFlags::RDWR)?);
+    let read = |file: &OwnedFd| {
+        let mut bytes = [0xff; 2];
+        pread(file, &mut bytes, 0).map(|_| bytes)
+    };
+    let size =
+        |flags| statx(&cached, c"", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).map(|it| it.stx_size);
+    let sizes = || Ok::<_, Errno>((size(AtFlags::STATX_FORCE_SYNC)?, size(AtFlags::STATX_DONT_SYNC)?));
+    let habits = [
+        (read(&direct)?, read(&cached)?) == (*b"d\xff", *b"c\xff"),
+        sizes()? == (7, 1),
+        sizes()?.1 == 2,
+        read(&cached)? == *b"c\0",
+    ];
+    Ok(habits.iter().position(|is_there| !is_there).map_or(0, |index| index as i32 + 2))
+}
+
+/// Answers the child until its mount has gone.
+fn serve(device: &OwnedFd) -> io::Result<()> {
+    let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
+    let (mut buffer, mut getattrs) = (vec![0; REQUEST_BYTES_MAX], 0);
+    loop {
+        let mut request = match rustix::io::retry_on_intr(|| rustix::io::read(device, &mut buffer)) {
+            Ok(len) => Request::parse(&buffer[..len]).ok_or(Errno::PROTO)?,
+            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(()),
+            Err(errno) => return Err(errno.into()),
+        };
+        let reply = match request.opcode() {
+            Some(Opcode::Init) => {
+                let (answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
+                Ok(Reply::Data(answer.as_bytes().to_vec().into()))
+            }
+            Some(Opcode::Lookup) => {
+                Ok(Reply::Entry(Entry::new(FILE, Timeout::NONE, (attr(1), Timeout::NONE))))
+            }
+            Some(Opcode::Open) => {
+                let is_direct = request.take::<OpenIn>()?.flags as libc::c_int & libc::O_RDWR != 0;
+                let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };
+                Ok(Reply::small(OpenOut { flags, ..Default::default() }))
+            }
+            Some(Opcode::Read) => {
+                let is_direct = request.take::<TransferIn>()?.flags & abi::TRANSFER_LOCK_OWNER != 0;
+                Ok(Reply::Data(Bytes::from_static(if is_direct { b"d" } else { b"c" })))
+            }
+            Some(Opcode::Getattr) => {
+                getattrs += 1;
+                match getattrs {
+                    2 => _ = device::expire_attributes(device.as_fd(), FILE),
+                    3 => _ = device::notify(device, &Notification::RaiseSize(FILE, 2)),
+                    _ => {}
+                }
+                let size = [1, 7, 7].get(getattrs - 1).unwrap_or(&2);
+                Ok(Reply::Attributes(attr(*size), [Timeout::NONE]))
+            }
+            Some(Opcode::Forget | Opcode::BatchForget | Opcode::Interrupt) => continue,
+            _ => Err(Errno::NOSYS),
+        };
+        // It fails only if the child has gone.
+        _ = rustix::io::write(device, &Reply::to_bytes(request.header.unique, &reply));
+    }
+}

@@ -1,0 +1,210 @@
+//! What is read from `/proc`: a caller's credentials, whether it has run since its reply, and whether it is dying.
+//!
+//! Any user may read these of its own processes. A request names its sender by a thread id in our PID namespace, or by 0 if the sender
+//! is outside it.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use allmend_env::{now, sleep};
+
+use super::Credentials;
+use super::mountpoint::{propagates, serves_others};
+
+/// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
+const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
+
+const POLL: Duration = Duration::from_millis(1);
+const BLOCKED_MAX: Duration = Duration::from_millis(50);
+const KILLED_POLL: Duration = Duration::from_millis(200);
+
+/// A `/proc` that shows our callers.
+pub struct Procfs {
+    own_uid_map: Vec<u8>,
+}
+
+impl Procfs {
+    /// Fails if `/proc` would hide the callers of a mount on `dir`, or show other processes under their ids.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let status = read("self", "status").unwrap_or_default();
+        // One id for each PID namespace from that of `/proc` down to ours.
+        let is_ours = numbers(&status, "NSpid:").is_some_and(|ids| ids.len() == 1);
+        let sees_all = std::fs::metadata("/proc/self/ns/pid").is_ok_and(|it| it.ino() == FIRST_PID_NAMESPACE);
+        let obstacle = match () {
+            () if !is_ours => "/proc is not that of its PID namespace",
+            () if serves_others() && read(1, "status").is_none() => "/proc hides other users' processes",
+            () if !sees_all && propagates(dir)? => "its mount would propagate out of its PID namespace",
+            () => "",
+        };
+        if !obstacle.is_empty() {
+            return Err(io::Error::other(format!(
+                "the node could not learn its callers' groups, since {obstacle}; give it the host's PID namespace, \
+                 or mount it on a private mount for programs in its own"
+            )));
+        }
+        Ok(Self { own_uid_map: read("self", "uid_map").unwrap_or_default() })
+    }
+
+    /// See [`Kernel::credentials`](super::Kernel::credentials).
+    pub fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
+        let mut credentials = parse_status(&read(thread, "status")?, uid, gid)?;
+        if credentials.capabilities != 0 {
+            // Anybody can make a user namespace, and have every capability within it. The map of our own leads to
+            // its parent's ids, and any other to ours.
+            let uid_map = read(thread, "uid_map").unwrap_or_default();
+            if uid_map != self.own_uid_map {
+                credentials.mapped_ids = Some([parse_map(&uid_map), parse_map(&read(thread, "gid_map")?)]);
+            }
+        }
+        Some(credentials)
+    }
+}
+
+/// `/proc` shows a thread's own credentials. The kernel may have lent it others for this call, as it does for
+/// overlayfs and for `access`. Of those, only the latter's can be derived.
+fn parse_status(status: &[u8], uid: u32, gid: u32) -> Option<Credentials> {
+    let mask = |name| u64::from_str_radix(field(status, name)?.trim(), 16).ok();
+    let (&[real_uid, _, _, fs_uid], &[real_gid, _, _, fs_gid]) =
+        (&numbers(status, "Uid:")?[..], &numbers(status, "Gid:")?[..])
+    else {
+        return None;
+    };
+    let capabilities = match (uid, gid) {
+        ids if ids == (fs_uid, fs_gid) => mask("CapEff:")?,
+        ids if ids != (real_uid, real_gid) => return None,
+        (0, _) => mask("CapPrm:")?,
+        _ => 0,
+    };
+    Some(Credentials { groups: numbers(status, "Groups:")?, capabilities, mapped_ids: None })
+}
+
+/// The ids outside that a `uid_map` or a `gid_map` covers.
+fn parse_map(map: &[u8]) -> Vec<Range<u64>> {
+    let range = |line: &str| {
+        let mut numbers = line.split_ascii_whitespace().skip(1).map(str::parse::<u64>);
+        let (first, count) = (numbers.next()?.ok()?, numbers.next()?.ok()?);
+        Some(first..first + count)
+    };
+    String::from_utf8_lossy(map).lines().filter_map(range).collect()
+}
+
+/// The file is not text: its first line has the thread's name, which may be any bytes but an unescaped newline.
+fn field<'a>(status: &'a [u8], name: &str) -> Option<&'a str> {
+    let value = status.split(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(name.as_bytes()))?;
+    str::from_utf8(value).ok()
+}
+
+fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
+    field(status, name)?.split_ascii_whitespace().map(|number| number.parse().ok()).collect()
+}
+
+/// How many threads on this machine are running, or waiting for a processor.
+pub fn runnable_threads() -> Option<usize> {
+    let load = std::fs::read_to_string("/proc/loadavg").ok()?;
+    load.split([' ', '/']).nth(3)?.parse().ok()
+}
+
+fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
+    let mut file = std::fs::File::open(format!("/proc/{thread}/{file}")).ok()?;
+    let mut bytes = vec![0; 4096];
+    let len = file.read(&mut bytes).ok()?;
+    if len == bytes.len() {
+        file.read_to_end(&mut bytes).ok()?;
+    } else {
+        bytes.truncate(len);
+    }
+    Some(bytes)
+}
+
+/// See [`Kernel::has_run`](super::Kernel::has_run). A reply makes its thread runnable before our write returns. So
+/// it has run once it sleeps again, or is gone, or has had a whole tick on a processor.
+///
+/// An uninterruptible sleep counts only once it has lasted. It may be a wait for a page's lock, in the middle of
+/// acting on the reply (`truncate_pagecache`).
+pub async fn has_run(thread: u32) {
+    if thread == 0 {
+        return std::future::pending().await;
+    }
+    let (began, mut first) = (now(), None);
+    loop {
+        match state(thread).await {
+            Some((b'R', ticks)) if ticks < *first.get_or_insert(ticks) + 2 => {}
+            Some((b'D', _)) if began.elapsed() < BLOCKED_MAX => {}
+            _ => return,
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// The letter of a thread's state, and how many ticks it has had.
+async fn state(thread: u32) -> Option<(u8, u64)> {
+    let look = move || {
+        let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
+        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
+        let fields: Vec<_> = str::from_utf8(after_name).ok()?.split_ascii_whitespace().collect();
+        let ticks = fields.get(11..13)?.iter().map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some((fields[0].bytes().next()?, ticks))
+    };
+    // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
+    tokio::task::spawn_blocking(look).await.ok().flatten()
+}
+
+/// See [`Kernel::killed`](super::Kernel::killed).
+pub async fn killed(thread: u32) {
+    if thread == 0 {
+        return std::future::pending().await;
+    }
+    while !tokio::task::spawn_blocking(move || is_killed(thread)).await.is_ok_and(|it| it == Some(true)) {
+        sleep(KILLED_POLL).await;
+    }
+}
+
+fn is_killed(thread: u32) -> Option<bool> {
+    let status = read(thread, "status")?;
+    if field(&status, "VmSize:").is_some() {
+        return has_fatal_signal(&status);
+    }
+    // It has let go of its memory, and is closing its files (`do_exit`). Whoever sees a process exit by itself may
+    // rely on those closes, so it must be one that a signal has ended. The last field has its wait status.
+    let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
+    let after_name = str::from_utf8(stat.rsplit(|byte| *byte == b')').next()?).ok()?;
+    Some(libc::WIFSIGNALED(after_name.split_ascii_whitespace().nth(49)?.parse().ok()?))
+}
+
+/// The kernel turns most fatal signals into a `SIGKILL` for every thread (`complete_signal`), but not those that
+/// dump core.
+fn has_fatal_signal(status: &[u8]) -> Option<bool> {
+    let mask = |name| u64::from_str_radix(field(status, name)?.trim(), 16).ok();
+    let fatal: u64 =
+        [libc::SIGKILL, libc::SIGQUIT, libc::SIGABRT, libc::SIGXCPU].map(|it| 1 << (it - 1)).iter().sum();
+    let spared = match numbers(status, "TracerPid:")?[..] {
+        [0] => mask("SigBlk:")? | mask("SigIgn:")? | mask("SigCgt:")?,
+        // A debugger can take any other back.
+        _ => !(1 << (libc::SIGKILL - 1)),
+    };
+    Some((mask("SigPnd:")? | mask("ShdPnd:")?) & !spared & fatal != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STATUS: &[u8] =
+        b"Name:\tjob\xff CapEff:\tff\nUid:\t0\t7\t7\t7\nGid:\t0\t8\t8\t8\nGroups:\t20 30 \n\
+        CapPrm:\t0000000000000003\nCapEff:\t0000000000000000\n";
+
+    #[test]
+    fn a_threads_name_has_no_say_in_its_credentials() {
+        let credentials = parse_status(STATUS, 7, 8).unwrap();
+        assert_eq!((credentials.groups, credentials.capabilities), (vec![20, 30], 0));
+    }
+
+    #[test]
+    fn of_lent_credentials_only_those_of_access_are_known() {
+        assert_eq!(parse_status(STATUS, 0, 0).unwrap().capabilities, 3);
+        assert!(parse_status(STATUS, 9, 8).is_none());
+    }
+}

@@ -1,0 +1,68 @@
+//! The background work that keeps small what would wait for this node, or that waits for another.
+//!
+//! It surrenders idle and void locks a few at a time, so that no call waits for a whole sweep. It publishes
+//! this node's watermarks, and fetches those of silent creators.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{reached, yield_now};
+use allmend_format::NodeId;
+
+use crate::births::Watermarks;
+use crate::cache::IDLE_ROUND;
+use crate::message;
+use crate::node::Node;
+
+/// How many surrenders are begun in one turn of the event loop.
+const SURRENDERS_AT_ONCE: usize = 32;
+
+/// Gives up the exclusive locks that lie idle. Runs for as long as the node does.
+pub(crate) async fn downgrade_idle(node: Rc<Node>) {
+    loop {
+        node.rounds.wait(IDLE_ROUND).await;
+        for keys in node.with(|state| state.cache.next_round()).chunks(SURRENDERS_AT_ONCE) {
+            let Some(holder) = node.holder.upgrade() else { return };
+            for &key in keys.iter().filter(|key| node.with(|state| state.cache.is_due(**key))) {
+                let wish = holder.when_idle(key);
+                node.with(|state| state.cache.look_at(&mut state.post, key, wish));
+            }
+            drop(holder);
+            yield_now().await;
+        }
+    }
+}
+
+/// Puts this node's watermarks in its heartbeat. Runs for as long as the node does.
+pub(crate) async fn publish_watermarks(node: Rc<Node>) {
+    loop {
+        node.settled.wait(IDLE_ROUND / 5).await;
+        if let Some(note) = node.with(|state| state.cache.take_watermarks(&state.post).map(message::encode)) {
+            node.cluster.set_note(note.into());
+        }
+    }
+}
+
+/// Surrenders the void locks that nobody asks for. Runs for as long as the node does.
+pub(crate) async fn surrender_void(node: Rc<Node>) {
+    loop {
+        node.voids.wait(Duration::ZERO).await;
+        yield_now().await;
+        node.with(|state| state.cache.work_off_voids(&mut state.post, SURRENDERS_AT_ONCE));
+    }
+}
+
+/// Reads the watermarks of a silent `creator`, and serves the requests that they free.
+pub(crate) async fn fetch_watermarks(node: Rc<Node>, creator: NodeId) {
+    let note = node.cluster.note_of(creator).await.unwrap_or_default();
+    // The slot may have another tenant by now.
+    if let Some(marks) =
+        postcard::from_bytes::<Watermarks>(&note).ok().filter(|marks| marks.creator == creator)
+    {
+        reached("a keeper read a silent creator's watermarks");
+        node.with_newest_view(|state| {
+            state.post.learn_watermarks(marks);
+            state.keeper.reconsider(&mut state.post);
+        });
+    }
+}

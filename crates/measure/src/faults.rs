@@ -1,0 +1,95 @@
+//! Faults on a schedule, each announced to the bench through its marks file.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use allmend_torture::until;
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+
+use crate::cluster::Cluster;
+use crate::fill;
+use crate::options::{Fault, Options};
+
+/// How soon a node that wakes to find itself fenced must stop of its own accord.
+const FENCED_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Hits the nodes in turn for as long as `measuring`, and returns what the recoverers logged.
+pub fn inject(
+    cluster: &mut Cluster,
+    options: &Options,
+    fault: Fault,
+    marks: &Path,
+    mut measuring: impl FnMut() -> bool,
+) -> Result<Option<String>> {
+    let (every, mut turns) = (Duration::from_secs(options.every), (0..options.nodes).cycle());
+    let (mut due, mut least_bytes) = (Instant::now() + every / 2, 0);
+    while measuring() {
+        let victims: Vec<_> = turns.by_ref().take(options.victims).collect();
+        if let Some(percent) = options.fill_journals {
+            least_bytes = fill::journals(victims.iter().map(|&node| &cluster.mounts[node]), percent, due)?;
+        }
+        if until(due.saturating_duration_since(Instant::now()), || !measuring()) {
+            break;
+        }
+        hit(cluster, &victims, fault, options.down, marks)?;
+        due += every;
+    }
+    (fault != Fault::Leave).then(|| replays(cluster, least_bytes)).transpose()
+}
+
+fn hit(
+    cluster: &mut Cluster,
+    victims: &[usize],
+    fault: Fault,
+    down_s: Option<u64>,
+    marks: &Path,
+) -> Result<()> {
+    let mut marks = File::options().append(true).create(true).open(marks)?;
+    let mut mark = |event: &str, node: usize| {
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        marks.write_all(format!("{now_s} {event} {node}\n").as_bytes())
+    };
+    let (event, signal, usual_down_s) = match fault {
+        Fault::Kill => ("kill", Some(Signal::KILL), 5),
+        Fault::Stop => ("stop", Some(Signal::STOP), 10),
+        Fault::Leave => ("leave", None, 2),
+    };
+    for &node in victims {
+        signal.inspect(|&signal| cluster.nodes[node].signal(signal));
+        mark(event, node)?;
+    }
+    if fault == Fault::Leave {
+        cluster.leave(victims)?;
+    }
+    std::thread::sleep(Duration::from_secs(down_s.unwrap_or(usual_down_s)));
+    for &node in victims {
+        let process = &mut cluster.nodes[node];
+        process.signal(Signal::CONT);
+        ensure!(until(FENCED_PATIENCE, || process.exit().is_some()), "node {node} ran on after its pause");
+        cluster.restart(node)?;
+    }
+    victims.iter().try_for_each(|&node| {
+        cluster.wait_for_mount(node)?;
+        Ok(mark("up", node)?)
+    })
+}
+
+/// Sums up the replays in the nodes' logs. Fails if there was none, or a journal held under `least_bytes`.
+fn replays(cluster: &Cluster, least_bytes: u64) -> Result<String> {
+    let logs = (0..cluster.mounts.len()).map(|node| fs::read_to_string(cluster.log(node)));
+    let logs = logs.collect::<Result<String, _>>()?;
+    let numbers = |phrase: &str, after: &str| -> Vec<u64> {
+        let number =
+            |line: &str| line.split_whitespace().skip_while(|&word| word != after).nth(1)?.parse().ok();
+        logs.lines().filter(|line| line.contains(phrase)).filter_map(number).collect()
+    };
+    let bytes = numbers(" bytes of journal into ", "replayed");
+    let longest_ms = numbers(" is recovered: ", "replay").into_iter().max().unwrap_or(0);
+    let (fewest, most) = (bytes.iter().min().unwrap_or(&0), bytes.iter().max().unwrap_or(&0));
+    ensure!(!bytes.is_empty(), "no journal was replayed: is the run longer than half of --every?");
+    ensure!(*fewest >= least_bytes, "a journal held {fewest} bytes, under what --fill-journals asks");
+    Ok(format!("{} journals of {fewest} to {most} bytes, in at most {longest_ms} ms each", bytes.len()))
+}

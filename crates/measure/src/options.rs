@@ -1,0 +1,170 @@
+//! What a measurement can be asked for.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+/// The cases of `--all`.
+const ALL: [&str; 13] = [
+    "farm",
+    "farm --warm",
+    "farm --warm --rate 40000",
+    "farm --warm --rate 40000 --busy",
+    "hotdir",
+    "mixed",
+    "parents",
+    "mdtest",
+    "renames",
+    "private",
+    "stream",
+    "node",
+    "cold",
+];
+
+/// What is done to the victims. Each is mounted again afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    /// SIGKILL.
+    Kill,
+    /// SIGSTOP, until it has been fenced: a silent death.
+    Stop,
+    /// An unmount.
+    Leave,
+}
+
+/// What to measure.
+pub enum System {
+    /// This program's disk and nodes.
+    Allmend(PathBuf),
+    /// Somebody else's mounts, at `0`, `1` and so on in this directory.
+    Mounts(PathBuf),
+}
+
+/// The options of `allmend measure`.
+#[derive(clap::Args)]
+pub struct Options {
+    /// The allmend under test. [default: this one]
+    #[arg(long, value_name = "[NAME=]PATH")]
+    binary: Option<String>,
+    /// Alternate with another allmend, or with a directory of another file system's mounts, named 0, 1 and so on.
+    #[arg(long, value_name = "[NAME=]PATH")]
+    against: Vec<String>,
+    /// A workload and more options for the bench, such as "farm --warm". Give it once for each case.
+    #[arg(long = "case", value_name = "WORKLOAD OPTIONS")]
+    cases: Vec<String>,
+    /// Run every workload, and farm under each condition.
+    #[arg(long, conflicts_with = "cases")]
+    all: bool,
+    /// How many times to run each case on each system.
+    #[arg(long, default_value_t = 1)]
+    pub(crate) runs: usize,
+    /// Keep the logs, reports, timelines and comparison here. [default: only after a failure]
+    #[arg(long, value_name = "DIR")]
+    pub(crate) out: Option<PathBuf>,
+    /// Run this program on the mounts, in place of the bench.
+    #[arg(long, value_name = "PROGRAM")]
+    pub(crate) driver: Option<PathBuf>,
+
+    /// How many mounts to use.
+    #[arg(long, default_value_t = 64, help_heading = "The cluster")]
+    pub(crate) nodes: usize,
+    /// The size of the volume.
+    #[arg(long, default_value = "200T", help_heading = "The cluster")]
+    pub(crate) size: String,
+    /// The slots of the volume. [default: 256, or the nodes and a quarter if that is more]
+    #[arg(long, help_heading = "The cluster")]
+    pub(crate) slots: Option<usize>,
+    /// The size of each journal.
+    #[arg(long, value_name = "SIZE", default_value = "256M", help_heading = "The cluster")]
+    pub(crate) journal_size: String,
+    /// Where the disk's files and the mounts go.
+    #[arg(long, default_value = "/dev/shm", help_heading = "The cluster")]
+    pub(crate) dir: PathBuf,
+    /// More options for `allmend disk serve`.
+    #[arg(
+        long,
+        value_name = "ARGS",
+        default_value = "",
+        allow_hyphen_values = true,
+        help_heading = "The cluster"
+    )]
+    pub(crate) disk_args: String,
+    /// More options for `allmend mount`.
+    #[arg(
+        long,
+        value_name = "ARGS",
+        default_value = "",
+        allow_hyphen_values = true,
+        help_heading = "The cluster"
+    )]
+    pub(crate) mount_args: String,
+    /// Add this much to every disk command and peer message.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
+    pub(crate) latency: Option<Duration>,
+    /// First preallocate this much of the volume.
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "The cluster")]
+    pub(crate) fill: Option<u64>,
+
+    /// What to do to some nodes, again and again.
+    #[arg(long, help_heading = "Faults")]
+    pub(crate) fault: Option<Fault>,
+    /// How many nodes are hit at once. They are taken in turn.
+    #[arg(long, value_name = "N", default_value_t = 2, help_heading = "Faults")]
+    pub(crate) victims: usize,
+    /// The time between faults. The first comes half this long into the measurement.
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, help_heading = "Faults")]
+    pub(crate) every: u64,
+    /// The time until the victims are mounted again. [default: kill 5, stop 10, leave 2]
+    #[arg(long, value_name = "SECONDS", help_heading = "Faults")]
+    pub(crate) down: Option<u64>,
+    /// Have each victim first fill this much of its journal.
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "Faults")]
+    pub(crate) fill_journals: Option<u64>,
+
+    /// Options for `allmend bench`, in every case.
+    #[arg(last = true, value_name = "BENCH OPTIONS")]
+    pub(crate) bench_args: Vec<String>,
+}
+
+impl Options {
+    pub(crate) fn check(&self) -> Result<()> {
+        ensure!(self.nodes > 0 && self.runs > 0, "--nodes and --runs must be above zero");
+        ensure!(self.fault.is_none() || self.victims < self.nodes, "--victims must leave a node alive");
+        ensure!(
+            self.fill_journals.is_none() || matches!(self.fault, Some(Fault::Kill | Fault::Stop)),
+            "--fill-journals needs --fault kill or --fault stop"
+        );
+        let only_ours = self.fault.is_some() || self.latency.is_some() || self.fill.is_some();
+        ensure!(
+            !only_ours || self.systems()?.iter().all(|(_, system)| matches!(system, System::Allmend(_))),
+            "--fault, --latency and --fill cannot be applied to another file system's mounts"
+        );
+        Ok(())
+    }
+
+    /// Each with its name.
+    pub(crate) fn systems(&self) -> Result<Vec<(String, System)>> {
+        let this = format!("allmend={}", std::env::current_exe()?.display());
+        let system = |text: &String| {
+            let (name, path) = text.split_once('=').unwrap_or((text, text));
+            let path = std::path::absolute(path)?;
+            ensure!(
+                path.exists(),
+                "{} does not exist: name an allmend or a directory of mounts",
+                path.display()
+            );
+            Ok((name.into(), if path.is_dir() { System::Mounts(path) } else { System::Allmend(path) }))
+        };
+        [self.binary.as_ref().unwrap_or(&this)].into_iter().chain(&self.against).map(system).collect()
+    }
+
+    /// An empty case leaves everything to the options that all cases share.
+    pub(crate) fn cases(&self) -> Vec<String> {
+        match self.cases.is_empty() {
+            _ if self.all => ALL.map(String::from).into(),
+            true => vec![String::new()],
+            false => self.cases.clone(),
+        }
+    }
+}

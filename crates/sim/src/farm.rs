@@ -1,0 +1,135 @@
+//! Everything that one simulation's tasks share: the machines, the mounts so far, and the record.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{self, Host};
+use allmend_env::sleep;
+use allmend_iscsi::{Disk, Options};
+use tokio::sync::Notify;
+
+use crate::client::LockRequest;
+use crate::history::{Event, History, Op};
+use crate::model::{Outcome, file};
+use crate::mount::Mount;
+use crate::registry::Registry;
+use crate::scenario::Scenario;
+use crate::setup::Layout;
+use crate::space::Budget;
+use crate::syscalls::Syscalls;
+use crate::{dice, watch};
+
+/// How long anything may take once the faults have stopped. A recovery is promised within 30 s.
+pub const PATIENCE: Duration = Duration::from_secs(40);
+
+pub struct Farm {
+    pub scenario: Scenario,
+    pub disk: SimDisk,
+    pub hosts: Vec<Host>,
+    /// Every mount that was ever begun, by number.
+    pub mounts: RefCell<Vec<Rc<Mount>>>,
+    pub layout: OnceCell<Layout>,
+    pub history: History,
+    pub syscalls: Syscalls,
+    pub registry: Registry,
+    pub budget: Budget,
+    /// Every advisory lock that was ever asked for.
+    pub lock_requests: RefCell<Vec<Rc<LockRequest>>>,
+    pub watch: watch::Watch,
+    /// Wakes the clients that rest: for a rush, or to find that they are to stop.
+    pub rush_begins: Notify,
+    /// Set when the faults and the clients are to stop.
+    pub is_calm: Cell<bool>,
+    /// Set when nodes that end are no longer mounted again.
+    pub is_closing: Cell<bool>,
+    /// What was done to the cluster, and how often.
+    pub faults: RefCell<BTreeMap<&'static str, u64>>,
+    /// How many calls have ended.
+    pub calls: Cell<u64>,
+}
+
+impl Farm {
+    pub fn new(scenario: Scenario) -> Rc<Self> {
+        let machine = |number: usize| {
+            let host = Host::new(format!("node{number}"), Ipv4Addr::new(10, 0, 0, 1 + number as u8).into());
+            let drift_ppm = scenario.drift_ppm_max as i64;
+            host.add_uptime(dice::up_to_ms(&[1_000_000]));
+            host.set_clock_drift(dice::pick(&[-drift_ppm, 0, drift_ppm]));
+            host
+        };
+        let disk = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
+        Rc::new(Self {
+            disk: SimDisk::with_controllers(disk, scenario.volume_bytes, scenario.controllers),
+            hosts: (0..scenario.nodes).map(machine).collect(),
+            scenario,
+            mounts: RefCell::default(),
+            layout: OnceCell::new(),
+            history: History::default(),
+            syscalls: Syscalls::default(),
+            registry: Registry::default(),
+            budget: Budget::default(),
+            lock_requests: RefCell::default(),
+            watch: watch::Watch::default(),
+            rush_begins: Notify::new(),
+            is_calm: Cell::new(false),
+            is_closing: Cell::new(false),
+            faults: RefCell::default(),
+            calls: Cell::new(0),
+        })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        self.layout.get().expect("clients start after the setup")
+    }
+
+    pub async fn connect(&self, name: &str) -> Result<Disk, allmend_iscsi::Error> {
+        allmend_iscsi::connect(
+            &self.disk.url(),
+            Options { initiator_name: name.into(), ..Options::default() },
+        )
+        .await
+    }
+
+    /// The mounts whose processes have mounted and not ended.
+    pub fn running(&self) -> Vec<Rc<Mount>> {
+        self.mounts.borrow().iter().filter(|mount| mount.fs().is_some()).cloned().collect()
+    }
+
+    pub fn count_fault(&self, kind: &'static str) {
+        *self.faults.borrow_mut().entry(kind).or_default() += 1;
+    }
+
+    /// Holds the whole history to the model.
+    pub fn check_history(&self) -> Result<(), String> {
+        self.syscalls.interpret(self)?;
+        let mounts = self.mounts.borrow();
+        for mount in mounts.iter() {
+            // There is no telling which file an unanswered `O_TRUNC` found.
+            for (plot, began) in mount.kernel.truncating.take() {
+                for file in self.registry.regular_files(plot) {
+                    let (op, outcome) = (Op::File(file, file::Op::Truncate(0)), Outcome::Unanswered);
+                    self.history.add(Event { mount: mount.number, op, began, ended: None, outcome });
+                }
+            }
+        }
+        self.history.check(&mounts.iter().map(|mount| mount.death(self.scenario.weather)).collect::<Vec<_>>())
+    }
+
+    /// Waits for something that must come about now that nothing goes wrong any more.
+    pub async fn until(&self, what: &str, is_so: impl Fn() -> bool) {
+        let (start, mut pause) = (sim::elapsed(), Duration::from_millis(2));
+        while !is_so() {
+            if sim::elapsed() - start > PATIENCE {
+                let mounts = self.mounts.borrow();
+                let states: Vec<_> = mounts.iter().filter_map(|mount| mount.describe()).collect();
+                panic!("stuck: {PATIENCE:?} were not enough until {what}\n{}", states.join("\n"));
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(100));
+        }
+    }
+}

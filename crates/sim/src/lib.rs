@@ -1,0 +1,30 @@
+//! Deterministic simulation of whole clusters: the real nodes and the real disk, in virtual time.
+//!
+//! One seed draws a `scenario`. In it, `client`s on every node call the file system while `faults`
+//! strike, and a `kernel` repeats what it may cache. Every answer goes into the `history`, which
+//! must be one that the `model` allows. `watch` checks locks and fences meanwhile, `space` judges
+//! each `ENOSPC`, and `run` sees to it that all calls end and that `fsck` is clean.
+//!
+//! With [`Options::syscalls`], programs take the clients' place, and make `syscalls` through a model of Linux and the
+//! real FUSE adapter.
+
+mod campaign;
+mod client;
+mod dice;
+mod farm;
+mod faults;
+mod history;
+mod kernel;
+mod model;
+mod mount;
+mod registry;
+mod run;
+mod scenario;
+mod setup;
+mod space;
+mod syscalls;
+mod watch;
+mod wear;
+
+pub use campaign::Campaign;
+pub use run::{Options, Run, run};

@@ -1,0 +1,74 @@
+//! Runs a campaign of simulations, or tells the story of one seed.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use allmend_env::Bug;
+use allmend_sim::{Campaign, Options};
+use clap::Parser;
+
+/// Simulates Allmend clusters under faults, and checks every answer against a model.
+#[derive(Parser)]
+#[command(after_help = "Examples:
+  cargo run --profile sim -p allmend-sim -- --seeds 100000
+  cargo run --profile sim -p allmend-sim -- --replay 4711 --log debug")]
+struct Args {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after this many failures
+    #[arg(long, default_value_t = 20)]
+    failures_max: usize,
+    /// Have the nodes make this mistake, to see it caught
+    #[arg(long, value_name = "BUG")]
+    plant: Option<Bug>,
+    /// Have programs make system calls, through a model of the kernel and the real FUSE adapter
+    #[arg(long)]
+    syscalls: bool,
+    /// Run only this seed, and tell its story
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+    /// What the story includes, as a `tracing` filter: `info` has faults and recoveries, `debug` every call
+    #[arg(long, default_value = "info", requires = "replay")]
+    log: String,
+}
+
+fn main() -> ExitCode {
+    let mut args = Args::parse();
+    args.syscalls |= args.plant.is_some_and(Bug::is_in_adapter);
+    if let Some(seed) = args.replay {
+        let run = allmend_sim::run(
+            seed,
+            &Options { plant: args.plant, syscalls: args.syscalls, log: Some(args.log) },
+        );
+        println!("seed {seed}, trace {:016x}: {}", run.trace, run.failure.as_deref().unwrap_or("passed"));
+        return ExitCode::from(u8::from(run.failure.is_some()));
+    }
+
+    // Each failure gets one line here, and its replay says the rest.
+    std::panic::set_hook(Box::new(|_| {}));
+    let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from)).unwrap_or(1);
+    let (start, options) =
+        (Instant::now(), Options { plant: args.plant, syscalls: args.syscalls, log: None });
+    let campaign =
+        Campaign::run(args.from..args.from + args.seeds, threads, &options, |seed, run, so_far| {
+            if let Some(failure) = &run.failure {
+                println!("seed {seed} ({} nodes): {}", run.nodes, failure.lines().next().unwrap_or_default());
+            }
+            if so_far.seeds % 10_000 == 0 {
+                eprintln!("{} seeds in {:.0?}", so_far.seeds, start.elapsed());
+            }
+            so_far.failures.len() < args.failures_max
+        });
+    println!("{campaign}, in {:.1?} on {threads} threads", start.elapsed());
+    if let Some(seed) = campaign.failures.keys().next() {
+        println!("for the story of a seed, run again with --replay {seed}");
+    }
+    ExitCode::from(u8::from(!campaign.failures.is_empty() || !campaign.missed().is_empty()))
+}

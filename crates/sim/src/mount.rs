@@ -1,0 +1,226 @@
+//! A node's process, from its mount to its end, and the supervisor that starts the next.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim::{self, Host};
+use allmend_env::{self as env, sleep};
+use allmend_format::NodeId;
+use allmend_fs::{Fs, VolumeError};
+use futures::future::join_all;
+use tokio::sync::{Notify, watch};
+
+use crate::client::Client;
+use crate::dice;
+use crate::farm::Farm;
+use crate::history::{Death, Moment};
+use crate::kernel::Kernel;
+use crate::registry::Known;
+use crate::scenario::Weather;
+use crate::syscalls::Machine;
+
+pub struct Mount {
+    pub number: usize,
+    pub host: Host,
+    pub kernel: Rc<Kernel>,
+    /// Its incarnation, and a view that it is in.
+    pub joined: Cell<Option<(NodeId, u64)>>,
+    pub buried: Cell<Option<Moment>>,
+    /// The files that its clients have come across, newest last. Ids do not pass between nodes.
+    pub known: RefCell<Vec<Known>>,
+    /// By when they began.
+    pub calls_under_way: RefCell<BTreeSet<(u64, String)>>,
+    pub clients: Cell<usize>,
+    /// Where programs make system calls, from when it is mounted until the process ends.
+    pub machine: RefCell<Option<Rc<Machine>>>,
+    fs: RefCell<Option<Rc<Fs>>>,
+    is_leaving: Cell<bool>,
+    told_to_leave: Notify,
+    has_left: Cell<bool>,
+    stopped_by_itself: Cell<bool>,
+    ended_at: watch::Sender<Option<Duration>>,
+}
+
+/// Keeps a node mounted on `host`.
+pub async fn supervise(farm: Rc<Farm>, host: Host) {
+    while !farm.is_closing.get() {
+        Mount::start(&farm, host).ended().await;
+        // Back before anyone has noticed, in the middle of the recovery, or long after it.
+        let away = dice::up_to_ms(&[2, 20, 700, 900, 4000]);
+        sleep(if farm.is_calm.get() { Duration::from_millis(20) } else { away }).await;
+    }
+}
+
+impl Mount {
+    pub fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
+        let mount = Rc::new(Self {
+            number: farm.mounts.borrow().len(),
+            host,
+            kernel: Rc::default(),
+            joined: Cell::default(),
+            buried: Cell::default(),
+            known: RefCell::default(),
+            calls_under_way: RefCell::default(),
+            clients: Cell::new(0),
+            machine: RefCell::default(),
+            fs: RefCell::default(),
+            is_leaving: Cell::new(false),
+            told_to_leave: Notify::new(),
+            has_left: Cell::new(false),
+            stopped_by_itself: Cell::new(false),
+            ended_at: watch::Sender::new(None),
+        });
+        farm.mounts.borrow_mut().push(mount.clone());
+        let (farm, process, exiting) = (farm.clone(), mount.clone(), mount.clone());
+        host.spawn(async move {
+            process.live(&farm).await;
+            host.kill();
+        });
+        host.enter(|| {
+            env::at_process_exit(move || {
+                exiting.machine.take();
+                exiting.fs.take();
+                exiting.ended_at.send_replace(Some(sim::elapsed()));
+            })
+        });
+        mount
+    }
+
+    async fn live(self: &Rc<Self>, farm: &Rc<Farm>) {
+        let fs = match self.mount(farm).await {
+            Ok(fs) => fs,
+            Err(error) => {
+                assert!(is_excusable(&error, farm.scenario.weather), "a mount failed: {error:?}");
+                return tracing::info!("mount {} failed: {error}", self.number);
+            }
+        };
+        tracing::info!("mount {} is node {}", self.number, fs.cluster().me());
+        let machine = farm.scenario.workload.is_some().then(|| Machine::boot(farm, self, &fs));
+        if machine.is_none() {
+            fs.set_kernel_cache(self.kernel.clone());
+        }
+        let mount = Rc::downgrade(self);
+        fs.cluster().on_void(move || {
+            assert!(
+                !mount.upgrade().is_some_and(|mount| mount.has_lease()),
+                "a node has a lease while it is void"
+            );
+        });
+        self.machine.replace(machine.clone());
+        self.joined.set(Some((fs.cluster().me(), fs.cluster().view().number)));
+        self.fs.replace(Some(fs.clone()));
+        self.clients.set(farm.scenario.clients_per_node);
+        let start = |_| match &machine {
+            Some(machine) => machine.start_program(farm),
+            None => env::spawn(Client::new(farm, self, &fs).run()),
+        };
+        let clients: Vec<_> = (0..self.clients.get()).map(start).collect();
+        let leave = async {
+            self.told_to_leave.notified().await;
+            join_all(clients).await;
+            self.kernel.clear();
+            if let Some(machine) = &machine {
+                machine.unmount().await;
+            }
+            let left = fs.unmount().await;
+            assert!(matches!(left, Ok(()) | Err(allmend_fs::Error::Stopped)), "an unmount failed: {left:?}");
+            left
+        };
+        let failed = async {
+            match fs.stopped().await {
+                allmend_cluster::Stopped::Left => std::future::pending().await,
+                why => why,
+            }
+        };
+        tokio::select! {
+            biased;
+            Ok(()) = leave => return self.has_left.set(true),
+            why = failed => {
+                tracing::info!("mount {} has stopped: {why}", self.number);
+                let is_excusable = farm.scenario.weather == Weather::Storm;
+                assert!(is_excusable, "a node that nothing was done to has stopped: {why}");
+            }
+        }
+        // The process takes a moment to exit, in which its callers go on.
+        self.stopped_by_itself.set(true);
+        sleep(dice::up_to_ms(&[1, 50])).await;
+    }
+
+    async fn mount(&self, farm: &Farm) -> Result<Rc<Fs>, VolumeError> {
+        let config = allmend_fs::Config {
+            cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
+            journal: farm.scenario.journal.clone(),
+            cache_bytes: farm.scenario.cache_bytes,
+            unmapping: farm.scenario.unmapping,
+        };
+        Fs::mount(farm.connect(&self.initiator()).await?, config).await
+    }
+
+    pub fn initiator(&self) -> String {
+        format!("iqn.2027-01.sim:mount{}", self.number)
+    }
+
+    /// The file system, from when it is mounted until the process ends.
+    pub fn fs(&self) -> Option<Rc<Fs>> {
+        self.fs.borrow().clone()
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.fs().is_some_and(|fs| self.host.now() < fs.cluster().lease_end())
+    }
+
+    pub fn is_member(&self) -> bool {
+        !self.is_leaving() && self.fs().is_some_and(|fs| fs.cluster().why_stopped().is_none())
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.get()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended_at.borrow().is_some()
+    }
+
+    pub async fn ended(&self) {
+        _ = self.ended_at.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// The clients finish their calls, and the node unmounts.
+    pub fn tell_to_leave(&self, farm: &Farm) {
+        self.is_leaving.set(true);
+        self.told_to_leave.notify_one();
+        farm.rush_begins.notify_waiters();
+    }
+
+    pub fn death(&self, weather: Weather) -> Option<Death> {
+        let is_sudden = weather == Weather::Deaths && !self.stopped_by_itself.get();
+        let suddenly_at = self.ended_at.borrow().filter(|_| is_sudden);
+        self.buried.get().filter(|_| !self.has_left.get()).map(|buried| Death { buried, suddenly_at })
+    }
+
+    /// What it is doing, if it has not ended.
+    pub fn describe(&self) -> Option<String> {
+        let title = format!("mount {} on {}", self.number, self.host.name());
+        let Some(fs) = self.fs() else { return (!self.has_ended()).then(|| format!("{title} is mounting")) };
+        let waits = self.host.enter(|| fs.locks().waits());
+        let (me, leaving, calls) = (fs.cluster().me(), self.is_leaving(), self.calls_under_way.borrow());
+        Some(format!("{title} is node {me}, leaving: {leaving}, in calls {calls:?}, waiting for {waits:?}"))
+    }
+}
+
+/// A mount fails if it cannot reach the disk at first, or is fenced on its way in.
+fn is_excusable(error: &VolumeError, weather: Weather) -> bool {
+    use allmend_cluster::Error as Cluster;
+    use allmend_iscsi::Error as Disk;
+    match error {
+        VolumeError::Disk(error) => !matches!(error, Disk::Medium { .. }),
+        _ if weather != Weather::Storm => false,
+        VolumeError::Cluster(Cluster::Disk(Disk::Fenced) | Cluster::Stopped(_)) => true,
+        VolumeError::Cluster(Cluster::NoFreeSlot(_) | Cluster::Replay { .. }) => true,
+        VolumeError::Fs(allmend_fs::Error::Stopped | allmend_fs::Error::Disk(Disk::Fenced)) => true,
+        VolumeError::Journal(error) => error.is_fenced(),
+        _ => false,
+    }
+}

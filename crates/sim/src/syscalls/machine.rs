@@ -1,0 +1,184 @@
+//! A node's machine: the model of its kernel, joined to the real adapter through the adapter's own seam.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::sim::Host;
+use allmend_env::{self as env, Task, sleep};
+use allmend_fs::{FileId, Fs};
+use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply};
+use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
+use allmend_kernel_model::{Device, Kernel};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rustix::io::Errno;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::Program;
+use crate::dice::{self, one_in, pick};
+use crate::farm::Farm;
+use crate::mount::Mount;
+
+pub struct Machine {
+    pub(super) mount: Rc<Mount>,
+    pub(super) kernel: Rc<Kernel>,
+    /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
+    host: Host,
+    device: Device,
+    farm: Weak<Farm>,
+    adapter: OnceCell<Weak<Adapter>>,
+    /// Of every inode that the kernel was ever told of.
+    files: RefCell<BTreeMap<u64, FileId>>,
+}
+
+impl Machine {
+    /// Mounts `fs`, and serves the kernel's requests for as long as this process lives.
+    pub fn boot(farm: &Rc<Farm>, mount: &Rc<Mount>, fs: &Rc<Fs>) -> Rc<Self> {
+        let host = Host::new(
+            format!("kernel{}", mount.number),
+            Ipv4Addr::from_bits(0x0a03_0000 + mount.number as u32).into(),
+        );
+        host.copy_clock(mount.host);
+        let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
+        tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
+        let kernel = Kernel::mount(host, settings);
+        let machine = Rc::new(Self {
+            mount: mount.clone(),
+            device: kernel.device(),
+            kernel,
+            host,
+            farm: Rc::downgrade(farm),
+            adapter: OnceCell::new(),
+            files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
+        });
+        let device = machine.device.clone();
+        env::at_process_exit(move || device.abort());
+        let init = machine.device.try_read().expect("the kernel starts the connection");
+        let features = allmend_fuse::handshake(&*machine, &init, false).expect("the kernel is new enough");
+        let adapter = Adapter::new(fs.clone(), machine.clone(), features);
+        machine.adapter.get_or_init(|| Rc::downgrade(&adapter));
+        env::spawn(serve(machine.device.clone(), adapter));
+        host.spawn(machine.clone().keep_house());
+        machine
+    }
+
+    pub fn start_program(self: &Rc<Self>, farm: &Rc<Farm>) -> Task<()> {
+        self.host.spawn(Program::new(farm, self).run())
+    }
+
+    /// See [`Program::read_everything`].
+    pub fn read_everything(self: &Rc<Self>, farm: &Rc<Farm>) -> Task<Option<u64>> {
+        self.host.spawn(Program::new(farm, self).read_everything())
+    }
+
+    /// What a session does before its node leaves, once no program has a file open.
+    pub async fn unmount(&self) {
+        while !self.device.is_idle() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        self.device.abort();
+        let adapter = self.adapter();
+        adapter.unmounted();
+        adapter.close().await;
+    }
+
+    pub(super) fn file_of(&self, nodeid: u64) -> FileId {
+        self.files.borrow()[&nodeid]
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.mount.fs().is_none_or(|fs| fs.cluster().why_stopped().is_some())
+    }
+
+    fn adapter(&self) -> Rc<Adapter> {
+        self.adapter.get().and_then(Weak::upgrade).expect("it lives as long as its process")
+    }
+
+    /// The flusher thread, and reclaim.
+    async fn keep_house(self: Rc<Self>) {
+        let pause_ms = pick(&[5, 50, 3000]);
+        while !self.mount.has_ended() {
+            // Only while there is work, so that an idle machine costs nothing.
+            let is_busy = !self.mount.calls_under_way.borrow().is_empty();
+            sleep(dice::up_to_ms(&[if is_busy { pause_ms } else { 1000 }])).await;
+            match one_in(2) {
+                true => self.kernel.reclaim(pick(&[1, 3])),
+                false => self.kernel.write_back().await,
+            }
+        }
+    }
+
+    /// Notes which file an entry stands for, and which file of the model that is.
+    fn overhear(&self, reply: &Reply, payload: &[u8]) {
+        let (Reply::Entry(_) | Reply::Created(..), Some(farm)) = (reply, self.farm.upgrade()) else { return };
+        let (EntryOut { nodeid, attr, .. }, _) = EntryOut::read_from_prefix(payload).expect("it is an entry");
+        if let Some(file) = self.adapter().file_of(NodeId(nodeid)) {
+            self.files.borrow_mut().insert(nodeid, file);
+            farm.syscalls.recognise(file, attr.gid);
+        }
+    }
+}
+
+/// Now and then the rest of the node has its turn first, and requests wait in the device.
+async fn serve(device: Device, adapter: Rc<Adapter>) {
+    while device.wait_for_request().await {
+        if one_in(4) {
+            env::yield_now().await;
+        }
+        device.try_read().inspect(|request| adapter.accept(request));
+    }
+    std::future::pending().await
+}
+
+impl allmend_fuse::Kernel for Machine {
+    fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        // The answer may show a dead node's loss, and this node may die before the call ends.
+        self.farm.upgrade().zip(self.mount.fs()).inspect(|(farm, fs)| farm.note_burials(fs));
+        let message = Reply::to_bytes(unique, &reply);
+        reply.iter().for_each(|reply| self.overhear(reply, &message[size_of::<OutHeader>()..]));
+        let written = self.device.write(&message);
+        assert!(written.is_ok() || self.device.is_aborted(), "the kernel refused a reply: {written:?}");
+    }
+
+    fn expire_attributes(&self, inode: NodeId) -> bool {
+        let body = InvalInodeOut { ino: inode.0, off: -1, len: 0 };
+        let len = (size_of::<OutHeader>() + size_of_val(&body)) as u32;
+        let header = OutHeader { len, error: notify::INVAL_INODE, unique: 0 };
+        self.device.write(&[header.as_bytes(), body.as_bytes()].concat()).is_ok()
+    }
+
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
+        let ((message, unreadable), device) = (notification.to_bytes(), self.device.clone());
+        let outcome = device.notify(message, unreadable).map(move |outcome| match (outcome, notification) {
+            (Ok(()), _) | (Err(Errno::FAULT), Notification::RaiseSize(..)) => true,
+            (Err(Errno::NOENT), _) | (Err(_), Notification::Prune(_)) => false,
+            (Err(_), _) if device.is_aborted() => false,
+            (Err(errno), notification) => panic!("the kernel refused {notification:?}: {errno}"),
+        });
+        outcome.boxed_local()
+    }
+
+    fn has_request(&self) -> bool {
+        self.device.has_request()
+    }
+
+    fn credentials(&self, thread: u32, uid: u32, _: u32) -> Option<Credentials> {
+        let found = self.kernel.credentials_of(thread).filter(|found| found.uid == uid)?;
+        Some(Credentials {
+            capabilities: if found.uid == 0 { u64::MAX } else { 0 },
+            ..Credentials::default()
+        })
+    }
+
+    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
+        let kernel = self.kernel.clone();
+        Box::pin(async move {
+            while kernel.is_runnable(thread) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+    }
+}

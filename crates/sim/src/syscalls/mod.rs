@@ -1,0 +1,153 @@
+//! Programs that make system calls, through a model of the kernel and the real FUSE adapter.
+//!
+//! Each node's `machine` has a kernel of its own, which runs on while the node's process is paused or dead. Every call
+//! of a `program` becomes a `record`. When all is over, each record's `meaning` goes into the history, where it is
+//! held to the same model as a call of the file system, with the allowances for `overlap`.
+
+mod machine;
+mod meaning;
+mod overlap;
+mod program;
+mod record;
+mod workload;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use allmend_format::FileId;
+
+pub use self::machine::Machine;
+use self::meaning::{Fault, Meaning};
+use self::overlap::CachedWrites;
+use self::program::Program;
+use self::record::{Call, Record};
+pub use self::workload::Workload;
+use crate::farm::Farm;
+use crate::history::{Event, Subject};
+use crate::model::rights::Terms;
+use crate::model::{Ident, Kind, Outcome, Role};
+
+/// The mode that every file and directory starts with.
+pub const FIRST_MODE: u32 = 0o777;
+
+const SECTOR: u64 = 512;
+
+/// All that programs have done.
+#[derive(Default)]
+pub struct Syscalls {
+    records: RefCell<Vec<Record>>,
+    census: RefCell<Census>,
+}
+
+/// Which file of the model each file on the volume is. A program gives a new file its serial as its group.
+#[derive(Default)]
+struct Census {
+    /// By serial: every file that a program has tried to make, with its plot and its first owner.
+    made: BTreeMap<u32, (Ident, usize, u32)>,
+    idents: BTreeMap<FileId, Ident>,
+    names_per_dir: u8,
+    /// Whether any file may have had two names.
+    has_links: bool,
+    cached_writes: CachedWrites,
+}
+
+impl Census {
+    fn ident(&self, file: FileId) -> Option<Ident> {
+        self.idents.get(&file).copied()
+    }
+
+    /// A common directory belongs to the user that its serial names.
+    fn first_terms(&self, file: Ident) -> Terms {
+        Terms {
+            owner: self.made.get(&file.serial).map_or(file.serial, |(.., owner)| *owner),
+            mode: FIRST_MODE,
+        }
+    }
+
+    fn regular_files(&self, plot: usize) -> impl Iterator<Item = Ident> {
+        self.idents
+            .values()
+            .copied()
+            .filter(move |it| it.kind == Kind::Regular && self.made[&it.serial].1 == plot)
+    }
+}
+
+impl Syscalls {
+    fn add(&self, record: Record) {
+        self.records.borrow_mut().push(record);
+    }
+
+    fn new_file(&self, farm: &Farm, kind: Kind, plot: usize, owner: u32) -> Ident {
+        let ident = farm.registry.new_ident(kind, Some(plot));
+        self.census.borrow_mut().made.insert(ident.serial, (ident, plot, owner));
+        ident
+    }
+
+    /// Notes the group that a reply has shown a file to have.
+    fn recognise(&self, file: FileId, gid: u32) {
+        let census = &mut *self.census.borrow_mut();
+        if let Some((ident, ..)) = census.made.get(&gid) {
+            assert_eq!(census.idents.entry(file).or_insert(*ident), ident, "two files have one id");
+        }
+    }
+
+    /// Moves what the records mean into the history.
+    pub fn interpret(&self, farm: &Farm) -> Result<(), String> {
+        let (Some(workload), Some(layout)) = (&farm.scenario.workload, farm.layout.get()) else {
+            return Ok(());
+        };
+        let mut census = self.census.take();
+        census.names_per_dir = farm.scenario.names_per_dir;
+        census.has_links =
+            self.records.borrow().iter().any(|it| matches!(it.call, Call::Link) && it.sent_change);
+        census.cached_writes = CachedWrites::among(&self.records.borrow());
+        census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
+        census.idents.insert(layout.root, Ident { serial: 0, kind: Kind::Common });
+        let (mut events, mut unjudged, mut spoiled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for record in self.records.take() {
+            let Record { mount, plot, began, ended, .. } = record;
+            // Nothing can keep a program from storing to its page, or a kernel from knowing that it has removed a directory.
+            let needs_no_node = match record.call {
+                Call::Store(..) => true,
+                Call::List => record.result.is_err(),
+                _ => record.is_relative && record.result.is_err(),
+            };
+            if needs_no_node
+                && farm.mounts.borrow()[mount].buried.get().is_some_and(|it| it.tick < began.tick)
+            {
+                continue;
+            }
+            match Meaning::of(&record, &census, !workload.has_stores) {
+                Ok(ops) => events.extend(ops.into_iter().map(|(op, outcome)| {
+                    let ended = Some(ended).filter(|_| !matches!(outcome, Outcome::Unanswered));
+                    (plot, Event { mount, op, began, ended, outcome })
+                })),
+                Err(Fault::Nameless) => _ = unjudged.insert(plot),
+                Err(Fault::StoredToPhantom(file)) => _ = spoiled.insert(Subject::File(file)),
+                Err(Fault::Wrong(why)) => {
+                    let (Record { call, result, walks, .. }, time) = (record, ended.time);
+                    return Err(format!(
+                        "wrong answer: {why}: {call:?} gave {result:?}\non mount {mount} at {time:?}, by {walks:?}"
+                    ));
+                }
+            }
+        }
+        unjudged.iter().for_each(|_| allmend_env::reached("a plot could not be judged"));
+        spoiled.iter().for_each(|_| allmend_env::reached(meaning::PHANTOMS));
+        let mut subjects = BTreeMap::<Subject, Vec<Event>>::new();
+        for (plot, event) in events {
+            let is_common = matches!(event.op.subject(), Subject::Rights(file) if file.kind == Kind::Common);
+            if (is_common || !unjudged.contains(&plot)) && !spoiled.contains(&event.op.subject()) {
+                subjects.entry(event.op.subject()).or_default().push(event);
+            }
+        }
+        for events in subjects.into_values() {
+            let changes = Vec::from_iter(events.iter().filter(|event| event.role() == Role::Change));
+            let allowances = Vec::from_iter(events.iter().map(|event| overlap::allowance(event, &changes)));
+            for (event, (began, follows)) in events.into_iter().zip(allowances) {
+                farm.history.add_after(Event { began, ..event }, follows);
+            }
+        }
+        Ok(())
+    }
+}

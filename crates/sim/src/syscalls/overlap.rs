@@ -1,0 +1,111 @@
+//! The two ways in which system calls may be less than linearizable. Both end when a change returns.
+//!
+//! **A change may be missed.** A kernel learns of its own node's change only when the caller runs again, and by then another node may have seen
+//! it. Likewise a node hears that a file has grown only just before the call that extended it returns. So an
+//! observation that begins during such a change may show the state from before it. It must still show every change
+//! that had returned by then.
+//!
+//! **A write through the page cache may be seen early,** since the kernel puts its bytes there before it sends them.
+
+use std::ops::Range;
+
+use allmend_format::FileId;
+
+use super::record::{Call, Record};
+use crate::history::{Event, Moment, Op};
+use crate::model::contents::Noise;
+use crate::model::search::Tick;
+use crate::model::{Role, file, names};
+
+/// The writes that went through the page cache, each with its file, its time and its offset.
+#[derive(Default)]
+pub struct CachedWrites(Vec<(FileId, Range<Tick>, u64, Noise)>);
+
+impl CachedWrites {
+    pub fn among(records: &[Record]) -> Self {
+        let write = |record: &Record| match record.call {
+            Call::Write(offset, noise) => {
+                Some((record.file?, record.began.tick..record.ended.tick, offset, noise))
+            }
+            _ => None,
+        };
+        Self(records.iter().filter(|record| record.is_cached).filter_map(write).collect())
+    }
+
+    /// Whether a sector that `read` found at `offset` is from a write that ran beside it. A store may lie on top.
+    pub fn explain(&self, read: &Record, offset: u64, sector: &[u8]) -> bool {
+        self.0.iter().any(|(file, time, start, noise)| {
+            let is_beside =
+                read.file == Some(*file) && time.start < read.ended.tick && read.began.tick < time.end;
+            let written = offset
+                .checked_sub(*start)
+                .and_then(|at| noise.bytes().get(at as usize..)?.get(..sector.len()));
+            is_beside && written.is_some_and(|written| written.ends_with(&sector[sector.len() / 2..]))
+        })
+    }
+}
+
+/// When `event` is taken to have begun, and the ends of the changes that it must follow all the same. `changes` are
+/// those of its subject.
+pub fn allowance(event: &Event, changes: &[&Event]) -> (Moment, Vec<Tick>) {
+    // A store depends on the size, which it does not ask for.
+    if event.role() != Role::Observation && !matches!(event.op, Op::File(_, file::Op::Store(..))) {
+        return (event.began, Vec::new());
+    }
+    let earlier = || changes.iter().filter(|change| change.began.tick < event.began.tick);
+    let returned_at =
+        |change: &Event| change.ended.map(|ended| ended.tick).filter(|tick| *tick < event.began.tick);
+    let is_about_size = matches!(event.op, Op::File(_, file::Op::SeesSize(_)));
+    let may_be_missed = |change: &Event| {
+        returned_at(change).is_none()
+            && (change.mount == event.mount || (is_about_size && change.ended.is_some()))
+    };
+    let Some(missed) =
+        earlier().filter(|change| may_be_missed(change)).min_by_key(|change| change.began.tick)
+    else {
+        return (event.began, Vec::new());
+    };
+    let seen = || earlier().filter(|change| returned_at(change).is_some() && bears_on(&change.op, &event.op));
+    let last = seen()
+        .chain([missed])
+        .map(|change| change.began)
+        .max_by_key(|began| began.tick)
+        .expect("there is one");
+    let follows = seen().filter_map(|change| returned_at(change)).filter(|tick| *tick > last.tick);
+    (Moment { tick: last.tick + 1, ..last }, follows.collect())
+}
+
+/// Whether `observation` could tell that it had come before `change`, which is of the same subject.
+fn bears_on(change: &Op, observation: &Op) -> bool {
+    use file::Op::*;
+    match (change, observation) {
+        (Op::Names(_, change), Op::Names(_, names::Op::Finds(name, _) | names::Op::Sees(name, _))) => {
+            match change {
+                names::Op::Rename(from, to, _) => from == name || to == name,
+                names::Op::Make(other, _)
+                | names::Op::Link(other, _)
+                | names::Op::Unlink(other)
+                | names::Op::Rmdir(other) => other == name,
+                _ => false,
+            }
+        }
+        (Op::File(_, change), Op::File(_, observation)) => {
+            let seen = match observation {
+                SeesBytes { offset, asked, .. } => *offset..offset + asked,
+                SeesMapped(offset, seen) => *offset..offset + seen.0.len() as u64,
+                Store(offset, noise) => *offset..offset + noise.length,
+                SeesSize(sizes) => *sizes.end()..u64::MAX,
+                _ => return true,
+            };
+            match change {
+                Write(offset, noise) | Store(offset, noise) => {
+                    *offset < seen.end && seen.start < offset + noise.length
+                }
+                Punch(range) => range.start < seen.end && seen.start < range.end,
+                SetModified(_) => false,
+                _ => true,
+            }
+        }
+        _ => true,
+    }
+}

@@ -1,0 +1,57 @@
+//! A short campaign, and the proof that the simulation is repeatable and can fail.
+
+use allmend_env::Bug;
+use allmend_sim::{Campaign, Options, run};
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn every_promise_holds_in_a_short_campaign() {
+    let threads = cores().min(8);
+    expect_no_failure(
+        Campaign::run(0..250 * threads as u64, threads, &Options::default(), |_, _, _| true),
+        "",
+    );
+}
+
+#[test]
+fn every_promise_holds_for_system_calls_in_a_short_campaign() {
+    let options = Options { syscalls: true, ..Options::default() };
+    expect_no_failure(Campaign::run(0..300, cores().min(8), &options, |_, _, _| true), "--syscalls ");
+}
+
+fn expect_no_failure(campaign: Campaign, flags: &str) {
+    println!("{campaign}");
+    if let Some((seed, failure)) = campaign.failures.first_key_value() {
+        panic!("{failure}\nfor its story: cargo run --profile sim -p allmend-sim -- {flags}--replay {seed}");
+    }
+    assert_eq!(campaign.missed(), [""; 0]);
+}
+
+#[test]
+fn one_seed_gives_one_trace() {
+    let runs = || {
+        (0..18)
+            .map(|seed| run(seed, &Options { syscalls: seed >= 12, ..Options::default() }))
+            .collect::<Vec<_>>()
+    };
+    // On another thread, so that nothing can depend on addresses or on what ran there before.
+    let (first, second) = (runs(), std::thread::spawn(runs).join().unwrap());
+    assert_eq!(first, second);
+    assert!(first.windows(2).all(|pair| pair[0].trace != pair[1].trace));
+}
+
+/// `scripts/planted-bugs` plants those of the adapter, some of which take thousands of seeds.
+#[test]
+fn every_planted_bug_is_caught() {
+    for bug in Bug::ALL.iter().copied().filter(|bug| !bug.is_in_adapter()) {
+        let options = Options { plant: Some(bug), ..Options::default() };
+        let campaign = Campaign::run(0..3000, cores().min(4), &options, |_, run, _| run.failure.is_none());
+        let (seed, failure) =
+            campaign.failures.first_key_value().unwrap_or_else(|| panic!("{bug} went unseen"));
+        assert_eq!(run(*seed, &Options::default()).failure, None, "seed {seed} fails without {bug} too");
+        println!("{bug}, seed {seed}: {}", failure.lines().next().unwrap());
+    }
+}

@@ -1,0 +1,100 @@
+//! The promises that one call can break by itself: by failing, by hanging, by returning bytes that nobody
+//! wrote, or by succeeding on a node that has been fenced.
+
+use super::{RECOVERY_LIMIT, quote};
+use crate::history::{Answer, Call, Chore, Object, Op};
+use crate::load::DEAD_MOUNT_ERRNOS;
+use crate::promise::Promise;
+use crate::report::Report;
+use crate::timeline::{Condition, Micros, SECOND, Timeline};
+
+/// How long a call on files that the dead never touched may wait. It is below the three seconds that it takes
+/// to fence a silent node, so waiting for a recovery cannot pass.
+const BYSTANDER_LIMIT: Micros = 5 * SECOND / 2;
+
+/// Checks one call.
+pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
+    let life = timeline.life(op.life);
+    report.excused_scripts += u64::from(op.answer == Answer::Excused);
+    let mut judge = |promise, kept: bool| {
+        if kept {
+            report.kept(promise);
+        } else {
+            report.broken(promise, op.end, format!("{:?}: {}", op.object, quote(op, timeline)));
+        }
+    };
+
+    let wrong = matches!(op.answer, Answer::Wrong(_));
+    match op.call {
+        _ if op.failed() => {}
+        Call::Verify(promise) => judge(promise, !wrong),
+        Call::Read(_) => judge(Promise::NoUnwritten, !wrong),
+        _ if wrong => judge(Promise::NoUnwritten, false),
+        _ => {}
+    }
+
+    if life.crashed && life.recovered.is_some_and(|recovered| recovered < op.start) {
+        // Closing a descriptor that has nothing to write needs no file system, and nor do mapped pages.
+        if !matches!(op.call, Call::Chore(Chore::Close | Chore::Map)) {
+            judge(Promise::FencedStops, op.failed());
+        }
+    } else if op.answer == Answer::Failed(libc::ENOSPC) {
+        let full = timeline.touches(op.start, op.end, |is| is == Condition::Full);
+        judge(Promise::HonestEnospc, full && op.call != Call::Chore(Chore::Close));
+    } else if !life.troubled_by(op.end) {
+        judge(Promise::NoError, !op.failed());
+    }
+
+    if let (Answer::Failed(errno), true) = (&op.answer, life.crashed_by(op.end)) {
+        // ENOSPC has been judged above.
+        let is_due = DEAD_MOUNT_ERRNOS.iter().any(|due| due.raw_os_error() == *errno);
+        judge(Promise::DeadMountErrno, is_due || *errno == libc::ENOSPC);
+    }
+    if needs_no_space(op.call) && timeline.touches(op.start, op.end, |is| is == Condition::Full) {
+        judge(Promise::DeletingWorks, op.answer != Answer::Failed(libc::ENOSPC));
+    }
+
+    // Writing a frame is several calls, each of which is also recorded by itself.
+    if life.troubled_by(op.start) || matches!((op.object, op.call), (Object::Frame(_), Call::Set(_))) {
+        return;
+    }
+    let healthy_until = op.end.min(life.troubled.unwrap_or(op.end));
+    let mut wait = healthy_until - op.start;
+    // Taking out the time without a disk costs a search of the timeline, which a short wait does not need.
+    if wait > SECOND / 10 {
+        wait = timeline.working_time(op.life, op.start, healthy_until);
+    }
+    judge(Promise::NoHang, wait <= RECOVERY_LIMIT);
+    if matches!(op.object, Object::Private(_)) && is_bystander(op, timeline) {
+        judge(Promise::Bystanders, wait <= BYSTANDER_LIMIT);
+        report.longest_bystander_wait = report.longest_bystander_wait.max(wait);
+    }
+    report.longest_wait = report.longest_wait.max(wait);
+}
+
+/// Whether the call only deletes or looks.
+fn needs_no_space(call: Call) -> bool {
+    match call {
+        Call::Chore(chore) => {
+            matches!(chore, Chore::Remove | Chore::Open | Chore::Stat | Chore::List | Chore::Read)
+        }
+        Call::Remove { .. } => true,
+        _ => !call.mutates(),
+    }
+}
+
+/// Whether the call ran while another node was dead and not yet recovered, and nothing else was wrong.
+fn is_bystander(op: &Op, timeline: &Timeline) -> bool {
+    let someone_is_dead = || {
+        timeline
+            .lives
+            .iter()
+            .any(|life| life.crashed_by(op.end) && life.recovered.is_some_and(|at| op.start < at))
+    };
+    // After an outage, sessions and connections take a while to come back.
+    let aftermath = op.start.saturating_sub(5 * SECOND);
+    let disturbs = |is| !matches!(is, Condition::Stopped(life) if life != op.life);
+    !timeline.life(op.life).troubled_by(op.end)
+        && someone_is_dead()
+        && !timeline.touches(aftermath, op.end, disturbs)
+}

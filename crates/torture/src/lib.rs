@@ -1,0 +1,31 @@
+//! Checks a whole cluster against its promises, from the outside.
+//!
+//! `rig` starts a disk and nodes as an administrator would, `load` makes POSIX calls on their mounts, and
+//! `faults` kills, stops and cuts them off meanwhile. Every call goes into the `history` and every fault into
+//! the `timeline`. Afterwards `check` holds the two against each `promise`.
+//!
+//! This crate depends on no other part of Allmend, and was written from the documents alone: it should share
+//! none of the file system's mistakes. `docs/reliability.md` describes the checks.
+
+pub mod calls;
+mod check;
+mod faults;
+mod history;
+mod load;
+mod options;
+mod pattern;
+mod promise;
+mod report;
+mod rig;
+mod run;
+mod sys;
+mod timeline;
+mod wait;
+
+pub use faults::Fault;
+pub use options::Options;
+pub use promise::Promise;
+pub use report::Report;
+pub use rig::{Process, clear_mounts};
+pub use run::{recheck, run};
+pub use wait::until;

@@ -1,0 +1,143 @@
+//! What a run can be asked for.
+//!
+//! The faults and flags also decide which promises are out of a run's reach. It must observe all the others.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::ValueEnum;
+
+use crate::faults::Fault;
+use crate::load::Repertoire;
+use crate::promise::Promise;
+
+const MIB: u64 = 1 << 20;
+/// A larger volume takes too long to fill.
+const FILLABLE_BYTES: u64 = 16 << 30;
+
+/// The settings of a run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// How many nodes to run
+    #[arg(long, default_value_t = 5, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..=500))]
+    pub nodes: usize,
+    /// How long to inject faults. The run goes on until it has had each kind once
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// Calls a second, on all nodes together
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate
+    #[arg(long)]
+    pub top_up: bool,
+    /// Add clients that check permissions, moved directories and link counts through deep cached paths
+    #[arg(long)]
+    pub deep_paths: bool,
+    /// Add clients that make the directories of those paths hot, one after another
+    #[arg(long, requires = "deep_paths")]
+    pub crowd: bool,
+    /// Add clients that check inode numbers, files' permissions, byte-range locks, holes and extended
+    /// attributes, and the faults `link`, `blip` and `fence`
+    #[arg(long)]
+    pub fine_print: bool,
+    /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
+    /// have no name
+    #[arg(long)]
+    pub corners: bool,
+    /// Add clients that race at the kernel's edge: mappings beside writes, io_uring, claims by rename, saves
+    /// under a reader, and users who fight over a file
+    #[arg(long)]
+    pub races: bool,
+    /// Decides the faults, their victims and each client's choices
+    #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
+    pub seed: u64,
+    /// The faults to inject; with no value, none [default: all, but `full` only up to 16G, `link`, `blip`
+    /// and `fence` only with --fine-print, and never `brim` or `grow`]
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    pub faults: Option<Vec<Fault>>,
+    /// The size of the volume, such as 2G or 200T [default: 512M, and 32M and a journal for each slot]
+    #[arg(long, value_parser = parse_size)]
+    pub size: Option<u64>,
+    /// The size of each node's journal
+    #[arg(long, default_value = "8M", value_parser = parse_size)]
+    pub journal_size: u64,
+    /// Where to make the run's directory, which is removed if the run passes
+    #[arg(long, default_value = "/dev/shm")]
+    pub dir: PathBuf,
+    /// Keep the history and logs even if the run passes
+    #[arg(long)]
+    pub keep: bool,
+    /// The allmend program to test [default: this one]
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    /// How many controllers the disk has. With several, the faults `failover`, `slow-failover` and
+    /// `deadly-failover` are added, and `unplug` is left out: it looks like a failover for 90 s
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4))]
+    pub controllers: u16,
+    /// How the disk behaves between faults, as for `allmend disk serve --preset`
+    #[arg(long, default_value = "nasty")]
+    pub disk_preset: String,
+    /// One more argument for `allmend disk serve`
+    #[arg(long = "disk-arg", value_name = "ARG", allow_hyphen_values = true)]
+    pub disk_args: Vec<String>,
+    /// One more argument for each `allmend mount`
+    #[arg(long = "mount-arg", value_name = "ARG", allow_hyphen_values = true)]
+    pub mount_args: Vec<String>,
+}
+
+impl Options {
+    /// Leaves room for nodes that return before their old slots are free.
+    pub(crate) fn slots(&self) -> u64 {
+        self.nodes as u64 + 3
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size.unwrap_or(512 * MIB + self.slots() * (32 * MIB + self.journal_size))
+    }
+
+    pub(crate) fn faults(&self) -> Vec<Fault> {
+        let is_usual = |fault: &Fault| match fault {
+            Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
+            Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
+            Fault::Failover | Fault::SlowFailover | Fault::DeadlyFailover => self.controllers > 1,
+            Fault::Unplug => self.controllers == 1,
+            Fault::Brim | Fault::Grow => false,
+            _ => true,
+        };
+        self.faults
+            .clone()
+            .unwrap_or_else(|| Fault::value_variants().iter().copied().filter(is_usual).collect())
+    }
+
+    /// The promises that need a fault or a client which this run does not have.
+    pub(crate) fn out_of_reach(&self) -> Vec<Promise> {
+        let tested_by = |faults: &[Fault], promise: &Promise| {
+            faults.iter().any(|fault| fault.promises_tested().contains(promise))
+        };
+        let faults = self.faults();
+        let needs_another =
+            |promise: &&Promise| tested_by(Fault::value_variants(), promise) && !tested_by(&faults, promise);
+        let of_deep_paths = [Promise::FreshPermission, Promise::FreshPath, Promise::FreshLinkCount];
+        let without_deep_paths = of_deep_paths.into_iter().filter(|_| !self.deep_paths);
+        let without_crowd = (!self.crowd).then_some(Promise::FreshWhenHot);
+        Promise::ALL
+            .iter()
+            .filter(needs_another)
+            .copied()
+            .chain(without_deep_paths)
+            .chain(without_crowd)
+            .chain(Repertoire::FinePrint.promises().filter(|_| !self.fine_print))
+            .chain(Repertoire::Corners.promises().filter(|_| !self.corners))
+            .chain(Repertoire::Races.promises().filter(|_| !self.races))
+            .collect()
+    }
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    let digits = text.trim_end_matches(char::is_alphabetic);
+    let power = ["", "K", "M", "G", "T", "P"]
+        .iter()
+        .position(|unit| unit.eq_ignore_ascii_case(&text[digits.len()..]));
+    let bytes = power.and_then(|power| digits.parse::<u64>().ok()?.checked_mul(1 << (10 * power)));
+    bytes.ok_or_else(|| "write a size as 512M, 2G or 200T".into())
+}
