@@ -249,9 +249,17 @@ mod tests {
 
     #[test]
     fn every_script_passes_on_a_local_file_system() {
-        for (_, script) in FINE_PRINT.into_iter().chain(CORNERS) {
-            (0..50).for_each(|seed| play(script, seed, ["a", "a"], None).unwrap());
-        }
+        let play_all = || {
+            // Another test's copy of this table of descriptors would keep a closed file's `flock` alive.
+            crate::sys::leave_shared_descriptors().unwrap();
+            for (promise, script) in FINE_PRINT.into_iter().chain(CORNERS) {
+                for seed in 0..50 {
+                    let played = play(script, seed, ["a", "a"], None);
+                    assert!(played.is_ok(), "{}, seed {seed}: {played:?}", promise.text());
+                }
+            }
+        };
+        std::thread::spawn(play_all).join().unwrap();
     }
 
     #[test]
