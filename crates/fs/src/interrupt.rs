@@ -7,6 +7,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tokio::sync::Notify;
+
 use crate::{Error, Result};
 
 tokio::task_local! {
@@ -15,7 +17,15 @@ tokio::task_local! {
 
 /// The means to stop one call. Clones share it.
 #[derive(Clone, Default)]
-pub struct Interrupt(Rc<Cell<bool>>);
+pub struct Interrupt(Rc<State>);
+
+#[derive(Default)]
+struct State {
+    is_raised: Cell<bool>,
+    /// How many changes other nodes may yet make for the call.
+    entrusted: Cell<u32>,
+    change: Notify,
+}
 
 impl Interrupt {
     /// Runs `call` so that it heeds this interrupt. Tasks that it spawns do not.
@@ -25,13 +35,51 @@ impl Interrupt {
 
     /// Has the call fail with [`Error::Interrupted`], unless it ends before it looks.
     pub fn raise(&self) {
-        self.0.set(true);
+        self.0.is_raised.set(true);
+        self.0.change.notify_waiters();
     }
+
+    /// Raises it, and returns once no other node may still make a change for the call.
+    pub async fn raise_and_wait(&self) {
+        self.raise();
+        while self.0.entrusted.get() > 0 {
+            self.0.change.notified().await;
+        }
+    }
+}
+
+/// Stands for a change that another node may yet make for a call.
+pub(crate) struct Entrusted(Interrupt);
+
+impl Entrusted {
+    /// Waits until that call is interrupted.
+    pub async fn interrupted(&self) {
+        let Interrupt(state) = &self.0;
+        while !state.is_raised.get() {
+            state.change.notified().await;
+        }
+    }
+}
+
+impl Drop for Entrusted {
+    fn drop(&mut self) {
+        let Interrupt(state) = &self.0;
+        state.entrusted.update(|count| count - 1);
+        state.change.notify_waiters();
+    }
+}
+
+/// Must precede a request that has another node make a change, and be kept until that is made or can never be.
+pub(crate) fn entrust() -> Result<Entrusted> {
+    check()?;
+    let interrupt = CURRENT.try_with(Interrupt::clone).unwrap_or_default();
+    interrupt.0.entrusted.update(|count| count + 1);
+    Ok(Entrusted(interrupt))
 }
 
 /// Fails if the running call has been interrupted.
 pub(crate) fn check() -> Result<()> {
-    match CURRENT.try_with(|interrupt| interrupt.0.get()) {
+    match CURRENT.try_with(|interrupt| interrupt.0.is_raised.get()) {
         Ok(true) => Err(Error::Interrupted),
         Ok(false) | Err(_) => Ok(()),
     }

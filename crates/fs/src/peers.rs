@@ -44,6 +44,9 @@ pub const FORWARD: Channel = Channel(25);
 /// For a directory's owner: did this call happen?
 pub const RECEIPT: Channel = Channel(26);
 
+/// For a directory's owner: do not make this change, unless you have made it.
+pub const WITHDRAW: Channel = Channel(43);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

@@ -29,5 +29,6 @@ pub(crate) struct Directories {
     pub accesses: owner::Accesses,
     listings: owner::Listings,
     lanes: owner::Lanes,
+    errands: owner::Errands,
     pub walks: prefetch::Walks,
 }

@@ -82,6 +82,8 @@ enum Phase {
 /// Pages that an unanswered request has locked. They hold nothing yet, so they need no dropping.
 #[derive(Clone, PartialEq, Eq)]
 struct Locked {
+    /// The number of a `READ`, which can be abandoned.
+    read: Option<u64>,
     inode: NodeId,
     bytes: Range<u64>,
     /// Otherwise they are a `WRITE`'s, and may be in need of dropping. That can wait for its answer: the last may be
@@ -145,8 +147,9 @@ impl Drop for Fill<'_> {
     fn drop(&mut self) {
         let pages = self.inode.file.pages();
         let mut all = pages.locked.borrow_mut();
-        let index = all.iter().position(|other| *other == self.locked).expect("it is removed once");
-        all.swap_remove(index);
+        if let Some(index) = all.iter().position(|other| *other == self.locked) {
+            all.swap_remove(index);
+        }
         pages.change.notify_waiters();
     }
 }
@@ -205,6 +208,12 @@ impl Pages {
         reason.filter(|_| count > seen).map(|errno| (errno, count))
     }
 
+    /// Notes that the kernel has been told that this `READ` failed, and so has unlocked its pages.
+    pub fn abandon_read(&self, unique: u64) {
+        self.locked.borrow_mut().retain(|locked| locked.read != Some(unique));
+        self.change.notify_waiters();
+    }
+
     pub(super) fn is_locked(&self, inode: &Inode, offset: u64) -> bool {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
     }
@@ -252,9 +261,10 @@ impl Cache {
     }
 
     /// Waits until a `READ` may fill `bytes`, all of whose pages it has locked.
-    pub async fn begin_read<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
+    pub async fn begin_read<'a>(&self, inode: &'a Inode, bytes: Range<u64>, unique: u64) -> Fill<'a> {
         let (file, pages, bytes) = (&inode.file, inode.file.pages(), self.pages_of(bytes));
-        let mut fill = Fill::new(inode, bytes.clone(), Locked { inode: inode.id, bytes, is_certain: true });
+        let locked = Locked { read: Some(unique), inode: inode.id, bytes: bytes.clone(), is_certain: true };
+        let mut fill = Fill::new(inode, bytes, locked);
         let mut turn = pages.turn.read().await;
         if file.is_mapped() && file.has_aliases() {
             drop(turn);
@@ -274,8 +284,8 @@ impl Cache {
     /// have been dropped since, and filled again without those bytes.
     pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
         let (pages, touched) = (inode.file.pages(), self.pages_of(bytes.clone()));
-        let mut fill =
-            Fill::new(inode, touched.clone(), Locked { inode: inode.id, bytes: touched, is_certain: false });
+        let locked = Locked { read: None, inode: inode.id, bytes: touched.clone(), is_certain: false };
+        let mut fill = Fill::new(inode, touched, locked);
         fill.turn = Some(Either::Right(self.take_pages_for(inode).await));
         for read in inode.filled.read_since_write.take() {
             let both = overlap(&read, &bytes);

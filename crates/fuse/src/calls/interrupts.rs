@@ -6,7 +6,8 @@
 //! reply is undone instead of sent. A caller whose signal is not fatal hears the true outcome, as on a local disk.
 //!
 //! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
-//! as it dies, so the sender of every slow `FLUSH` is watched too.
+//! as it dies, so the sender of every slow `FLUSH` is watched too. So is that of a `READ` into the page cache: nobody
+//! waits for a read-ahead, but its locked pages hold up a write or a truncation that no signal can end.
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
@@ -23,7 +24,7 @@ use zerocopy::FromBytes;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut};
+use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut, TRANSFER_LOCK_OWNER, TransferIn};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
@@ -44,6 +45,7 @@ pub struct Waiting {
     opcode: Opcode,
     header: InHeader,
     flush: Option<FlushIn>,
+    fills_pages: bool,
     pub interrupt: Interrupt,
     signalled: Notify,
     is_abandoned: Cell<bool>,
@@ -52,8 +54,10 @@ pub struct Waiting {
 impl Waiting {
     pub fn new(opcode: Opcode, request: &Request) -> Self {
         let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
+        let is_cached = |read: TransferIn| read.flags & TRANSFER_LOCK_OWNER == 0;
+        let fills_pages = opcode == Opcode::Read && request.peek().is_ok_and(is_cached);
         let (interrupt, signalled, is_abandoned) = Default::default();
-        Self { opcode, header: request.header, flush, interrupt, signalled, is_abandoned }
+        Self { opcode, header: request.header, flush, fills_pages, interrupt, signalled, is_abandoned }
     }
 }
 
@@ -106,6 +110,7 @@ impl Adapter {
     async fn sender_killed(&self, waiting: &Waiting, thread: u32) {
         match waiting.opcode {
             Opcode::Flush => {}
+            Opcode::Read if waiting.fills_pages => {}
             // Any signal ends a wait for a lock, and a release has no sender.
             Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
             _ => waiting.signalled.notified().await,
@@ -117,7 +122,8 @@ impl Adapter {
         if now() >= self.interrupts.hurried_until.get() {
             sleep(GRACE).await;
         }
-        self.cache.kernel.killed(thread).await;
+        self.cache.kernel.killed(thread, waiting.fills_pages).await;
+        waiting.interrupt.raise_and_wait().await;
     }
 
     fn abandon(&self, waiting: &Waiting) {
@@ -128,6 +134,11 @@ impl Adapter {
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
         self.cache.kernel.reply(waiting.header.unique, Err(Errno::INTR));
+        if waiting.fills_pages
+            && let Ok(inode) = self.inode(NodeId(waiting.header.node))
+        {
+            inode.file.pages().abandon_read(waiting.header.unique);
+        }
     }
 
     /// Takes back what an abandoned call has noted of the kernel, which will never have its `answer`.

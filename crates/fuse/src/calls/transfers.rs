@@ -21,7 +21,7 @@ impl Adapter {
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
-            return self.fill(inode, &open, bytes, request.header.thread).await;
+            return self.fill(inode, &open, bytes, request).await;
         }
         if inode.file.is_mapped() {
             // From Linux 6.6, `fuse_direct_io` has written back the dirty pages of its own inode.
@@ -32,10 +32,13 @@ impl Adapter {
     }
 
     /// Reads `bytes` into the page cache.
-    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>, thread: u32) -> Answer {
+    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>, request: &Request) -> Answer {
+        if self.interrupts.is_abandoned(request) {
+            return Err(Errno::INTR);
+        }
         let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
         inode.reads_pages.set(true);
-        let fill = self.cache.begin_read(inode, bytes.clone()).await;
+        let fill = self.cache.begin_read(inode, bytes.clone(), request.header.unique).await;
         let read = async || match inode.file.is_mapped() && !planted(Bug::PageUnderSharedLock) {
             true => self.fs.read_to_modify(&open.handle, bytes.start, length).await.map_err(errno),
             false => self.fs.read(&open.handle, bytes.start, length).await.map_err(errno),
@@ -51,6 +54,9 @@ impl Adapter {
             self.cache.let_earlier_reads_end(&inode.file, bytes.start).await;
             data = read().await?;
         }
+        if self.interrupts.is_abandoned(request) {
+            return Err(Errno::INTR);
+        }
         let known = bytes.start + data.len() as u64;
         if inode.file.is_mapped() && !data.is_empty() && inode.size.may_be_below(known) {
             // The announcement of a growth is still on its way. A write-back would zero the page past the old size.
@@ -59,7 +65,7 @@ impl Adapter {
         }
         if data.len() < length {
             let end = bytes.start + data.len() as u64;
-            self.cache.read_ended_at(inode, end, thread);
+            self.cache.read_ended_at(inode, end, request.header.thread);
             // A read that was crossed would leave zeros past the end.
             let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
             if may_fail && (is_crossed || is_past_end(&data)) {

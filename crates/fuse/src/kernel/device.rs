@@ -95,8 +95,8 @@ impl Kernel for Device {
         procfs::has_run(thread).boxed_local()
     }
 
-    fn killed(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
-        procfs::killed(thread).boxed_local()
+    fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
+        procfs::killed(thread, may_be_gone).boxed_local()
     }
 
     fn page_bytes(&self) -> u64 {

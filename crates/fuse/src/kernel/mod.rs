@@ -48,7 +48,8 @@ pub trait Kernel {
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
 
     /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
-    fn killed(&self, _thread: u32) -> LocalBoxFuture<'static, ()> {
+    /// The sender of a read-ahead does not wait, and may also be gone.
+    fn killed(&self, _thread: u32, _may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         Box::pin(std::future::pending())
     }
 

@@ -10,6 +10,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 use super::Credentials;
 use super::mountpoint::{propagates, serves_others};
@@ -153,11 +155,14 @@ async fn state(thread: u32) -> Option<(u8, u64)> {
 }
 
 /// See [`Kernel::killed`](super::Kernel::killed).
-pub async fn killed(thread: u32) {
+pub async fn killed(thread: u32, may_be_gone: bool) {
     if thread == 0 {
         return std::future::pending().await;
     }
-    while !tokio::task::spawn_blocking(move || is_killed(thread)).await.is_ok_and(|it| it == Some(true)) {
+    let is_gone =
+        move || Pid::from_raw(thread as i32).is_some_and(|it| test_kill_process(it) == Err(Errno::SRCH));
+    let is_over = move || is_killed(thread).unwrap_or_else(|| may_be_gone && is_gone());
+    while !tokio::task::spawn_blocking(is_over).await.unwrap_or(false) {
         sleep(KILLED_POLL).await;
     }
 }

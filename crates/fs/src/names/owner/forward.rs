@@ -13,6 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{Credentials, Query};
+use super::errand::Errand;
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
 use crate::inode::{Exclusive, Provisional};
@@ -100,7 +101,9 @@ impl Fs {
             // A crash must not keep this change and lose what the caller did before it.
             self.journal.durable(self.journal.last()).await?;
             failpoint("fs.update.before_request").await;
-            let reply = self.ask(owner, peers::FORWARD, &(lane.id, call, guesses[0], &credentials)).await;
+            let (errand, request) =
+                (Errand::Forwarded(lane.id.serial), (lane.id, call, guesses[0], &credentials));
+            let reply = self.send_errand((owner, errand), peers::FORWARD, &request).await?;
             failpoint("fs.update.after_answer").await;
             match reply {
                 Some(Reply::Done(files)) => return Ok(Some(files)),
@@ -128,7 +131,7 @@ impl Fs {
     pub(super) fn serve_forwarded_calls(&self) {
         self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
             let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
-            let Some(_turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
+            let Some(turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
             let is_sound =
                 |(dir, name): &(FileId, Cow<[u8]>)| fs.could_be_directory(*dir) && DirEntry::is_name(name);
             let names = call.names();
@@ -136,10 +139,15 @@ impl Fs {
             {
                 return Reply::Failed;
             }
-            let reply = match fs.run_forwarded(id, &call, guess, &credentials).await {
+            let run = Box::pin(fs.run_forwarded(id, &call, guess, &credentials));
+            let reply = match fs.run_errand(asker, Errand::Forwarded(id.serial), run).await {
                 Ok(files) => Reply::Done(files),
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
-                Err(Error::Stopped) => std::future::pending().await,
+                // An unmount waits for the turn, and the asker for the unmount.
+                Err(Error::Stopped) => {
+                    drop(turn);
+                    std::future::pending().await
+                }
                 Err(error) => {
                     let is_it =
                         |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);

@@ -15,11 +15,13 @@
 //!
 //! - `asker`, `update`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
+//! - `errand`: either request is withdrawn if its caller is killed.
 
 mod access;
 mod asker;
 mod changes;
 mod credentials;
+mod errand;
 mod forward;
 mod known;
 mod listing;
@@ -33,6 +35,7 @@ pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
 pub(super) use changes::ChangeLog;
+pub(super) use errand::Errands;
 pub(super) use forward::Call;
 pub(crate) use known::{KnownNames, Name};
 pub(super) use listing::Listings;
@@ -53,5 +56,6 @@ impl crate::Fs {
         self.serve_question::<CallId>();
         self.serve_updates();
         self.serve_forwarded_calls();
+        self.serve_withdrawals();
     }
 }

@@ -27,7 +27,7 @@ pub struct CallId {
     /// The directory whose owner gets the call, and which gets the receipt.
     pub(super) dir: FileId,
     lane: u32,
-    serial: u64,
+    pub(super) serial: u64,
 }
 
 /// The lanes that this node's calls are using, with their directories.

@@ -13,6 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Description;
+use super::errand::Errand;
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
@@ -25,6 +26,13 @@ pub(super) struct Step<'a> {
     pub name: Cow<'a, [u8]>,
     pub expected: Option<Target>,
     pub new: Option<Target>,
+}
+
+impl Step<'_> {
+    /// The file that loses the name, or else the one that gains it.
+    fn file(&self) -> Option<FileId> {
+        self.expected.or(self.new).map(|target| target.file)
+    }
 }
 
 /// How an update ended. Only `Done` has changed anything.
@@ -53,14 +61,18 @@ impl Fs {
         failpoint("fs.update.before_prepare_is_durable").await;
         self.journal.durable(self.journal.last()).await?;
         failpoint("fs.update.before_request").await;
-        let verdict = self.ask(owner, peers::UPDATE, &(dir, description, steps)).await;
+        let witness = steps[0].file().expect("a step changes something");
+        let (errand, request) = (Errand::Update(witness), (dir, description, steps));
+        // The links of an interrupted call must still be resolved. It fails at its next try.
+        let Ok(verdict) = self.send_errand((owner, errand), peers::UPDATE, &request).await else {
+            return Ok(Verdict::Declined);
+        };
         failpoint("fs.update.after_answer").await;
         if let Some(verdict @ (Verdict::Done | Verdict::Found(_))) = verdict {
             return Ok(verdict);
         }
         self.directories.routes.forget(dir);
-        let Step { name, expected, new } = &steps[0];
-        let witness = expected.or(*new).expect("a step changes something").file;
+        let Step { name, expected, .. } = &steps[0];
         let key = *DirEntry::keys(name, &self.superblock).start();
         if verdict.is_none() && self.is_named(dir, key, witness).await? == expected.is_none() {
             env::reached("an owner died between its commit and its answer");
@@ -71,7 +83,9 @@ impl Fs {
 
     pub(super) fn serve_updates(&self) {
         self.serve(peers::UPDATE, async |fs, asker, update: (FileId, Description, Vec<Step<'static>>)| {
-            let verdict = match fs.serve_update(asker, update.0, &update.1, &update.2).await {
+            let Some(file) = update.2.first().and_then(Step::file) else { return Verdict::Declined };
+            let serve = Box::pin(fs.serve_update(asker, update.0, &update.1, &update.2));
+            let verdict = match fs.run_errand(asker, Errand::Update(file), serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => std::future::pending().await,
                 verdict => verdict.unwrap_or(Verdict::Declined),

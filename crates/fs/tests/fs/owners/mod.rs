@@ -3,6 +3,7 @@
 mod costs;
 mod deaths;
 mod durability;
+mod killing;
 mod permissions;
 mod races;
 mod steps;
