@@ -31,6 +31,8 @@ pub(crate) struct WatchClock {
     held_until: Cell<Instant>,
     /// The disk session that took the last heartbeat.
     session: Cell<u64>,
+    /// When the disk came back from the last outage.
+    back_at: Cell<Option<Instant>>,
 }
 
 impl WatchClock {
@@ -41,6 +43,7 @@ impl WatchClock {
             last_beat: Cell::new(now()),
             held_until: Cell::default(),
             session: Cell::new(session),
+            back_at: Cell::default(),
         }
     }
 
@@ -63,6 +66,9 @@ impl WatchClock {
             reached("a watcher allowed time to reconnect");
             // A connection that is back at once keeps nobody else away, and may break many times a second.
             let grace = gap.clamp(GRACE_MIN, GRACE_MAX).min(gap.saturating_sub(self.stride) * GRACE_PER_GAP);
+            // Outages that keep coming must leave the clock half of the time between them.
+            let back_at = if gap >= OUTAGE { self.back_at.replace(Some(now())) } else { None };
+            let grace = back_at.map_or(grace, |at| grace.min(at.elapsed().saturating_sub(gap) / 2));
             self.held_until.update(|until| until.max(now() + grace));
         }
     }
