@@ -8,10 +8,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use allmend_env::{failpoint, random, reached, sleep};
+use allmend_env::{Bug, failpoint, planted, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
 use allmend_format::view::State;
-use allmend_format::{NodeId, Protocols, Slot};
+use allmend_format::{InSector, NodeId, Protocols, Slot};
 
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
@@ -74,6 +74,7 @@ pub(crate) async fn leave(me: &Registrant) -> Result<()> {
 
 async fn give_up_slot(me: &Registrant) -> Result<()> {
     if let Some(node) = me.node.take() {
+        me.disk.heed_sector(None);
         // A heartbeat still in flight must not land on the next tenant's.
         drop(me.last_heartbeat.lock().await);
         failpoint("cluster.leave.before_free").await;
@@ -231,7 +232,15 @@ impl Claim<'_> {
         if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
             return Ok(None);
         }
-        me.node.set(Some(control.node_in(slot)));
+        let (node, volume) = (control.node_in(slot), me.superblock.volume);
+        me.node.set(Some(node));
+        let is_fenced = move |sector: &[u8]| {
+            let control = sector.try_into().ok().and_then(|sector| Control::decode(sector, volume, slot.0));
+            control.is_some_and(|control| control.tenant_if(node).is_none_or(|tenant| tenant.fenced))
+        };
+        if !planted(Bug::NoFencing) {
+            me.disk.heed_sector(Some((me.superblock.control_offset(slot), std::rc::Rc::new(is_fenced))));
+        }
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
             Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {

@@ -4,6 +4,9 @@ use async_trait::async_trait;
 
 use crate::Result;
 
+/// Says whether a sector shows that this node has been fenced.
+pub type Witness = std::rc::Rc<dyn Fn(&[u8]) -> bool>;
+
 /// How a preemption ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
@@ -66,6 +69,10 @@ pub trait Fencing {
 
     /// From now on, if the disk loses the reservation, every command fails as if this node were fenced.
     fn rely_on_reservation(&self);
+
+    /// From now on each login first reads the sector at this offset. If that shows a fence, this handle
+    /// counts as fenced even if the disk has its key again.
+    fn heed_sector(&self, witness: Option<(u64, Witness)>);
 
     /// Whether that is why commands fail.
     fn has_lost_reservation(&self) -> bool;

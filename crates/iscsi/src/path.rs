@@ -19,9 +19,10 @@ use crate::connection::Connection;
 use crate::keys::{self, PATHS_MAX};
 use crate::login::{Link, Portal, TargetPort};
 use crate::probe;
-use crate::queue::{Command, Effect, Queue};
-use crate::registrar::Registration;
+use crate::queue::{Command, Effect, Queue, Request};
+use crate::registrar::{Registration, Standing};
 use crate::session::{Fence, Queueing, Session};
+use crate::wire::scsi::{Cdb, op};
 
 const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
@@ -281,6 +282,24 @@ impl Path {
             session.fence.set(Fence::Lost);
             session.update();
             return Ok(None);
+        }
+        let witness = session.witness.borrow().clone();
+        if let Some((key, (offset, is_fenced))) = witness {
+            let read = Request::reading(Cdb::on_sectors(op::READ_16, 0, offset / 512, 1), 512);
+            // A controller in standby cannot read. That path should be asked again before it becomes a carrier.
+            match link.ask(session.lun(), &read).await {
+                Ok(sector) if is_fenced(&sector) => {
+                    // While the key is gone the disk refuses this node by itself. Its return takes another login.
+                    let listed = keys::parse_keys(&link.ask(session.lun(), &keys::read_keys()).await?);
+                    let is_gone = listed.is_ok_and(|listed| !keys::vouch_for(&listed, key));
+                    if !is_gone && session.witness.borrow().is_some() {
+                        session.standing.replace(Standing::Fenced);
+                        session.update();
+                    }
+                }
+                Err(error) if !error.to_string().starts_with("a command fails") => return Err(error),
+                _ => {}
+            }
         }
         Ok(Some(link))
     }

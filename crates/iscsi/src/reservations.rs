@@ -86,6 +86,10 @@ impl Fencing for Initiator {
         }
     }
 
+    fn heed_sector(&self, witness: Option<(u64, allmend_device::Witness)>) {
+        self.shared.session.0.witness.replace(self.registered_key().zip(witness));
+    }
+
     fn has_lost_reservation(&self) -> bool {
         self.shared.session.0.fence.get() == Fence::Lost
     }

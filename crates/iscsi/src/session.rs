@@ -60,6 +60,8 @@ pub(crate) struct Session {
     pub identity: OnceCell<(u64, Bytes)>,
     pub fence: Cell<Fence>,
     pub standing: RefCell<Standing>,
+    /// This node's key, and the offset and the test of the sector that says whether it has been fenced.
+    pub witness: RefCell<Option<(u64, (u64, allmend_device::Witness))>>,
     pub resets: Resets,
     pub stats: RefCell<Stats>,
 }
