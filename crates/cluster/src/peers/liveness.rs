@@ -78,6 +78,9 @@ impl Peers {
     /// Only the acknowledgement of this very probe shows that the network works both ways. One of an
     /// earlier item can come from a peer that has since gone deaf.
     pub fn challenge(self: &Rc<Self>, peer: NodeId) -> u64 {
+        // A link may pass small packets and drop large ones. The receiver takes this for `dark::WAITING`,
+        // and ignores it since it names no slot.
+        self.send(peer, crate::Channel(0), bytes::Bytes::from_static(&[0; 20_000]));
         let mark = self.ask(peer, |link| link.sequence.pushed()).unwrap_or(0);
         self.push(peer, Item::Probe, |_| {});
         mark
