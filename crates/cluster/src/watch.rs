@@ -46,6 +46,8 @@ struct Case {
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
     darkness: Rc<Darkness>,
+    /// When it was first seen to beat as a suspect, if it has stayed one since.
+    lame_since: Option<Duration>,
 }
 
 /// What this node has seen of the others.
@@ -113,12 +115,14 @@ impl Watch {
     /// Stops this node if it has been evicted or recovered, and clears it if it is wrongly suspected.
     async fn mind_own_standing(&self) -> Result<()> {
         let Node { me, id, is_isolated, .. } = &*self.node;
+        // A disk that is fast enough for a lease is fast enough for a member.
+        let has_beaten_lately = || me.lease.last_beat().elapsed() < Timing::LEASE;
         match me.views.roster().state(*id) {
             Some(State::Evicted) => me.stop(Stopped::Evicted),
             // The disk should refuse the next heartbeat, but this does not depend on it. A node that is
             // leaving gives up its slot before it takes itself out of the view.
             None | Some(State::Expired) if me.node.get().is_some() => me.stop(Stopped::Fenced),
-            Some(state) if state.is_suspected() && me.is_beating() && !is_isolated.get() => {
+            Some(state) if state.is_suspected() && has_beaten_lately() && !is_isolated.get() => {
                 void::clear_self(&self.node).await?;
             }
             _ => {}
@@ -180,12 +184,23 @@ impl Watch {
                 let mut silence = Silence::new(me);
                 silence.observe(me, &pulses[&node.slot]);
                 peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
-                Case { silence, beats_unanswered: 0, voiding: None, darkness: Rc::default() }
+                Case {
+                    silence,
+                    beats_unanswered: 0,
+                    voiding: None,
+                    darkness: Rc::default(),
+                    lame_since: None,
+                }
             });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
             if has_beaten {
                 case.darkness = Rc::default();
+            }
+            if roster.trusts(node) || case.silence.length() >= me.timing.fence_after * 2 {
+                case.lame_since = None;
+            } else if has_beaten {
+                case.lame_since.get_or_insert(began);
             }
             case.beats_unanswered = match peers.unanswered_by(node) >= me.timing.doubt_after() {
                 true => case.beats_unanswered + u32::from(has_beaten),
@@ -254,7 +269,9 @@ impl Watch {
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
-        let Case { silence, darkness, .. } = &self.cases[&ward];
+        let Case { silence, darkness, lame_since, .. } = &self.cases[&ward];
+        // One that is cut off beats as a suspect too, and is for a survey to judge.
+        let lame_max = (me.timing.fence_after * 4).max(me.timing.partition_after * 2);
         let is_dead = match me.views.roster().state(ward) {
             Some(State::Void)
                 if darkness.is_dark(&self.node, ward)
@@ -262,6 +279,12 @@ impl Watch {
                     && silence.length() >= me.timing.fence_after / 2 =>
             {
                 reached("a dark machine was fenced early");
+                true
+            }
+            // It beats, but too slowly to clear itself, to keep a lease or to take part in a survey.
+            Some(State::Suspect | State::Void)
+                if lame_since.is_some_and(|since| me.clock.since(since) >= lame_max) =>
+            {
                 true
             }
             Some(State::Suspect | State::Void) => silence.length() >= peers.port(ward).patience(me),
