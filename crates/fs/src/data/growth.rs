@@ -96,7 +96,7 @@ impl Fs {
     }
 
     /// A node may die between extending a file and saying so. So whenever one has gone, this looks at the open
-    /// files whose locks are elsewhere. It runs for as long as the node does.
+    /// files. It runs for as long as the node does.
     pub(crate) async fn catch_up_on_extensions(self: Rc<Self>) {
         let mut views = self.cluster.views();
         let mut before = views.borrow_and_update().clone();
@@ -105,9 +105,8 @@ impl Fs {
             let has_lost_one = before.members.iter().any(|member| view.standing(member.node).is_none());
             before = view;
             let Some(kernel) = self.kernel_cache().filter(|_| has_lost_one) else { continue };
-            let is_elsewhere =
-                |file: &FileId| !file.is_directory() && !self.inodes.borrow().contains_key(file);
-            let files: Vec<_> = self.open_files.borrow().keys().copied().filter(is_elsewhere).collect();
+            let files: Vec<_> =
+                self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect();
             let catch_up = async |file| {
                 if let Ok(attr) = self.getattr(file).await {
                     kernel.extended(file, attr.size).await;
