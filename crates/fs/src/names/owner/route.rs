@@ -201,9 +201,10 @@ impl Fs {
         let held = self.locks.holds(key);
         let follow = |route: &mut Route| {
             route.uses += 1;
-            route.owner
+            // An owner that has not been heard from for so long may have given the directory up, and died.
+            (route.heard_at.elapsed() <= LULL).then_some(route.owner)
         };
-        if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)).flatten() {
+        if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)?).flatten() {
             return Ok(Reach::There(owner));
         }
         let taken = match insists {
