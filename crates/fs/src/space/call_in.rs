@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reservation;
 use super::groups::{Busy, is_stalled};
+use super::orphan::LOCK_PATIENCE;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
 use crate::peers::{CALL_IN, RATION};
 use crate::{Error, Fs, Lock, Result};
@@ -161,7 +162,8 @@ impl Fs {
         pool.frugal_until.set(env::now() + FRUGAL);
         let _tending = pool.tending.lock().await;
         // This ends the buffers' reservations for the worst case. A failure is reported to whoever has the file open.
-        self.write_back_all().await.ok();
+        let fs = self.strong();
+        _ = env::timeout(LOCK_PATIENCE, env::spawn(async move { fs.write_back_all().await.ok() })).await;
         let open_orphans = self.sweep_all(Busy::Wait).await as u64;
         self.end_quarantine().await?;
 

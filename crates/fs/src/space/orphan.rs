@@ -16,7 +16,7 @@ use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
-use super::groups::Busy;
+use super::groups::{Busy, is_stalled};
 use super::{Ledger, Reservation};
 use crate::inode::Exclusive;
 use crate::txn::{Edit, Fate};
@@ -30,6 +30,10 @@ const RETRY_MAX: Duration = Duration::from_secs(4);
 
 /// Sweeps are this far apart, so that each finds a batch.
 const ROUND: Duration = Duration::from_millis(50);
+
+/// How long freeing waits for a file that a living node has. That node may be writing back mapped pages, which
+/// wait for space, and so for the freeing to end.
+pub(super) const LOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 /// How many files are worked on side by side.
 const SWEEP_WIDTH: usize = 32;
@@ -140,11 +144,19 @@ impl Fs {
 
     /// Does all that is left to do for one orphan, taking its lock afresh for each transaction.
     async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
+        // A call of this node's then has the lock, and waits for no space.
+        let is_with_owner = || self.inodes.borrow().get(&file).is_some_and(|inode| inode.is_prepared());
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
-            let Some(guard) = self.lock_unless(busy, Lock::File(file)).await? else {
-                return Ok(Outcome::InUse);
+            let mut lock = std::pin::pin!(self.lock_unless(busy, Lock::File(file)));
+            let guard = loop {
+                match env::timeout(LOCK_PATIENCE, &mut lock).await {
+                    Ok(guard) => break guard?,
+                    Err(_) if is_stalled(&self.cluster.view()) || is_with_owner() => {}
+                    Err(_) => break None,
+                }
             };
+            let Some(guard) = guard else { return Ok(Outcome::InUse) };
             let step = match self.load_orphan(file, guard).await {
                 Ok(locked) => self.work_off_step(&locked).await,
                 Err(error) => Err(error),
