@@ -64,7 +64,7 @@ struct Pace<'a> {
 impl Pace<'_> {
     /// Waits until more commands may be sent. The caller holds no lock. It fails if the node is going.
     async fn ready(&mut self) -> Result<()> {
-        env::sleep(std::mem::take(&mut self.owed)).await;
+        self.pay().await;
         if self.turn.take_if(|(began, ..)| began.elapsed() >= TURN).is_some() {
             env::sleep(TURN / 10).await;
         }
@@ -96,8 +96,17 @@ impl Pace<'_> {
         self.owed += Duration::from_secs_f64(bytes as f64 / self.config.bytes_per_second as f64).max(COMMAND);
     }
 
-    async fn end(self) {
-        env::sleep(self.owed).await;
+    /// Sleeps off what is owed, unless the node is going.
+    async fn pay(&mut self) {
+        while !self.owed.is_zero() && self.fs.background_turn().is_some() {
+            let step = self.owed.min(TURN);
+            env::sleep(step).await;
+            self.owed -= step;
+        }
+    }
+
+    async fn end(mut self) {
+        self.pay().await;
     }
 }
 
