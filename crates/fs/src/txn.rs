@@ -20,8 +20,9 @@ use crate::{Error, Fs, Lack, Lock, Result, interrupt};
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
 
-/// What one more change to a tree may add to a transaction: two splits a level, and ledger pages.
-const STEP_BLOCKS_MAX: usize = 48;
+/// What one more change to a tree may add to a transaction: two splits a level, and ledger pages. Most of those
+/// are for the longest extended attribute, whose nodes go together.
+const STEP_BLOCKS_MAX: usize = 72;
 /// How many extents an edit may take and free before it counts as full.
 const EXTENTS_MAX: usize = 128;
 

@@ -46,7 +46,7 @@ pub use scan::{Summary, scan};
 pub use state::Stats;
 
 /// The most blocks that one transaction may create or write.
-pub const MAX_TRANSACTION_BLOCKS: usize = 96;
+pub const MAX_TRANSACTION_BLOCKS: usize = 120;
 
 /// The most blocks that one transaction may forget.
 pub const MAX_TRANSACTION_FORGETS: usize = 1024;
