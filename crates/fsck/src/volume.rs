@@ -23,6 +23,9 @@ const GAP_BLOCKS_MAX: u64 = 2;
 const READ_ATTEMPTS_MIN: u32 = 3;
 const READ_ATTEMPTS_MAX: u32 = 16;
 
+/// An array in trouble fails reads for a while, and a repair must not delete files over that.
+const UNREADABLE_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// Why a block is of no use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Fault {
@@ -59,6 +62,10 @@ impl Volume {
         let mut last = None;
         for attempt in 1..=READ_ATTEMPTS_MAX {
             let bytes = match self.disk.read(addr.offset(), BLOCK_BYTES).await {
+                Err(DiskError::Medium(_)) if attempt < READ_ATTEMPTS_MAX => {
+                    allmend_env::sleep(UNREADABLE_PAUSE).await;
+                    continue;
+                }
                 Err(DiskError::Medium(_)) => return Ok(Err(Fault::Unreadable)),
                 bytes => bytes?,
             };
