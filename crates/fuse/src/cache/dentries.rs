@@ -9,14 +9,13 @@
 //! timeout is then waited out, which is why it is short in a directory that has changed lately.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, sleep_until, timeout};
 use bytes::Bytes;
 use futures::future::join_all;
-use rustc_hash::FxHashSet;
 
 use super::attributes::ROUNDING_MAX;
 use super::inodes::{File, Inode};
@@ -127,7 +126,7 @@ impl Cache {
     pub(super) async fn expire_dentries(&self, dir: &File, wanted: impl Fn(&Bytes) -> bool) {
         let grants = dir.running(|name| wanted(name) && !planted(Bug::NameOutlivesChange));
         let Some(end) = self.end_of(&grants).await else { return };
-        let names: FxHashSet<_> = grants.iter().map(|grant| (grant.parent, grant.name.clone())).collect();
+        let names: BTreeSet<_> = grants.iter().map(|grant| (grant.parent.0, grant.name.clone())).collect();
         let expire = async {
             if !self.features.expires_dentries {
                 // Dropping one instead would detach the mounts below it, and break `getcwd` in it.
@@ -135,7 +134,7 @@ impl Cache {
             }
             // One after another, since they all take the same lock.
             for (parent, name) in names {
-                self.kernel.notify(Notification::ExpireDentry(parent, name)).await;
+                self.kernel.notify(Notification::ExpireDentry(NodeId(parent), name)).await;
                 count(&self.counters.dentries_expired);
             }
         };

@@ -8,6 +8,7 @@
 //! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
@@ -49,7 +50,8 @@ pub struct Inode {
 /// What all the inodes of one file share.
 pub struct File {
     pub id: FileId,
-    inodes: RefCell<Vec<Weak<Inode>>>,
+    /// By id, so oldest first. A user decides how many there are.
+    inodes: RefCell<BTreeMap<u64, Weak<Inode>>>,
     /// The replies that must take effect before the kernel is told anything newer about its size.
     pub(super) receipts: Receipts,
     pub(super) pages: OnceCell<Box<Pages>>,
@@ -73,11 +75,11 @@ impl Inode {
 
 impl File {
     pub fn inodes(&self) -> Vec<Rc<Inode>> {
-        self.inodes.borrow().iter().filter_map(Weak::upgrade).collect()
+        self.inodes.borrow().values().filter_map(Weak::upgrade).collect()
     }
 
     pub fn any_inode(&self, condition: impl Fn(&Inode) -> bool) -> bool {
-        self.inodes.borrow().iter().filter_map(Weak::upgrade).any(|inode| condition(&inode))
+        self.inodes.borrow().values().filter_map(Weak::upgrade).any(|inode| condition(&inode))
     }
 
     pub fn has_aliases(&self) -> bool {
@@ -88,7 +90,8 @@ impl File {
 #[derive(Default)]
 pub struct Inodes {
     by_id: FxHashMap<NodeId, Rc<Inode>>,
-    by_name: FxHashMap<Name, Rc<Inode>>,
+    /// Users choose the names, so this hash has a key.
+    by_name: std::collections::HashMap<Name, Rc<Inode>>,
     files: FxHashMap<FileId, Rc<File>>,
     last_id: u64,
 }
@@ -139,7 +142,7 @@ impl Inodes {
             displaced: RefCell::default(),
             lookups: Cell::new(1),
         });
-        inode.file.inodes.borrow_mut().push(Rc::downgrade(&inode));
+        inode.file.inodes.borrow_mut().insert(inode.id.0, Rc::downgrade(&inode));
         self.by_id.insert(inode.id, inode.clone());
         inode
     }
@@ -198,7 +201,7 @@ impl Inodes {
             self.by_name.remove(name);
         }
         let mut aliases = inode.file.inodes.borrow_mut();
-        aliases.retain(|alias| alias.as_ptr() != Rc::as_ptr(&inode));
+        aliases.remove(&id.0);
         if aliases.is_empty() {
             self.files.remove(&inode.file.id);
         }
