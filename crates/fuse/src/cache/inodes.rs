@@ -35,6 +35,8 @@ pub struct Inode {
     pub(super) filled: Filled,
     /// Whether it has ever been read, or opened to be read, through the page cache.
     pub reads_pages: Cell<bool>,
+    /// Whether the reply that makes it is still waiting to be sent. That reply will have the latest size.
+    pub is_unsent: Cell<bool>,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -135,6 +137,7 @@ impl Inodes {
             attributes,
             filled: Filled::default(),
             reads_pages: Cell::default(),
+            is_unsent: Cell::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),
