@@ -109,6 +109,12 @@ impl Inodes {
         self.by_id.len()
     }
 
+    /// The files whose pages a program can reach without a request.
+    pub fn open_with_pages(&self) -> Vec<Rc<File>> {
+        let is_exposed = |file: &&Rc<File>| file.has_pages() && file.any_inode(|inode| inode.opens.get() > 0);
+        self.files.values().filter(is_exposed).cloned().collect()
+    }
+
     pub fn get(&self, id: NodeId) -> Option<Rc<Inode>> {
         self.by_id.get(&id).cloned()
     }
