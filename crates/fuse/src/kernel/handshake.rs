@@ -22,7 +22,7 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::PARALLEL_DIROPS
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
-const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::ASYNC_DIO | feature::CACHE_SYMLINKS;
+const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;
 const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
