@@ -7,6 +7,8 @@
 mod alarm;
 pub mod critical_path;
 mod faults;
+#[cfg(feature = "faults")]
+mod known_bugs;
 mod lobby;
 pub mod net;
 #[cfg(feature = "sim")]
@@ -17,6 +19,8 @@ mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
+#[cfg(feature = "faults")]
+pub use known_bugs::{known_bug, known_race};
 pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
