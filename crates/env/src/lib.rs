@@ -24,7 +24,7 @@ pub use known_bugs::{known_bug, known_race};
 pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
-pub use turns::Pace;
+pub use turns::{Crowd, Pace};
 
 /// A random number: unguessable in a real process, drawn from the seed in the simulator.
 pub fn random() -> u64 {

@@ -16,7 +16,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until};
+use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry};
@@ -185,8 +185,9 @@ impl Cache {
         if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
             return;
         }
-        let give_up = now() + WAIT_MAX;
+        let (give_up, pace) = (now() + WAIT_MAX, Pace::default());
         for inode in file.inodes() {
+            pace.step().await;
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
             while inode.attributes.needs_expiry()

@@ -8,7 +8,7 @@
 //! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
@@ -92,8 +92,8 @@ impl File {
 #[derive(Default)]
 pub struct Inodes {
     by_id: FxHashMap<NodeId, Rc<Inode>>,
-    /// Users choose the names, so this hash has a key.
-    by_name: std::collections::HashMap<Name, Rc<Inode>>,
+    /// Users choose the names, so this hash has a random key. Never walk it: a simulation would not repeat.
+    by_name: HashMap<Name, Rc<Inode>>,
     files: FxHashMap<FileId, Rc<File>>,
     last_id: u64,
 }
@@ -171,6 +171,8 @@ impl Inodes {
     /// Gives `name` to `inode` because a lookup has found it there. A call under way may have found another.
     pub fn displace(&mut self, name: Name, inode: Rc<Inode>) {
         inode.displaced.replace(self.directories_called(&name).iter().map(Rc::downgrade).collect());
+        // If each kept its list, the directories that a user holds open would take memory by their square.
+        self.by_name.get(&name).inspect(|last| drop(last.displaced.take()));
         self.give_name(name, inode);
     }
 
