@@ -259,7 +259,12 @@ mod tests {
                 }
             }
         };
-        std::thread::spawn(play_all).join().unwrap();
+        let player = std::thread::spawn(play_all);
+        // Other tests make such copies now and then. Here they never stop, so that any harm is sure to show.
+        while !player.is_finished() {
+            std::thread::spawn(crate::sys::leave_shared_descriptors).join().unwrap().unwrap();
+        }
+        player.join().unwrap();
     }
 
     #[test]
