@@ -59,7 +59,7 @@ impl Listener {
                                 .or_insert_with(|| Footprint::new(new))
                                 .touch(directory, changes);
                         }
-                        Item::Finished => {}
+                        Item::Rested | Item::Finished => {}
                     }
                 }
             }

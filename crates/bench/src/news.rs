@@ -45,6 +45,8 @@ pub enum Item {
     Touch { node: usize, directory: DirId, changes: bool },
     /// To all, again and again once the audit is over.
     Finished,
+    /// To all, again and again once the load is over.
+    Rested,
 }
 
 pub struct News {
@@ -61,6 +63,7 @@ pub struct News {
 struct Driver {
     address: SocketAddr,
     last_heard: Mutex<Option<Instant>>,
+    rested: AtomicBool,
     finished: AtomicBool,
 }
 
@@ -78,7 +81,8 @@ impl News {
         socket.set_read_timeout(Some(HEARTBEAT))?;
         let addresses = meet(config, "address", &format!("{}:{}", config.host, socket.local_addr()?.port()))?;
         let driver = |text: &String| {
-            Ok(Driver { address: resolve(text)?, last_heard: None.into(), finished: false.into() })
+            let (rested, finished) = Default::default();
+            Ok(Driver { address: resolve(text)?, last_heard: None.into(), rested, finished })
         };
         Ok(News {
             socket,
@@ -134,6 +138,7 @@ impl News {
         self.has_announcements.wait_while_for(&mut waiting, |waiting| waiting.is_empty(), HEARTBEAT);
         let mut items = std::mem::take(&mut *waiting);
         drop(waiting);
+        items.extend(self.has_rested(self.part.index).then_some(Item::Rested));
         items.extend(self.has_finished(self.part.index).then_some(Item::Finished));
         let mut batches = items.chunks(ITEMS_PER_DATAGRAM);
         self.send(self.others(), batches.next().unwrap_or_default());
@@ -147,8 +152,19 @@ impl News {
         let (key, from, items): (u64, usize, Vec<Item>) = postcard::from_bytes(&buffer[..length]).ok()?;
         let driver = self.drivers.get(from).filter(|_| key == self.key)?;
         *driver.last_heard.lock() = Some(Instant::now());
+        driver.rested.fetch_or(matches!(items.last(), Some(Item::Rested | Item::Finished)), Relaxed);
         driver.finished.fetch_or(matches!(items.last(), Some(Item::Finished)), Relaxed);
         Some(items)
+    }
+
+    /// Says that this driver changes no more files.
+    pub fn rest(&self) {
+        self.drivers[self.part.index].rested.store(true, Relaxed);
+        self.announce(Item::Rested);
+    }
+
+    pub fn has_rested(&self, driver: usize) -> bool {
+        self.drivers[driver].rested.load(Relaxed)
     }
 
     pub fn finish(&self) {

@@ -135,6 +135,7 @@ fn drive<W: Workload>(
         if is_finite(&*run.workload, layout) {
             meet(config, "done", "")?;
         }
+        run.wait_for_rest()?;
         run.audit()?;
     }
     run.take_leave()?;
@@ -177,6 +178,15 @@ impl<W: Workload> Run<'_, W> {
         self.watch(Instant::now() + GREETING_PATIENCE, || unheard().is_none())?;
         unheard()
             .map_or(Ok(()), |driver| bail!("no UDP arrives from part {driver}: check --host and firewalls"))
+    }
+
+    /// Waits until the other drivers' loads are over too. An audit reads files that are written in place, and would take
+    /// one that is half written for corrupt.
+    fn wait_for_rest(&mut self) -> Result<()> {
+        let Some(news) = self.site.news.clone() else { return Ok(()) };
+        news.rest();
+        let is_still = |driver| news.has_rested(driver) || news.silent_since(driver).is_some();
+        self.watch(Instant::now() + CHORE_PATIENCE, || news.others().all(is_still))
     }
 
     /// Stays to judge the other drivers' doubts until their audits are over.

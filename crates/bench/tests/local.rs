@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use allmend_bench::workload::Kind;
@@ -323,6 +324,29 @@ fn every_workload_is_clean_with_one_mount_on_each_machine() {
             assert!(report["answers_across_machines"].as_u64() > Some(0), "{workload}");
         }
     }
+}
+
+#[test]
+fn no_machine_audits_while_another_still_writes() {
+    let dir = scratch();
+    let has_measured = AtomicBool::new(false);
+    let part = |index: usize| {
+        let config = Config {
+            part: Part { index, count: 2 },
+            mounts: vec![dir.path().into()],
+            duration: Duration::from_millis([100, 2000][index]),
+            ..config(&dir, Kind::Private)
+        };
+        let mut watch = |progress| match progress {
+            Progress::Measuring { second: 2, .. } => has_measured.store(true, SeqCst),
+            Progress::Auditing { .. } => assert!(has_measured.load(SeqCst), "part {index} audits too soon"),
+            _ => {}
+        };
+        run(&config, &mut watch).unwrap()
+    };
+    let parts =
+        std::thread::scope(|scope| [0, 1].map(|i| scope.spawn(move || part(i))).map(|t| t.join().unwrap()));
+    parts.iter().for_each(|record| assert_clean(&summary(record)));
 }
 
 #[test]
