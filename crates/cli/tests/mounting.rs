@@ -5,10 +5,10 @@ mod common;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::process::Command;
 
 use common::{Farm, Process, Setup, Signal, allmend, contents, wait_until};
 use rustix::io::Errno;
-use rustix::mount::{UnmountFlags, unmount};
 
 fn is_mounted(path: &Path) -> bool {
     fs::read_to_string("/proc/self/mounts").unwrap().contains(&format!(" {} ", path.display()))
@@ -36,8 +36,14 @@ fn sigterm_and_umount_leave_cleanly_with_everything_written() {
 
     farm.node(0).leave();
     assert!(unclosed.write_all_at(b"late", 0).is_err());
-    unmount(farm.node(1).root(), UnmountFlags::DETACH).unwrap();
+    // Any program on the machine may copy the mounts like this, at any time.
+    let mut stranger = Command::new("unshare");
+    stranger.args(["--mount", "sh", "-c", "echo copied; exec sleep infinity"]);
+    let stranger = farm.start(stranger);
+    stranger.wait_for_log("copied");
+    farm.node(1).unmount();
     assert!(farm.node(1).wait().success());
+    drop(stranger);
     assert!(!is_mounted(farm.node(0).root()));
 
     let node = farm.mount(0);

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
+use rustix::mount::{UnmountFlags, unmount};
 use serde_json::Value;
 
 use super::{Process, Signal, wait_for, wait_until};
@@ -93,6 +94,18 @@ impl Node {
     pub fn free_bytes(&self) -> u64 {
         let usage = rustix::fs::statvfs(&self.mount).unwrap();
         usage.f_bfree * usage.f_frsize
+    }
+
+    /// `umount -l`, in every mount namespace.
+    ///
+    /// A namespace that was made meanwhile, by whichever program, has a copy of the mount, and the node rightly stays
+    /// for as long as that does. Replacing the directory underneath detaches all the copies.
+    #[track_caller]
+    pub fn unmount(&self) {
+        unmount(&self.mount, UnmountFlags::DETACH).unwrap();
+        let fresh = self.mount.with_extension("fresh");
+        fs::create_dir(&fresh).unwrap();
+        fs::rename(fresh, &self.mount).unwrap();
     }
 
     /// Leaves cleanly, by `SIGTERM`.
