@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use rustix::mount::{UnmountFlags, unmount};
 
 use super::network::{self, DISK_ADDRESS, Network};
 use super::process::tethered;
-use super::{Node, Process, Signal};
+use super::{Node, Process, Signal, hangs};
 
 const PREFIX: &str = "allmend-test-";
 
@@ -105,7 +105,8 @@ impl Farm {
         let dir = scratch().join(format!("{PREFIX}{}-{}", std::process::id(), next_number()));
         fs::create_dir_all(dir.join("log")).unwrap();
         let nodes = Arc::default();
-        let _timer = kill_after(setup.time_limit, Arc::downgrade(&nodes));
+        let doomed = Arc::downgrade(&nodes);
+        let _timer = hangs::watch(&dir, setup.time_limit, move || kill_all(&doomed));
         let network = setup.private_network.then(|| Network::new(&dir.join("network")));
         Self { setup, dir, network, url: Mutex::default(), disk: Mutex::default(), nodes, _timer }
     }
@@ -282,7 +283,7 @@ impl Drop for Farm {
         drop(nodes);
         drop(std::mem::take(&mut self.disk));
         if std::thread::panicking() {
-            print_logs(&self.dir);
+            eprint!("{}", hangs::logs(&self.dir));
         }
         remove_farm(&self.dir);
     }
@@ -304,28 +305,9 @@ fn scratch() -> PathBuf {
     std::env::var_os("ALLMEND_TEST_DIR").map_or_else(|| "/dev/shm".into(), PathBuf::from)
 }
 
-/// Kills the nodes unless the result is dropped in time.
-fn kill_after(limit: Duration, nodes: Weak<Incarnations>) -> Sender<()> {
-    let (alive, dropped) = channel();
-    std::thread::spawn(move || {
-        if let (Err(RecvTimeoutError::Timeout), Some(nodes)) = (dropped.recv_timeout(limit), nodes.upgrade())
-        {
-            eprintln!("the test is still running after {limit:?}: killing its nodes");
-            nodes.lock().unwrap().iter().for_each(|node| node.1.signal(Signal::KILL));
-        }
-    });
-    alive
-}
-
-fn print_logs(dir: &Path) {
-    const LINES: usize = 40;
-    let mut logs: Vec<_> =
-        fs::read_dir(dir.join("log")).into_iter().flatten().flatten().map(|log| log.path()).collect();
-    logs.sort();
-    for path in logs {
-        let log = fs::read_to_string(&path).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        eprintln!("---- {}\n{}", path.display(), lines[lines.len().saturating_sub(LINES)..].join("\n"));
+fn kill_all(nodes: &Weak<Incarnations>) {
+    if let Some(nodes) = nodes.upgrade() {
+        nodes.lock().unwrap().iter().for_each(|node| node.1.signal(Signal::KILL));
     }
 }
 

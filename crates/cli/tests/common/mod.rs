@@ -12,6 +12,7 @@
 #![allow(unsafe_code, reason = "starting processes and mapping files")]
 
 mod farm;
+mod hangs;
 mod mapping;
 pub mod network;
 mod node;
