@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,8 +15,6 @@ use rustix::mount::{UnmountFlags, unmount};
 use super::network::{self, DISK_ADDRESS, Network};
 use super::process::tethered;
 use super::{Node, Process, Signal, hangs};
-
-const PREFIX: &str = "allmend-test-";
 
 /// A node that keeps its event loop busy for longer, and so would lose its lease, panics.
 const TURN_MAX_MS: &str = "500";
@@ -102,7 +101,7 @@ impl Farm {
     pub fn empty(setup: Setup) -> Self {
         static SWEPT: Once = Once::new();
         SWEPT.call_once(remove_abandoned_farms);
-        let dir = scratch().join(format!("{PREFIX}{}-{}", std::process::id(), next_number()));
+        let dir = scratch().join(format!("{}{}-{}", prefix(), std::process::id(), next_number()));
         fs::create_dir_all(dir.join("log")).unwrap();
         let nodes = Arc::default();
         let doomed = Arc::downgrade(&nodes);
@@ -301,6 +300,11 @@ fn next_number() -> usize {
     NEXT.fetch_add(1, Ordering::Relaxed)
 }
 
+/// How the names of farms begin. A process id follows, which says nothing to a test in another PID namespace.
+fn prefix() -> String {
+    format!("allmend-test-ns{}-", fs::metadata("/proc/self/ns/pid").unwrap().ino())
+}
+
 fn scratch() -> PathBuf {
     std::env::var_os("ALLMEND_TEST_DIR").map_or_else(|| "/dev/shm".into(), PathBuf::from)
 }
@@ -322,7 +326,7 @@ fn remove_farm(dir: &Path) {
 fn remove_abandoned_farms() {
     for entry in fs::read_dir(scratch()).into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
-        let owner = name.strip_prefix(PREFIX).and_then(|rest| rest.split('-').next()?.parse::<u32>().ok());
+        let owner = name.strip_prefix(&prefix()).and_then(|rest| rest.split('-').next()?.parse::<u32>().ok());
         if owner.is_some_and(|pid| !Path::new(&format!("/proc/{pid}")).exists()) {
             remove_farm(&entry.path());
         }
