@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::process::ExitCode;
 use std::rc::Rc;
 
-use allmend_fsck::{Options, Progress, Report, Stage};
+use allmend_fsck::{Announce, Options, Progress, Report, Sectors, Stage};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::connect::DiskArgs;
@@ -21,7 +21,8 @@ const CANCELLED: u8 = 32;
 /// Check a volume that nobody has mounted, and mend it
 ///
 /// Nodes that died with the volume mounted are fenced and their journals replayed first, as the next mount
-/// would do. Beyond that no file is changed without --repair. A repair may be interrupted and run again.
+/// would do. Beyond that no file is changed without --repair. A repair may be interrupted, and no node
+/// can mount until it has been run again. It stops rather than discard what the disk cannot read.
 ///
 /// Exit codes are those of fsck(8): 0 clean, 1 mended, 4 damage remains, 8 could not check, 16 bad usage,
 /// 32 interrupted.
@@ -36,6 +37,9 @@ pub struct Args {
     /// The disk's former size, if it has been enlarged and the volume not yet grown. The superblock's copy is there.
     #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
     old_size: Option<u64>,
+    /// Let a repair discard what these sectors held, if it cannot read them. Without this it stops, and lists them.
+    #[arg(long, value_name = "N,N-N", requires = "repair")]
+    lost_sectors: Option<Sectors>,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -57,6 +61,8 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
         let options = Options {
             repair: args.repair,
             old_disk_bytes: args.old_size,
+            lost_sectors: args.lost_sectors.clone().unwrap_or_default(),
+            announce: Some(announce_beside(bar.clone(), args.json)),
             progress: Some(show_on(bar.clone())),
         };
         anyhow::Ok(allmend_fsck::check(&args.disk.connect().await?, options).await?)
@@ -86,6 +92,16 @@ fn exit_code(report: &Report) -> u8 {
         (false, true) => MENDED,
         (false, false) => DAMAGED,
     }
+}
+
+/// Prints findings ahead of the report. A report in JSON has the standard output to itself.
+fn announce_beside(bar: ProgressBar, is_json: bool) -> Announce {
+    Rc::new(move |finding| {
+        bar.suspend(|| match is_json {
+            true => eprintln!("{finding}"),
+            false => _ = print(finding),
+        });
+    })
 }
 
 fn show_on(bar: ProgressBar) -> Rc<dyn Fn(Progress)> {

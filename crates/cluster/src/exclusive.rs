@@ -6,15 +6,15 @@
 
 use allmend_device::Disk;
 use allmend_env::{failpoint, reached};
-use allmend_format::slot::{Control, Writer};
+use allmend_format::slot::{Control, ReservationKey, Writer};
 use allmend_format::view::Roster;
 use allmend_format::{NodeId, Slot, Superblock};
 use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_all_but, fence_key};
-use crate::mend::{Mended, mend};
+use crate::mend::{Mended, Mending};
 use crate::recovery::recover;
-use crate::registrant::{Registrant, Running, register_key, withdraw};
+use crate::registrant::{Registrant, Running};
 use crate::silence::{Silence, find_dead};
 use crate::{Error, Replay, Result, Timing, mkfs, slots};
 
@@ -37,16 +37,17 @@ impl Exclusive {
 
     /// Like [`Self::take`], but a damaged view or control sector is rebuilt rather than an error.
     pub async fn take_and_mend(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        let key = register_key(disk).await?;
-        match mend(disk, superblock, key).await {
-            Ok(mended) => {
-                Self::hold(Registrant::start(disk, superblock, NAME, Timing::default(), key).await?, mended)
-                    .await
-            }
-            // After any other failure this key may have become the sentinel, and must stay.
-            Err(error @ Error::Mounted(_)) => Err(withdraw(disk, error).await),
-            Err(error) => Err(error),
-        }
+        Mending::begin(disk, superblock).await?.finish(superblock).await
+    }
+
+    /// Takes the volume under `key`, which is registered already.
+    pub(crate) async fn take_as(
+        disk: &Disk,
+        superblock: &Superblock,
+        key: ReservationKey,
+        mended: Vec<Mended>,
+    ) -> Result<Self> {
+        Self::hold(Registrant::start(disk, superblock, NAME, Timing::default(), key).await?, mended).await
     }
 
     async fn hold(me: Running, mended: Vec<Mended>) -> Result<Self> {

@@ -14,8 +14,9 @@ use allmend_format::{InSector, Protocols, Slot, Superblock};
 use bytes::Bytes;
 
 use crate::fence::fence_all_but;
+use crate::registrant::{register_key, withdraw};
 use crate::slots::{self, Reading};
-use crate::{Error, Result, Timing, mkfs, view_store};
+use crate::{Error, Exclusive, Result, Timing, mkfs, view_store};
 
 /// A sector that was rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,22 +27,74 @@ pub enum Mended {
     View,
 }
 
-/// Mends what is damaged, and says what that was. If anything was, `key` becomes the sentinel.
-pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationKey) -> Result<Vec<Mended>> {
-    let (roster, controls) = examine(disk, superblock).await?;
-    if roster.is_some() && controls.iter().all(|(_, control)| control.is_some()) {
-        return Ok(Vec::new());
-    }
-    fence_everyone(disk, superblock, key).await?;
+/// A registered key that is about to take the volume, and what it must rebuild first.
+pub struct Mending {
+    disk: Disk,
+    key: ReservationKey,
+    /// What the disk holds, if any of that is damaged. Everybody else is fenced then.
+    damaged: Option<Examined>,
+}
 
-    let (old, controls) = examine(disk, superblock).await?;
+/// The view and the control sectors. Each is `None` if it is damaged.
+type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
+
+impl Mending {
+    /// Registers `disk` and looks for damage. It changes no sector.
+    pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
+        let mut mending = Self { disk: disk.clone(), key: register_key(disk).await?, damaged: None };
+        let refusal = async {
+            let (roster, controls) = examine(disk, superblock).await?;
+            let is_damaged = roster.is_none() || controls.iter().any(|(_, control)| control.is_none());
+            if is_damaged {
+                refuse_if_anybody_beats(disk, superblock).await?;
+            }
+            Ok(is_damaged)
+        };
+        match refusal.await {
+            Err(error) => return Err(withdraw(disk, error).await),
+            Ok(false) => return Ok(mending),
+            Ok(true) => {}
+        }
+        // From here on this key is the sentinel, and must stay whatever fails.
+        mkfs::reserve(disk).await?;
+        fence_all_but(disk, &[mending.key]).await?;
+        mending.damaged = Some(examine(disk, superblock).await?);
+        Ok(mending)
+    }
+
+    /// What [`Self::finish`] will rebuild.
+    pub fn plan(&self) -> Vec<Mended> {
+        let Some((roster, controls)) = &self.damaged else { return Vec::new() };
+        let controls = controls.iter().filter(|(_, control)| control.is_none());
+        controls
+            .map(|(slot, _)| Mended::Control(*slot))
+            .chain(roster.is_none().then_some(Mended::View))
+            .collect()
+    }
+
+    /// Rebuilds that, and takes the volume.
+    pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
+        let mended = self.plan();
+        if let Some(examined) = self.damaged {
+            rebuild(&self.disk, superblock, self.key, examined).await?;
+        }
+        Exclusive::take_as(&self.disk, superblock, self.key, mended).await
+    }
+}
+
+/// Writes every control sector, and a view in which `key` is the sentinel.
+async fn rebuild(
+    disk: &Disk,
+    superblock: &Superblock,
+    key: ReservationKey,
+    examined: Examined,
+) -> Result<()> {
+    let (old, controls) = examined;
     // Lost numbers must still go on rising, so they are taken from the time of day: no slot can have had
     // one tenant for each second since 1970, nor the volume one view for each microsecond.
     let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let mut mended = Vec::new();
     let mut roster = Roster::empty(superblock, key);
     for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
-        mended.extend(control.is_none().then_some(Mended::Control(slot)));
         let mut control = match (control, &old) {
             (Some(control), _) => control,
             (None, None) => {
@@ -61,20 +114,12 @@ pub(crate) async fn mend(disk: &Disk, superblock: &Superblock, key: ReservationK
         let sector = control.encode(superblock.volume, slot.0);
         disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await?;
     }
-    if old.is_none() {
-        mended.push(Mended::View);
-    }
     roster.head.number = old.map_or(age.as_micros() as u64, |old| old.head.number + 1);
     roster.head.folded = roster.head.number;
-    view_store::overwrite(disk, superblock, &roster).await?;
-    Ok(mended)
+    view_store::overwrite(disk, superblock, &roster).await
 }
 
-/// Reads the view and the control sectors. Each is `None` if it is damaged.
-async fn examine(
-    disk: &Disk,
-    superblock: &Superblock,
-) -> Result<(Option<Roster>, Vec<(Slot, Option<Control>)>)> {
+async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
     let roster = match view_store::read(disk, superblock, Reading::Hint).await {
         Err(Error::DamagedView) => None,
         found => Some(found?.0),
@@ -87,8 +132,7 @@ async fn examine(
     Ok((roster, controls))
 }
 
-/// Fences every key but `own_key`. It refuses if anybody still writes a heartbeat.
-async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: ReservationKey) -> Result<()> {
+async fn refuse_if_anybody_beats(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let heartbeats = async || -> Result<_> {
         let area = superblock.view_area();
         let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
@@ -101,8 +145,7 @@ async fn fence_everyone(disk: &Disk, superblock: &Superblock, own_key: Reservati
     if heartbeats().await? != before {
         return Err(Error::Mounted("a node that still writes its heartbeat".to_owned()));
     }
-    mkfs::reserve(disk).await?;
-    fence_all_but(disk, &[own_key]).await
+    Ok(())
 }
 
 /// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.

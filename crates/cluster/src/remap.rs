@@ -15,6 +15,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result, Swap};
 use allmend_env::{failpoint, reached};
@@ -24,12 +25,12 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
-use crate::Cluster;
+use crate::{Cluster, READ_PATIENCE, read_around_errors, read_steadily};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
-/// An unsound table is read until it reads the same twice, in case the fault lay on the way here.
-const READ_ATTEMPTS: usize = 16;
+/// For how long a member tries to read the table. All its reads and writes wait meanwhile, and fail afterwards.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How many spares are tried for one run of bad sectors.
 const SPARE_ATTEMPTS: usize = 3;
@@ -108,11 +109,6 @@ impl RemappedDisk {
         join_all(pieces.into_iter().map(write)).await.into_iter().collect()
     }
 
-    /// The table as the disk has it, or `None` if it is damaged.
-    pub async fn table(&self) -> Result<Option<RemapTable>> {
-        Ok(self.read_table().await?.map(|(table, _)| table))
-    }
-
     /// Where the `len` bytes at `offset` lie. `None` if they are in their own place.
     async fn locate(&self, offset: u64, len: usize) -> Result<Option<Vec<Range<u64>>>> {
         let view = self.shared.cluster.as_ref().map_or(0, |cluster| cluster.view().number);
@@ -131,29 +127,32 @@ impl RemappedDisk {
     async fn catch_up(&self, view: u64) -> Result<()> {
         let _turn = self.shared.turn.lock().await;
         if self.shared.read_in_view.get() < Some(view) {
-            let (table, _) = self.read_table().await?.ok_or_else(damaged)?;
+            let (table, _) = self.read_table().await?;
             self.shared.table.replace(table);
             self.shared.read_in_view.set(Some(view));
         }
         Ok(())
     }
 
-    async fn read_table(&self) -> Result<Option<(RemapTable, Sector)>> {
-        let mut last = None;
-        for _ in 0..READ_ATTEMPTS {
-            // Every read and write waits for this one.
-            let sector = match self.disk.urgent().read(self.shared.table_offset, SECTOR_BYTES).await {
-                Err(Error::Medium(_)) => return Ok(None),
-                bytes => bytes?.as_chunks().0[0],
-            };
-            if let Some(table) = RemapTable::read(&sector, self.shared.volume) {
-                return Ok(Some((table, sector)));
-            }
-            if last.replace(sector) == Some(sector) {
-                return Ok(None);
-            }
-        }
-        Err(Error::Protocol("the table of bad sectors reads differently every time".into()))
+    /// It fails with no [`Error::Medium`], which a caller would take for the loss of the block that it asked for.
+    async fn read_table(&self) -> Result<(RemapTable, Sector)> {
+        let Shared { volume, table_offset, ref cluster, .. } = *self.shared;
+        // Every read and write waits for this one.
+        let read = async |offset, len| self.disk.urgent().read(offset, len).await;
+        let patience = if cluster.is_some() { MEMBER_PATIENCE } else { READ_PATIENCE };
+        let once = async || read_around_errors(&read, table_offset, SECTOR_BYTES, patience).await;
+        let decode = |bytes: &[u8]| RemapTable::read(&bytes.as_chunks().0[0], volume);
+        let Some(read) = read_steadily(once, |bytes| decode(bytes).is_some()).await? else {
+            return Err(Error::Protocol("the table of bad sectors reads differently every time".into()));
+        };
+        let problem = match decode(&read.bytes) {
+            _ if !read.unreadable.is_empty() => format!("is unreadable, at sector {}", table_offset / SECTOR),
+            Some(table) => return Ok((table, read.bytes.as_chunks().0[0])),
+            None => "is damaged".to_owned(),
+        };
+        Err(Error::Invalid(format!(
+            "the table of bad sectors {problem}; unmount everywhere and run `allmend fsck --repair`"
+        )))
     }
 
     async fn write_piece(&self, offset: u64, data: Bytes) -> Result<()> {
@@ -223,7 +222,7 @@ impl RemappedDisk {
     async fn edit(&self, change: impl Fn(&mut RemapTable)) -> Result<Option<RemapTable>> {
         let _turn = self.shared.turn.lock().await;
         loop {
-            let (mut table, old) = self.read_table().await?.ok_or_else(damaged)?;
+            let (mut table, old) = self.read_table().await?;
             change(&mut table);
             if !table.is_sound() {
                 return Ok(None);
@@ -236,11 +235,4 @@ impl RemappedDisk {
             }
         }
     }
-}
-
-/// This is no [`Error::Medium`], which a caller would take for the loss of the block that it asked for.
-fn damaged() -> Error {
-    Error::Invalid(
-        "the table of bad sectors is damaged; unmount everywhere and run `allmend fsck --repair`".into(),
-    )
 }

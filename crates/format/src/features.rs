@@ -3,11 +3,16 @@
 //! Each addition to the format takes a bit in one of three sets, by what a program that has never heard of
 //! it can still do safely. Such a program also keeps the spare bytes of the superblock and of each inode as
 //! it finds them. A flag is never cleared, and may be set only while no member is ignorant of it.
+//!
+//! The mark of an unfinished repair comes and goes. It is kept here because every release heeds it here.
 
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::SuperblockError;
+
+/// Among the read-only features: `fsck --repair` has begun to change the volume, and has not ended.
+const UNFINISHED_REPAIR: U64 = U64::new(1);
 
 /// The additions to the format that a volume uses.
 #[derive(
@@ -40,8 +45,23 @@ impl Features {
         self.check_readable()?;
         match self.without(Self::KNOWN).read_only.get() {
             0 => Ok(()),
+            mark if mark == UNFINISHED_REPAIR.get() => Err(SuperblockError::UnfinishedRepair),
             unknown => Err(SuperblockError::ReadOnly(unknown)),
         }
+    }
+
+    /// Like [`Self::check_writable`], whether or not a repair is unfinished.
+    pub fn check_known(mut self) -> Result<(), SuperblockError> {
+        self.set_unfinished_repair(false);
+        self.check_writable()
+    }
+
+    /// Sets or clears the mark of an unfinished repair, and says whether it was set.
+    pub fn set_unfinished_repair(&mut self, is_set: bool) -> bool {
+        let was_set = self.read_only & UNFINISHED_REPAIR != U64::ZERO;
+        self.read_only =
+            self.read_only & !UNFINISHED_REPAIR | if is_set { UNFINISHED_REPAIR } else { U64::ZERO };
+        was_set
     }
 
     /// Whether all of `other` are among these.

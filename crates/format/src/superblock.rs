@@ -124,6 +124,8 @@ pub enum SuperblockError {
     ReadOnly(u64),
     #[error("the superblock is damaged; run `allmend fsck --repair`")]
     Damaged,
+    #[error("a repair of the volume was begun and not finished; run `allmend fsck --repair`")]
+    UnfinishedRepair,
 }
 
 impl Superblock {

@@ -1,10 +1,11 @@
 //! Making a volume. The superblock is written last, so a disk holds a whole volume or none.
 
-use allmend_cluster::Exclusive;
+use allmend_cluster::{Exclusive, READ_PATIENCE, read_around_errors, read_steadily};
 use allmend_device::Disk;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, SealKey, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, SECTOR_BYTES, SealKey, Slot, Superblock};
+use bytes::Bytes;
 
 use crate::inode::now;
 use crate::{VolumeError, occupant};
@@ -13,12 +14,22 @@ const WRITE_BLOCKS_MAX: usize = 256;
 
 /// The superblock of the volume on `disk`.
 pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
-    let superblock = Superblock::decode(&disk.read(0, BLOCK_BYTES).await?)?;
+    let superblock = Superblock::decode(&read_first_sector(disk).await?)?;
     let fits = || superblock.blocks <= disk.capacity_bytes() / BLOCK_BYTES as u64;
     if !fits() {
         disk.refresh_capacity().await?;
     }
     if fits() { Ok(superblock) } else { Err(VolumeError::Truncated) }
+}
+
+/// Outlasts passing read errors, and garbled reads.
+async fn read_first_sector(disk: &Disk) -> Result<Bytes, VolumeError> {
+    let read = async |offset, len| disk.read(offset, len).await;
+    let once = async || read_around_errors(&read, 0, SECTOR_BYTES, READ_PATIENCE).await;
+    match read_steadily(once, |bytes| Superblock::decode(bytes).is_ok()).await? {
+        Some(stretch) if stretch.unreadable.is_empty() => Ok(stretch.bytes),
+        _ => Err(allmend_device::Error::Medium("it cannot read sector 0, the superblock".to_owned()).into()),
+    }
 }
 
 /// Makes an empty volume on `disk`, which must be able to fence and must not be in use. Whatever
@@ -39,7 +50,7 @@ pub async fn mkfs_for(
     if !force && let Some(occupant) = occupant::find(disk).await? {
         return Err(VolumeError::Occupied(occupant));
     }
-    match Superblock::decode(&disk.read(0, BLOCK_BYTES).await?) {
+    match Superblock::decode(&read_first_sector(disk).await?) {
         // Its key stays registered, and becomes the new volume's sentinel.
         Ok(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
         Err(_) => allmend_cluster::check_nobody_beats(disk, &superblock).await?,

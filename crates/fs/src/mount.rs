@@ -61,12 +61,18 @@ impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
-        superblock.features.check_writable()?;
+        // Whether a repair is still running shows only in joining, which replays nothing while the mark stands.
+        superblock.features.check_known()?;
         let mounted = Rc::new(RefCell::new(Weak::new()));
         let replay = replayer(disk.clone(), mounted.clone());
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
+        // A repair may have begun, and died.
+        if let Err(error) = superblock.features.check_writable() {
+            cluster.leave().await;
+            return Err(error.into());
+        }
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
@@ -208,6 +214,7 @@ fn replayer(disk: Disk, mounted: Rc<RefCell<Weak<Fs>>>) -> Replay {
         async move {
             let superblock =
                 superblock_for_replay(&disk, &mounted).await.map_err(|error| error.to_string())?;
+            superblock.features.check_writable().map_err(|error| error.to_string())?;
             let Replayed { journal_bytes, blocks } = allmend_journal::replay(&disk, &superblock, &fenced)
                 .await
                 .map_err(|error| error.to_string())?;

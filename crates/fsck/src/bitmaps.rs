@@ -100,11 +100,14 @@ impl Comparison {
                         self.findings.note(Problem::GroupCount, subject, detail);
                     }
                 }
-                // Never written, as far as anyone can tell.
                 Err(Fault::Damaged(Damage::Magic | Damage::Misplaced))
                     if counted(*index).unwrap_or(0) == 0 =>
                 {
                     within(claimed, space).for_each(|extent| self.marked_free(extent));
+                    // Only the header can say that it was never written, and not overwritten.
+                    if group.header.is_err() {
+                        self.unexplained.extend(gaps(claimed, space));
+                    }
                 }
                 Err(fault) => {
                     self.findings.note(Problem::BadBlock, subject, format_args!("bitmap {addr}: {fault}"));

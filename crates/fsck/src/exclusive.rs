@@ -1,28 +1,32 @@
 //! Getting the volume to ourselves, even if the sectors that say who has it are damaged.
 
-use allmend_cluster::{Error as ClusterError, Exclusive, Mended, damaged_slots};
-use allmend_device::Disk;
-use allmend_format::Superblock;
+use allmend_cluster::{Error as ClusterError, Exclusive, Mended, Mending, damaged_slots};
 
-use crate::{Findings, Problem, Result, Subject};
+use crate::volume::Volume;
+use crate::{Findings, Options, Problem, Result, Subject, mark, superblock};
 
-/// Takes the volume. Without `repair`, `None` if damage hides whether a node has it mounted.
+/// Takes the volume. Unless in a repair, `None` if damage hides whether a node has it mounted.
 pub(crate) async fn take(
-    disk: &Disk,
-    superblock: &Superblock,
-    repair: bool,
+    volume: &Volume,
+    options: &Options,
     findings: &mut Findings,
 ) -> Result<Option<Exclusive>> {
-    if repair {
-        let exclusive = Exclusive::take_and_mend(disk, superblock).await?;
-        for mended in exclusive.mended() {
-            let (subject, detail) = match *mended {
+    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
+    if options.repair {
+        let mending = Mending::begin(disk, superblock).await?;
+        for mended in mending.plan() {
+            let (subject, detail) = match mended {
                 Mended::Control(slot) => (Subject::Slot(slot), "its control sector had to be rebuilt"),
                 Mended::View => (Subject::Volume, "the list of members had to be rebuilt"),
             };
             findings.note(Problem::Slot, subject, detail);
         }
-        return Ok(Some(exclusive));
+        if !mending.plan().is_empty() {
+            // A slot may be left free whose journal is open, and a mount would overwrite that.
+            superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
+            mark::before_changing(volume, options, findings).await?;
+        }
+        return Ok(Some(mending.finish(superblock).await?));
     }
     let damaged = damaged_slots(disk, superblock).await?;
     for slot in &damaged {

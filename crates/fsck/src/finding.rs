@@ -65,6 +65,8 @@ pub enum Problem {
     Leaked,
     /// A group's header miscounts its bitmaps.
     GroupCount,
+    /// An earlier repair did not run to its end.
+    UnfinishedRepair,
 }
 
 /// What a finding is about.
@@ -112,6 +114,16 @@ pub struct Finding {
     pub detail: String,
 }
 
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { subject, path, detail, .. } = self;
+        match path {
+            Some(path) => write!(f, "{subject} ({}): {detail}", path.escape_debug()),
+            None => write!(f, "{subject}: {detail}"),
+        }
+    }
+}
+
 /// All the damage that one walk found.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Findings {
@@ -119,6 +131,9 @@ pub struct Findings {
     pub counts: BTreeMap<Problem, u64>,
     /// The first hundred of each kind.
     pub described: Vec<Finding>,
+    /// How many of those have been [announced](crate::Options::announce), and are not displayed again.
+    #[serde(skip)]
+    announced: usize,
 }
 
 impl Findings {
@@ -144,6 +159,12 @@ impl Findings {
         }
     }
 
+    /// Shows `listener` the findings that it has not been shown.
+    pub(crate) fn announce(&mut self, listener: &dyn Fn(&Finding)) {
+        self.described[self.announced..].iter().for_each(listener);
+        self.announced = self.described.len();
+    }
+
     /// Counts one more, and says whether it is to be described.
     fn count(&mut self, problem: Problem) -> bool {
         let count = self.counts.entry(problem).or_default();
@@ -165,12 +186,7 @@ impl Findings {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Finding { subject, path, detail, .. } in &self.described {
-            match path {
-                Some(path) => writeln!(f, "{subject} ({}): {detail}", path.escape_debug())?,
-                None => writeln!(f, "{subject}: {detail}")?,
-            }
-        }
+        self.described[self.announced..].iter().try_for_each(|finding| writeln!(f, "{finding}"))?;
         match self.total() - self.described.len() as u64 {
             0 => Ok(()),
             more => writeln!(f, "and {more} more of the same kinds"),

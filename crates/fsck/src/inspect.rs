@@ -38,7 +38,9 @@ pub enum Target {
 
 /// Describes `target` to `out`.
 pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result<()> {
-    let volume = &Volume::new(disk, &superblock::find(disk, None).await?.superblock);
+    let unreadable = std::rc::Rc::<crate::Unreadable>::default();
+    let superblock = superblock::find(disk, None, &unreadable).await?.superblock;
+    let volume = &Volume::new(disk, &superblock, unreadable);
     let (blocks, slots) = (volume.superblock.blocks, volume.superblock.slots);
     match target {
         Target::Inode(addr) | Target::Block(addr) if addr.0 >= blocks => {

@@ -7,6 +7,8 @@
 //! - It has lost both copies of its head: it is thrown away, since nothing says where it begins.
 //! - The disk cannot write one of its blocks, and there is no spare: it is kept, and nothing else can be
 //!   repaired yet.
+//!
+//! What the disk merely cannot read counts as lost only if the administrator says so (see `unreadable`).
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use allmend_device::Disk;
 use allmend_format::record::Head;
 use allmend_format::{SECTOR_BYTES, Slot, Superblock};
 use allmend_journal::{Error as JournalError, discard, replay, replay_offline, scan};
+use futures::future::try_join_all;
 
 use crate::volume::Volume;
 use crate::{Findings, Options, Problem, Report, Result, Subject, salvage};
@@ -26,15 +29,15 @@ type Failures = BTreeMap<Slot, JournalError>;
 
 /// Recovers the dead, and checks the other journals' heads. Returns what a repair has had to leave.
 pub(crate) async fn empty_all(
-    disk: &Disk,
-    superblock: &Superblock,
+    volume: &Volume,
     exclusive: &mut Exclusive,
     options: &Options,
     report: &mut Report,
 ) -> Result<Findings> {
+    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
     let (dead, mut left) = (exclusive.unrecovered(), Findings::default());
     let mut failures = recover(disk, superblock, exclusive).await?;
-    for slot in unclosed(&Volume::new(disk, superblock)).await? {
+    for slot in unclosed(&volume.afresh()).await? {
         if !failures.contains_key(&slot) {
             let failure = close_stray(disk, superblock, slot, options.repair, &mut report.found).await.err();
             failures.extend(failure.map(|failure| (slot, failure)));
@@ -49,7 +52,8 @@ pub(crate) async fn empty_all(
         // A salvage looks at the homes, so it must wait for every replay.
         if left.is_empty() {
             let slots = Vec::from_iter(failures.into_keys());
-            salvage::write_what_is_safe(&Volume::new(disk, superblock), &slots, options).await?;
+            salvage::write_what_is_safe(&volume.afresh(), &slots, options, &mut report.found).await?;
+            volume.unreadable.check()?;
             for slot in slots {
                 discard(disk, superblock, slot).await?;
             }
@@ -85,14 +89,14 @@ async fn recover(disk: &Disk, superblock: &Superblock, exclusive: &mut Exclusive
 }
 
 /// The slots whose heads do not say that their journals are closed.
-async fn unclosed(Volume { disk, superblock }: &Volume) -> Result<Vec<Slot>> {
-    let table =
-        disk.read(superblock.journal_head_offset(Slot(0)), usize::from(superblock.slots) * SECTOR_BYTES);
-    let table = table.await?;
-    let is_closed =
-        |slot, sector| Head::decode(sector, superblock.volume, slot).is_some_and(|it| it.tail.is_none());
-    let heads = superblock.all_slots().zip(table.chunks(SECTOR_BYTES));
-    Ok(heads.filter(|(slot, sector)| !is_closed(*slot, sector)).map(|(slot, _)| slot).collect())
+async fn unclosed(volume: &Volume) -> Result<Vec<Slot>> {
+    let superblock = &volume.superblock;
+    let unless_closed = async |slot| {
+        let decode = |bytes: &[u8]| Head::decode(bytes, superblock.volume, slot);
+        let read = volume.read(superblock.journal_head_offset(slot), SECTOR_BYTES, |it| decode(it).is_some());
+        Result::<_>::Ok(decode(&read.await?.bytes).is_none_or(|head| head.tail.is_some()).then_some(slot))
+    };
+    Ok(try_join_all(superblock.all_slots().map(unless_closed)).await?.into_iter().flatten().collect())
 }
 
 /// Sees to a journal that is not closed although its slot is free.

@@ -16,6 +16,7 @@ mod finding;
 mod inspect;
 mod journals;
 mod ledgers;
+mod mark;
 mod namespace;
 mod paths;
 mod repair;
@@ -24,6 +25,7 @@ mod salvage;
 mod superblock;
 mod survey;
 mod tree;
+mod unreadable;
 mod volume;
 
 use std::rc::Rc;
@@ -34,6 +36,8 @@ pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
 pub use report::{Report, Usage};
 use survey::Survey;
+pub use unreadable::Sectors;
+use unreadable::Unreadable;
 use volume::Volume;
 
 /// The result of a check.
@@ -69,6 +73,11 @@ pub enum Error {
         "block {0} reads differently from one moment to the next; see to the disk, and then run this again"
     )]
     Unsteady(BlockAddr),
+    #[error(
+        "the disk cannot read some sectors, and the repair has stopped rather than discard what they hold; \
+         see to the disk and run it again, or if they are lost for good, add --lost-sectors {0}"
+    )]
+    Unreadable(Sectors),
     #[error("{0}")]
     NotFound(String),
     #[error("cannot write the output: {0}")]
@@ -82,9 +91,16 @@ pub struct Options {
     pub repair: bool,
     /// Where the volume ends, if the disk has been enlarged since. Used only if the first block is damaged.
     pub old_disk_bytes: Option<u64>,
+    /// The sectors that a repair may take for lost, if it cannot read them.
+    pub lost_sectors: Sectors,
+    /// Told of each finding before a repair acts on it.
+    pub announce: Option<Announce>,
     /// Told often how far the work has come.
     pub progress: Option<Rc<dyn Fn(Progress)>>,
 }
+
+/// See [`Options::announce`].
+pub type Announce = Rc<dyn Fn(&Finding)>;
 
 /// How far a stage has come. A repair goes through the stages several times.
 #[derive(Clone, Copy, Debug)]
@@ -122,8 +138,9 @@ impl Options {
 ///
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
+    let unreadable = Rc::new(Unreadable::new(options.lost_sectors.clone()));
     let superblock::Found { superblock, spoilt, doubtful } =
-        superblock::find(disk, options.old_disk_bytes).await?;
+        superblock::find(disk, options.old_disk_bytes, &unreadable).await?;
     // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.
     superblock.features.check_writable()?;
     let mut report = Report::default();
@@ -134,28 +151,39 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     if doubtful && !options.repair {
         return Ok(report);
     }
-    let Some(mut exclusive) = exclusive::take(disk, &superblock, options.repair, &mut report.found).await?
-    else {
+    let volume = Volume::new(disk, &superblock, unreadable);
+    let Some(mut exclusive) = exclusive::take(&volume, &options, &mut report.found).await? else {
         return Ok(report);
     };
     report.reserved_again = exclusive.reserved_again();
     let outcome = async {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;
-        superblock::check_unchanged(disk, &superblock).await?;
-        if let Some(addr) = spoilt.filter(|_| options.repair) {
-            disk.write(addr.offset(), superblock.encode()).await?;
+        let is_marked = superblock::check_unchanged(disk, &volume.unreadable, &superblock).await?;
+        if is_marked && exclusive.mended().is_empty() {
+            let detail = "a repair was begun and not finished; see its output for what it had found";
+            report.found.note(Problem::UnfinishedRepair, Subject::Volume, detail);
         }
-        if !bad_sectors::check_table(disk, &superblock, options.repair, &mut report).await? {
+        if let Some(addr) = spoilt.filter(|_| options.repair) {
+            mark::before_changing(&volume, &options, &mut report.found).await?;
+            if addr == superblock.copy_addr() {
+                disk.write(addr.offset(), superblock.encode()).await?;
+            }
+        }
+        if !bad_sectors::check_table(&volume, &options, &mut report).await? {
             return Ok(());
         }
-        let left = journals::empty_all(disk, &superblock, &mut exclusive, &options, &mut report).await?;
+        let left = journals::empty_all(&volume, &mut exclusive, &options, &mut report).await?;
         // That journal's replay would later overwrite whatever was repaired now.
         if !left.is_empty() {
             report.remaining = Some(left);
             return Ok(());
         }
-        walk(&Volume::new(disk, &superblock), &options, &mut report).await
+        let volume = volume.afresh();
+        if options.repair {
+            repair::restore_torn(&volume, is_marked).await?;
+        }
+        walk(&volume, &options, &mut report).await
     }
     .await;
     let released = exclusive.release().await;
@@ -166,14 +194,17 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
 
 /// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
-    if options.repair {
-        repair::restore_torn(volume).await?;
-    }
     let mut survey = Survey::take(volume, options).await?;
     report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
+        report.remaining = Some(Findings::default());
+    }
+    if options.repair && !report.found.is_empty() {
+        mark::before_changing(volume, options, &mut report.found).await?;
         survey = repair::run(volume, survey, options).await?;
         report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
+        // Even if damage remains: what the repair lacks may be free space, which only a mount can make.
+        mark::clear(volume).await?;
     }
     report.usage = survey.usage;
     report.walked = true;

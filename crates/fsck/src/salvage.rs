@@ -10,27 +10,36 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::item::{CONTENT, DirEntry, Mapping};
 use allmend_format::{Block, BlockAddr, BlockKind, Extent, Owner, Slot};
-use allmend_journal::{Error as JournalError, salvage};
+use allmend_journal::salvage;
 
 use crate::census::Census;
 use crate::claims::{Claimant, union, within};
 use crate::repair::write_homes;
 use crate::survey::Survey;
 use crate::volume::Volume;
-use crate::{Options, Result};
+use crate::{Findings, Options, Result, mark};
 
 /// How many homes are compared at a time.
 const BATCH_BLOCKS: usize = 1024;
 
 /// Saves what it can of the journals of `slots`. Every other journal must have been replayed.
-pub(crate) async fn write_what_is_safe(volume: &Volume, slots: &[Slot], options: &Options) -> Result<()> {
-    let Volume { disk, superblock } = volume;
-    let (mut census, mut doubtful) = (Census::with_root(superblock), BTreeMap::<BlockAddr, Block>::new());
+pub(crate) async fn write_what_is_safe(
+    volume: &Volume,
+    slots: &[Slot],
+    options: &Options,
+    found: &mut Findings,
+) -> Result<()> {
+    let Volume { disk, superblock, unreadable } = volume;
+    let mut salvages = Vec::new();
     for &slot in slots {
-        let mut saved = match salvage(disk.raw(), superblock, slot).await {
-            Err(JournalError::DamagedHead(_)) => continue,
-            saved => saved?,
-        };
+        let saved = salvage(disk.raw(), superblock, slot).await?;
+        unreadable.need(&saved.unreadable);
+        salvages.push((slot, saved));
+    }
+    mark::before_changing(volume, options, found).await?;
+
+    let (mut census, mut doubtful) = (Census::with_root(superblock), BTreeMap::<BlockAddr, Block>::new());
+    for (slot, mut saved) in salvages {
         if saved.has_gap {
             // The ledger may list, as free, the inodes of files that have lost their names. Without it those
             // blocks are leaks, which a repair searches.

@@ -1,9 +1,11 @@
 //! Finding the superblock, in the disk's first block or else in the volume's last.
 
-use allmend_device::{Disk, Error as DiskError};
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, GroupId, Slot, Superblock, SuperblockError};
+use allmend_device::Disk;
+use allmend_format::{
+    BLOCK_BYTES, Block, BlockAddr, GroupId, SECTOR_BYTES, Slot, Superblock, SuperblockError,
+};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Unreadable};
 
 /// The volume's superblock, and which of its two places does not hold it.
 pub(crate) struct Found {
@@ -14,27 +16,27 @@ pub(crate) struct Found {
     pub doubtful: bool,
 }
 
-pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Found> {
+pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &Unreadable) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
     let end = old_disk_bytes.map_or(blocks, |bytes| blocks.min(bytes / BLOCK_BYTES as u64));
-    match read(disk, BlockAddr(0)).await? {
-        Ok(superblock) if superblock.blocks > blocks => {
+    match read(disk, unreadable, BlockAddr(0)).await? {
+        Ok((superblock, _)) if superblock.blocks > blocks => {
             Err(Error::Shrunk { needed: superblock.blocks, blocks })
         }
-        Ok(superblock) => {
-            let copy = read(disk, superblock.copy_addr()).await?;
+        Ok((superblock, _)) => {
+            let copy = read(disk, unreadable, superblock.copy_addr()).await?;
             // A growth that was cut short may have got as far as the copy.
             let spoilt =
-                (!copy.is_ok_and(|copy| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
+                (!copy.is_ok_and(|(copy, _)| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
         Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
-        Err(error) => match read(disk, BlockAddr(end.saturating_sub(1))).await? {
-            Ok(superblock) if superblock.blocks == end => {
-                if end < blocks && !is_genuine(disk, &superblock).await? {
+        Err(error) => match read(disk, unreadable, BlockAddr(end.saturating_sub(1))).await? {
+            Ok((superblock, _)) if superblock.blocks == end => {
+                if end < blocks && !is_genuine(disk, unreadable, &superblock).await? {
                     return Err(Error::UnprovenCopy);
                 }
-                if end < blocks && has_grown_past(disk, &superblock).await? {
+                if end < blocks && has_grown_past(disk, unreadable, &superblock).await? {
                     return Err(Error::OutdatedCopy);
                 }
                 let doubtful = error != SuperblockError::Damaged;
@@ -49,35 +51,61 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>) -> Result<Fou
 /// Whether `copy` has the volume's key. Only the disk's last block is sure never to have held a file's
 /// data: where the volume ended before it grew, a user may have written a superblock of their own. The first
 /// ledger page is the witness, since it has the same place whatever `copy` says.
-async fn is_genuine(disk: &Disk, copy: &Superblock) -> Result<bool> {
-    let addr = copy.ledger_page(Slot(0), 0);
-    Ok(Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok())
+async fn is_genuine(disk: &Disk, unreadable: &Unreadable, copy: &Superblock) -> Result<bool> {
+    is_sealed(disk, unreadable, copy, copy.ledger_page(Slot(0), 0)).await
 }
 
 /// Whether there is a group or a slot that `copy` does not know of. A growth leaves the old copy where it was,
 /// and a repair from that would cut off all that has been added.
-async fn has_grown_past(disk: &Disk, copy: &Superblock) -> Result<bool> {
+async fn has_grown_past(disk: &Disk, unreadable: &Unreadable, copy: &Superblock) -> Result<bool> {
     let header = (copy.groups < copy.groups_max).then(|| copy.group_header(GroupId(copy.groups)));
     let ledger = (copy.slots < copy.slots_max).then(|| copy.ledger_page(Slot(copy.slots), 0));
     for addr in header.into_iter().chain(ledger) {
-        if Block::verify(&disk.read(addr.offset(), BLOCK_BYTES).await?, copy.seal_key, addr).is_ok() {
+        if is_sealed(disk, unreadable, copy, addr).await? {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-/// Fails if a node grew the volume after `found` was read, and before the nodes were shut out.
-pub(crate) async fn check_unchanged(disk: &Disk, found: &Superblock) -> Result<()> {
-    match read(disk, BlockAddr(0)).await? {
-        Ok(superblock) if superblock != *found => Err(Error::Grown),
-        _ => Ok(()),
+/// Fails if a node grew the volume after `found` was read, and before the nodes were shut out. Says whether an
+/// earlier repair is unfinished.
+pub(crate) async fn check_unchanged(
+    disk: &Disk,
+    unreadable: &Unreadable,
+    found: &Superblock,
+) -> Result<bool> {
+    match read(disk, unreadable, BlockAddr(0)).await? {
+        Ok((superblock, _)) if superblock != *found => Err(Error::Grown),
+        read => Ok(read.is_ok_and(|(_, is_marked)| is_marked)),
     }
 }
 
-async fn read(disk: &Disk, addr: BlockAddr) -> Result<Result<Superblock, SuperblockError>> {
-    match disk.read(addr.offset(), BLOCK_BYTES).await {
-        Err(DiskError::Medium(_)) => Ok(Err(SuperblockError::Damaged)),
-        bytes => Ok(Superblock::decode(&bytes?)),
+/// The superblock at `addr` without the mark of an unfinished repair, and whether it had that.
+async fn read(
+    disk: &Disk,
+    unreadable: &Unreadable,
+    addr: BlockAddr,
+) -> Result<Result<(Superblock, bool), SuperblockError>> {
+    let (read, is_sound) =
+        (async |at, len| disk.read(at, len).await, |it: &[u8]| Superblock::decode(it).is_ok());
+    let read = unreadable.read(read, addr.offset(), SECTOR_BYTES, is_sound).await?;
+    if !read.unreadable.is_empty() {
+        return Ok(Err(SuperblockError::Damaged));
     }
+    Ok(Superblock::decode(&read.bytes).map(|mut superblock| {
+        let was_marked = superblock.features.set_unfinished_repair(false);
+        (superblock, was_marked)
+    }))
+}
+
+/// Whether the block at `addr` is sealed with the key of `copy`.
+async fn is_sealed(disk: &Disk, unreadable: &Unreadable, copy: &Superblock, addr: BlockAddr) -> Result<bool> {
+    let is_sound = |bytes: &[u8]| Block::verify(bytes, copy.seal_key, addr).is_ok();
+    let read = unreadable
+        .read(async |at, len| disk.read(at, len).await, addr.offset(), BLOCK_BYTES, is_sound)
+        .await?;
+    unreadable.need(&read.unreadable);
+    unreadable.check()?;
+    Ok(is_sound(&read.bytes))
 }

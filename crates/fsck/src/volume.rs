@@ -1,13 +1,16 @@
 //! Reading metadata blocks: near ones in one command, and many commands at once.
 //!
-//! A block that the disk cannot read is damage like any other, and does not spoil its neighbours.
-//! Only the loss of the disk itself is an error.
+//! A block that the disk cannot read is reported like any other damage, and does not spoil its neighbours. But
+//! a repair does not act on it unless told to (see `unreadable`). Only the loss of the disk itself is an error.
 
-use allmend_cluster::RemappedDisk;
+use std::rc::Rc;
+
+use allmend_cluster::{RemappedDisk, Stretch};
 use allmend_device::{Disk, Error as DiskError};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, FileId, Owner, Superblock};
 use futures::future::try_join_all;
 
+use crate::unreadable::Unreadable;
 use crate::{Error, Result};
 
 /// How many reads a pass keeps in flight.
@@ -18,13 +21,6 @@ pub(crate) const RUN_BLOCKS_MAX: u64 = 64;
 
 /// Reading over a gap this wide costs less than another command.
 const GAP_BLOCKS_MAX: u64 = 2;
-
-/// How often an unsound block is read.
-const READ_ATTEMPTS_MIN: u32 = 3;
-const READ_ATTEMPTS_MAX: u32 = 16;
-
-/// An array in trouble fails reads for a while, and a repair must not delete files over that.
-const UNREADABLE_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Why a block is of no use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,35 +43,38 @@ pub(crate) fn expect(fetched: Fetched, kind: BlockKind, owner: impl Into<Owner>)
 pub(crate) struct Volume {
     pub disk: RemappedDisk,
     pub superblock: Superblock,
+    pub unreadable: Rc<Unreadable>,
 }
 
 impl Volume {
-    /// It learns of the bad sectors at its first use, so make another after a replay.
-    pub fn new(disk: &Disk, superblock: &Superblock) -> Self {
-        Self { disk: RemappedDisk::private(disk, superblock), superblock: superblock.clone() }
+    /// It learns of the bad sectors at its first use.
+    pub fn new(disk: &Disk, superblock: &Superblock, unreadable: Rc<Unreadable>) -> Self {
+        Self { disk: RemappedDisk::private(disk, superblock), superblock: superblock.clone(), unreadable }
+    }
+
+    /// The same volume after a replay, which may have met further bad sectors.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.disk.raw(), &self.superblock, self.unreadable.clone())
+    }
+
+    /// See [`Unreadable::read`].
+    pub async fn read(&self, offset: u64, len: usize, is_sound: impl Fn(&[u8]) -> bool) -> Result<Stretch> {
+        self.unreadable
+            .read(async |offset, len| self.disk.read(offset, len).await, offset, len, is_sound)
+            .await
     }
 
     /// The block at `addr`, which must lie within the volume.
-    ///
-    /// A repair must not delete a file over bad reads, so damage is believed only when two reads agree.
     pub async fn fetch_one(&self, addr: BlockAddr) -> Result<Fetched> {
-        let mut last = None;
-        for attempt in 1..=READ_ATTEMPTS_MAX {
-            let bytes = match self.disk.read(addr.offset(), BLOCK_BYTES).await {
-                Err(DiskError::Medium(_)) if attempt < READ_ATTEMPTS_MAX => {
-                    allmend_env::sleep(UNREADABLE_PAUSE).await;
-                    continue;
-                }
-                Err(DiskError::Medium(_)) => return Ok(Err(Fault::Unreadable)),
-                bytes => bytes?,
-            };
-            let fetched = self.verify(&bytes, addr);
-            let is_steady = last.replace(bytes.clone()) == Some(bytes);
-            if fetched.is_ok() || (is_steady && attempt >= READ_ATTEMPTS_MIN) {
-                return Ok(fetched);
-            }
+        let read = self.read(addr.offset(), BLOCK_BYTES, |bytes| self.verify(bytes, addr).is_ok()).await?;
+        if read.unreadable.is_empty() {
+            return Ok(self.verify(&read.bytes, addr));
         }
-        Err(Error::Unsteady(addr))
+        // Ledgers and groups hold nothing that the files do not imply.
+        if addr == self.superblock.root().block() || self.superblock.group_of(addr.into()).is_some() {
+            self.unreadable.need(&read.unreadable);
+        }
+        Ok(Err(Fault::Unreadable))
     }
 
     /// The blocks at `addrs`, in that order. They are all read at once, so ask for thousands at most.
@@ -94,7 +93,7 @@ impl Volume {
     /// The inode of a file that the walk has found sound.
     pub async fn fetch_known(&self, file: FileId) -> Result<Block> {
         let fetched = expect(self.fetch_one(file.block()).await?, BlockKind::Inode, file);
-        fetched.map_err(|_| Error::Unsteady(file.block()))
+        fetched.map_err(|_| self.unreadable.check().err().unwrap_or(Error::Unsteady(file.block())))
     }
 
     /// All the blocks of `extent`.

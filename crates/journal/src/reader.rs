@@ -9,15 +9,19 @@
 //! begin. The commit may then have been acknowledged although no later one says so, and that is an error too.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
+use allmend_cluster::{READ_PATIENCE, Stretch};
 use allmend_env::Task;
 use allmend_format::SECTOR_BYTES;
 use allmend_format::record::{COMMIT_BYTES_MAX, CommitHeader, Record, Stamp};
 use bytes::{Buf, BytesMut};
 
-use crate::ring::{READ_ATTEMPTS, Ring, Stretch};
+use crate::ring::Ring;
 use crate::{Error, Result};
 
+/// How often to read a commit that fails its checksum, in case the fault lay on the way here.
+const READ_ATTEMPTS: usize = 16;
 const READ_BYTES: usize = 384 << 10;
 /// Enough to see past the end of an almost empty journal in one round trip.
 const READS_AHEAD_MIN: usize = 3;
@@ -26,10 +30,11 @@ const READS_AHEAD_MAX: usize = 12;
 const YIELD_EVERY_BYTES: u64 = 64 << 10;
 
 /// Where a ring's sound commits end.
-#[derive(Clone, Copy)]
 pub(crate) struct End {
     pub position: u64,
     pub beyond: Beyond,
+    /// The positions of the sectors in what is lost, or may be, that the disk cannot read.
+    pub unreadable: Vec<u64>,
 }
 
 /// What follows the sound commits.
@@ -117,7 +122,7 @@ impl<'a> Reader<'a> {
                 let Ok(record) = record else {
                     let resume = self.position + bytes as u64;
                     let beyond = Beyond::Damage { problem: "a record is malformed", resume };
-                    return Ok(End { position: self.position, beyond });
+                    return Ok(End { position: self.position, beyond, unreadable: Vec::new() });
                 };
                 visit(self.position, record)?;
             }
@@ -136,10 +141,16 @@ impl<'a> Reader<'a> {
             None if is_unreadable => Beyond::Unreadable,
             None => Beyond::Nothing,
         };
-        Ok(End { position, beyond })
+        let lost = match beyond {
+            Beyond::Nothing => position..position,
+            Beyond::Unreadable => position..u64::MAX,
+            Beyond::Damage { resume, .. } => position..resume,
+        };
+        Ok(End { position, beyond, unreadable: self.unreadable.range(lost).copied().collect() })
     }
 
-    /// Reads the next `bytes` again. A bit that flipped on the way here must not pass for the end.
+    /// Reads the next `bytes` again. Neither a bit that flipped on the way here nor a passing read error must
+    /// pass for the end.
     async fn reads_differently(&mut self, bytes: usize) -> Result<bool> {
         self.rereads += 1;
         if self.rereads > READ_ATTEMPTS {
@@ -148,7 +159,8 @@ impl<'a> Reader<'a> {
         self.unreadable.retain(|position| *position >= self.position + bytes as u64);
         let mut again = Vec::with_capacity(bytes);
         while again.len() < bytes {
-            let (_, read) = self.ring.read(self.position + again.len() as u64, bytes - again.len());
+            let (_, read) =
+                self.ring.read(self.position + again.len() as u64, bytes - again.len(), READ_PATIENCE);
             let stretch = read.await?;
             again.extend_from_slice(&stretch.bytes);
             self.unreadable.extend(stretch.unreadable);
@@ -160,7 +172,7 @@ impl<'a> Reader<'a> {
 
     /// Looks past the gap for a commit that says the missing one had been acknowledged. If there is one, it
     /// returns the position of the first commit after the gap.
-    async fn search_beyond_gap(mut self) -> Result<Option<u64>> {
+    async fn search_beyond_gap(&mut self) -> Result<Option<u64>> {
         let gap = self.position;
         let (mut first_seen, mut last_seen) = (None, gap);
         while self.position - last_seen <= self.gap_bytes_max && self.fill(SECTOR_BYTES).await? {
@@ -206,8 +218,9 @@ impl<'a> Reader<'a> {
         let wanted =
             if self.ahead.is_empty() { READS_AHEAD_MIN } else { (reads_done / 2).min(READS_AHEAD_MAX) };
         while self.ahead.len() < wanted && self.requested < limit {
-            let (bytes, read) =
-                self.ring.read(self.requested, READ_BYTES.min((limit - self.requested) as usize));
+            // Only a sector that turns out to matter is waited for, by `reads_differently`.
+            let bytes = READ_BYTES.min((limit - self.requested) as usize);
+            let (bytes, read) = self.ring.read(self.requested, bytes, Duration::ZERO);
             self.requested += bytes as u64;
             self.ahead.push_back(allmend_env::spawn(read));
         }

@@ -3,29 +3,20 @@
 //! The head has a copy behind the ring. That is written first, so it is never the older of the two.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use allmend_cluster::RemappedDisk;
-use allmend_device::{Disk, Error as DiskError};
+use allmend_cluster::{READ_PATIENCE, READ_PAUSE, RemappedDisk, Stretch, read_around_errors, read_steadily};
+use allmend_device::Disk;
+use allmend_env::{now, sleep};
 use allmend_format::record::Head;
 use allmend_format::{SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use bytes::Bytes;
-use futures::future::join_all;
 
 use crate::{Error, Result};
 
 /// A commit up to this size is sent ahead of file data and checkpoints. A larger one would delay the
 /// heartbeats, which travel the same way.
 const URGENT_BYTES_MAX: usize = 32 << 10;
-
-/// How often to read something that fails its checksum, in case the fault lay on the way here.
-pub(crate) const READ_ATTEMPTS: usize = 16;
-
-/// A stretch of a ring, as far as the disk could read it.
-pub(crate) struct Stretch {
-    pub bytes: Bytes,
-    /// The positions of the sectors that it could not read. Zeros stand in for them.
-    pub unreadable: Vec<u64>,
-}
 
 /// Where one journal lies. A position counts bytes since the journal was opened, and never wraps itself.
 pub(crate) struct Ring {
@@ -53,7 +44,7 @@ impl Ring {
         self.area.end - self.area.start
     }
 
-    fn offset(&self, position: u64) -> u64 {
+    pub fn offset(&self, position: u64) -> u64 {
         self.area.start + position % self.capacity_bytes()
     }
 
@@ -71,28 +62,36 @@ impl Ring {
     }
 
     pub async fn read_head(&self) -> Result<Head> {
-        if let Some(head) = self.read_head_at(self.head_offset).await? {
-            return Ok(head);
-        }
-        tracing::warn!("the head of journal {} is damaged; going by its copy", self.slot);
-        self.read_head_at(self.area.end).await?.ok_or(Error::DamagedHead(self.slot))
+        self.find_head().await?.map_err(|_| Error::DamagedHead(self.slot))
     }
 
-    /// Reads until it gets a sound head. `None` only if the disk cannot read there, or keeps giving the same bytes.
-    async fn read_head_at(&self, offset: u64) -> Result<Option<Head>> {
-        let mut unsound = Vec::new();
-        while unsound.len() < READ_ATTEMPTS {
-            let read = match self.disk.read(offset, SECTOR_BYTES).await {
-                Err(DiskError::Medium(_)) => return Ok(None),
-                read => read?,
-            };
-            if let Some(head) = Head::decode(&read, self.volume, self.slot) {
-                return Ok(Some(head));
+    /// The head or its copy. If neither is to be had, the places of those that the disk cannot read.
+    pub async fn find_head(&self) -> Result<Result<Head, Vec<u64>>> {
+        let deadline = now() + READ_PATIENCE;
+        loop {
+            let mut unreadable = Vec::new();
+            for offset in [self.head_offset, self.area.end] {
+                let stretch = self.read_head_at(offset).await?;
+                if let Some(head) = Head::decode(&stretch.bytes, self.volume, self.slot) {
+                    if offset != self.head_offset {
+                        tracing::warn!("the head of journal {} is damaged; going by its copy", self.slot);
+                    }
+                    return Ok(Ok(head));
+                }
+                unreadable.extend(stretch.unreadable);
             }
-            unsound.push(read);
+            if unreadable.is_empty() || now() >= deadline {
+                return Ok(Err(unreadable));
+            }
+            sleep(READ_PAUSE).await;
         }
-        let is_steady = unsound.windows(2).any(|pair| pair[0] == pair[1]);
-        if is_steady { Ok(None) } else { Err(Error::Unsteady(self.slot)) }
+    }
+
+    async fn read_head_at(&self, offset: u64) -> Result<Stretch> {
+        let read = async |offset, len| self.disk.read(offset, len).await;
+        let once = async || read_around_errors(&read, offset, SECTOR_BYTES, Duration::ZERO).await;
+        let is_sound = |bytes: &[u8]| Head::decode(bytes, self.volume, self.slot).is_some();
+        read_steadily(once, is_sound).await?.ok_or(Error::Unsteady(self.slot))
     }
 
     pub async fn write_head(&self, head: Head) -> Result<()> {
@@ -101,19 +100,21 @@ impl Ring {
         Ok(disk.write(self.head_offset, sector).await?)
     }
 
-    /// Starts to read up to `bytes` at `position`, and says how many it will be.
+    /// Starts to read up to `bytes` at `position`, and says how many it will be. Unreadable sectors are tried
+    /// for `patience`, and then given by their positions.
     pub fn read(
         &self,
         position: u64,
         bytes: usize,
+        patience: Duration,
     ) -> (usize, impl Future<Output = Result<Stretch>> + use<>) {
         let (disk, offset, bytes) =
             (self.disk.clone(), self.offset(position), self.before_wrap(position, bytes));
         let read = async move {
-            match disk.read(offset, bytes).await {
-                Err(DiskError::Medium(_)) => read_by_sector(&disk, offset, position, bytes).await,
-                read => Ok(Stretch { bytes: read?, unreadable: Vec::new() }),
-            }
+            let read = async |offset, len| disk.read(offset, len).await;
+            let mut stretch = read_around_errors(&read, offset, bytes, patience).await?;
+            stretch.unreadable.iter_mut().for_each(|at| *at = *at - offset + position);
+            Ok(stretch)
         };
         (bytes, read)
     }
@@ -135,23 +136,6 @@ impl Ring {
         let (first, second) = futures::future::join(first, disk.write(self.area.start, wrapped)).await;
         Ok(first.and(second)?)
     }
-}
-
-/// Gets what can be had of the `bytes` at `offset` of the disk, which is `position` of a ring.
-async fn read_by_sector(disk: &RemappedDisk, offset: u64, position: u64, bytes: usize) -> Result<Stretch> {
-    let skips = (0..bytes as u64).step_by(SECTOR_BYTES);
-    let sectors = join_all(skips.clone().map(|skip| disk.read(offset + skip, SECTOR_BYTES))).await;
-    let (mut bytes, mut unreadable) = (Vec::with_capacity(bytes), Vec::new());
-    for (skip, sector) in skips.zip(sectors) {
-        match sector {
-            Err(DiskError::Medium(_)) => {
-                bytes.extend_from_slice(&[0; SECTOR_BYTES]);
-                unreadable.push(position + skip);
-            }
-            sector => bytes.extend_from_slice(&sector?),
-        }
-    }
-    Ok(Stretch { bytes: bytes.into(), unreadable })
 }
 
 /// Gives every slot of a new volume an empty journal. It writes one sector for each.

@@ -27,12 +27,17 @@ pub struct Salvage {
     pub doubtful: Vec<Block>,
     /// Whether commits follow one that is lost.
     pub has_gap: bool,
+    /// Where on the disk the sectors are whose loss this takes for granted, though they are only unreadable.
+    pub unreadable: Vec<u64>,
 }
 
-/// Reads the journal of `slot`, past any damage. It writes nothing.
+/// Reads the journal of `slot`, past any damage. Without its head there is nothing. It writes nothing.
 pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Salvage> {
     let ring = Ring::private(disk, superblock, slot);
-    let Head { stamp, tail: Some(mut from) } = ring.read_head().await? else { return Ok(Salvage::default()) };
+    let (stamp, mut from) = match ring.find_head().await? {
+        Ok(Head { stamp, tail: Some(tail) }) => (stamp, tail),
+        head => return Ok(Salvage { unreadable: head.err().unwrap_or_default(), ..Salvage::default() }),
+    };
     let (mut images, mut salvage) = (Images::unbounded(ring.volume), Salvage::default());
     let certain_from = loop {
         let visit = |position, record: Record<'_>| {
@@ -41,7 +46,9 @@ pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result
             }
             Ok(())
         };
-        match Reader::new(&ring, stamp, from).searching_whole_ring().read(visit).await?.beyond {
+        let end = Reader::new(&ring, stamp, from).searching_whole_ring().read(visit).await?;
+        salvage.unreadable.extend(end.unreadable.into_iter().map(|position| ring.offset(position)));
+        match end.beyond {
             Beyond::Nothing => break from,
             Beyond::Unreadable => break u64::MAX,
             Beyond::Damage { resume, .. } => (from, salvage.has_gap) = (resume, true),

@@ -10,9 +10,9 @@ use std::rc::Rc;
 
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{Host, Sim};
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, SECTOR_BYTES, Superblock};
 use allmend_fs::{Fs, VolumeError};
-use allmend_fsck::{Options, Report};
+use allmend_fsck::{Options, Report, Sectors};
 use allmend_iscsi::Disk;
 pub use image::Image;
 pub use populate::write_file;
@@ -73,9 +73,17 @@ impl Specimen {
         allmend_fsck::check(&self.connect().await, Options::default()).await
     }
 
-    /// Runs `fsck --repair`.
+    /// Runs `fsck --repair`, and gives up as lost the sectors that the disk is now set to fail.
     pub async fn repair(&self) -> allmend_fsck::Result<Report> {
-        allmend_fsck::check(&self.connect().await, Options { repair: true, ..Options::default() }).await
+        let (bad, sector) = (self.disk.faults().bad_ranges, SECTOR_BYTES as u64);
+        let lost = bad.iter().map(|bad| bad.offset / sector..=(bad.offset + bad.bytes - 1) / sector);
+        self.repair_losing(Sectors(lost.collect())).await
+    }
+
+    /// Runs `fsck --repair --lost-sectors`.
+    pub async fn repair_losing(&self, lost_sectors: Sectors) -> allmend_fsck::Result<Report> {
+        let options = Options { repair: true, lost_sectors, ..Options::default() };
+        allmend_fsck::check(&self.connect().await, options).await
     }
 
     /// Mounts it on the caller's host.

@@ -229,7 +229,7 @@ fn a_power_cut_at_any_moment_leaves_a_volume_that_is_clean_and_can_be_grown() {
 fn the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_grown() {
     on_volume(256 * MIB, async |rig| {
         let repair = async |old_disk_bytes| {
-            let options = allmend_fsck::Options { repair: true, old_disk_bytes, progress: None };
+            let options = allmend_fsck::Options { repair: true, old_disk_bytes, ..Default::default() };
             allmend_fsck::check(&connect(rig).await, options).await
         };
         rig.disk.enlarge(DISK_BYTES);

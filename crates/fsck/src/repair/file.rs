@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use allmend_device::Error as DiskError;
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
 use allmend_format::node::{Child, item_bytes};
@@ -196,11 +195,15 @@ impl<'a> Draft<'a> {
 
     /// Fills `to` from the blocks at `source`, and maps it. False if the disk cannot read them all.
     async fn copy_run(&mut self, source: BlockAddr, to: Mapping) -> Result<bool> {
-        let disk = &self.volume.disk;
-        match disk.read(source.offset(), to.extent.blocks as usize * BLOCK_BYTES).await {
-            Err(DiskError::Medium(_)) => return Ok(false),
-            data => disk.write(to.extent.start.offset(), data?).await?,
+        // File data has no checksum, so only a second read shows that the first was not garbled.
+        let first =
+            self.volume.read(source.offset(), to.extent.blocks as usize * BLOCK_BYTES, |_| true).await?;
+        let read = self.volume.read(source.offset(), first.bytes.len(), |bytes| bytes == first.bytes).await?;
+        if !read.unreadable.is_empty() {
+            self.volume.unreadable.need(&read.unreadable);
+            return Ok(false);
         }
+        self.volume.disk.write(to.extent.start.offset(), read.bytes).await?;
         self.mappings.push(to);
         Ok(true)
     }

@@ -4,7 +4,6 @@
 //! any home that was torn. The scratch area is the first slot's journal, which is empty under `fsck`
 //! and whose records no sealed block can pass for.
 
-use allmend_device::Error as DiskError;
 use allmend_format::Slot;
 use allmend_format::{BLOCK_BYTES, Block, Damage};
 use futures::future::try_join_all;
@@ -36,6 +35,7 @@ impl<'a> Writer<'a> {
         if batch.is_empty() {
             return Ok(());
         }
+        self.volume.unreadable.check()?;
         let mut images = Vec::new();
         batch.iter().for_each(|block| block.seal_into(self.volume.superblock.seal_key, &mut images));
         fill_scratch(self.volume, images).await?;
@@ -51,6 +51,7 @@ impl<'a> Writer<'a> {
 
 /// Writes blocks that either nothing refers to yet, or the scratch area or a journal has.
 pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
+    volume.unreadable.check()?;
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
         try_join_all(
             batch.iter().map(|block| {
@@ -62,17 +63,22 @@ pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()>
     Ok(())
 }
 
-/// Completes the writes that were torn when an earlier repair was interrupted.
-pub(crate) async fn restore_torn(volume: &Volume) -> Result<()> {
+/// Completes the writes that were torn when an earlier repair was interrupted, as one `was_unfinished`.
+pub(crate) async fn restore_torn(volume: &Volume, was_unfinished: bool) -> Result<()> {
     let superblock = &volume.superblock;
-    let images = match volume.disk.read(scratch_offset(volume), BATCH_BLOCKS_MAX * BLOCK_BYTES).await {
-        Err(DiskError::Medium(_)) => return Ok(()),
-        images => images?,
+    let is_sound = |image: &[u8]| {
+        !Block::resembles(image, superblock.volume)
+            || Block::verify_anywhere(image, superblock.seal_key).is_ok()
     };
-    let saved: Vec<_> = (images.chunks(BLOCK_BYTES))
-        .filter_map(|image| Block::verify_anywhere(image, superblock.seal_key).ok())
+    let offsets = (scratch_offset(volume)..).step_by(BLOCK_BYTES).take(BATCH_BLOCKS_MAX);
+    let images = try_join_all(offsets.map(|offset| volume.read(offset, BLOCK_BYTES, is_sound))).await?;
+    let saved: Vec<_> = (images.iter())
+        .filter_map(|image| Block::verify_anywhere(&image.bytes, superblock.seal_key).ok())
         .filter(|block| block.addr() < superblock.copy_addr())
         .collect();
+    if was_unfinished {
+        images.iter().for_each(|image| volume.unreadable.need(&image.unreadable));
+    }
     if saved.is_empty() {
         return Ok(());
     }

@@ -1,10 +1,15 @@
 //! A repair that is cut short, again and again, with writes torn and lost.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep, timeout};
+use allmend_format::SuperblockError;
+use allmend_fs::VolumeError;
+use allmend_fsck::{Finding, Options};
 
 use crate::*;
 
@@ -87,5 +92,33 @@ fn an_inode_that_an_interrupted_repair_tore_is_restored() {
         specimen.disk.poke(specimen.inode("/docs/note").offset() + 3584, &[0xff; 512]);
         assert!(specimen.repair().await.unwrap().is_sound());
         assert_unchanged(&contents(specimen).await);
+    });
+}
+
+#[test]
+fn an_interrupted_repair_has_named_what_it_removes_and_keeps_mounts_out() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.flip_bit(specimen.inode("/frames/second").offset() + 3000);
+        let (arrived, arrival) = futures::channel::mpsc::unbounded();
+        sim::on_failpoint(move |_, name| {
+            let _ = (name == "fsck.repair.before_homes").then(|| arrived.unbounded_send(()))?;
+            Some(Fault::Kill)
+        });
+        let said = Rc::new(RefCell::new(String::new()));
+        let (other, heard) = (specimen.clone(), said.clone());
+        Host::new("fsck", [10, 9, 0, 3].into()).spawn(async move {
+            let announce = Rc::new(move |finding: &Finding| *heard.borrow_mut() += &finding.to_string());
+            let options = Options { repair: true, announce: Some(announce), ..Options::default() };
+            allmend_fsck::check(&other.connect().await, options).await
+        });
+        futures::StreamExt::into_future(arrival).await;
+        sim::on_failpoint(|_, _| None);
+        assert!(said.borrow().contains("/frames/second"), "{said:?}");
+
+        let refusal = specimen.mount().await.err();
+        assert!(matches!(refusal, Some(VolumeError::Superblock(SuperblockError::UnfinishedRepair))));
+        assert!(specimen.check().await.unwrap().found.has(Problem::UnfinishedRepair));
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert_eq!(changes(&contents(specimen).await), ["/frames/second"]);
     });
 }

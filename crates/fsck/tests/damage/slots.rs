@@ -114,7 +114,7 @@ fn the_commits_before_an_unreadable_end_are_kept() {
 }
 
 /// The blocks that the dead node's journal has images of, and where on the disk it ends.
-async fn journal_contents(specimen: &Specimen) -> (Vec<BlockAddr>, u64) {
+pub async fn journal_contents(specimen: &Specimen) -> (Vec<BlockAddr>, u64) {
     let (disk, superblock) = (specimen.connect().await, specimen.superblock());
     let ((slot, tail), mut homes) = (open_journal(specimen), Vec::new());
     let list = |_, record: Record<'_>| {
@@ -127,7 +127,7 @@ async fn journal_contents(specimen: &Specimen) -> (Vec<BlockAddr>, u64) {
 }
 
 /// The dead node's slot, and the position of its oldest commit.
-fn open_journal(specimen: &Specimen) -> (Slot, u64) {
+pub fn open_journal(specimen: &Specimen) -> (Slot, u64) {
     let superblock = specimen.superblock();
     let open = |slot| {
         let sector = specimen.disk.peek(superblock.journal_head_offset(slot), 512);

@@ -164,3 +164,18 @@ fn a_lost_file_is_found_under_a_bad_bitmap() {
     });
     assert_eq!(tree[&in_lost_found("/frames/first")], original()["/frames/first"]);
 }
+
+#[test]
+fn files_are_found_in_a_group_whose_header_and_bitmap_are_zeroed() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let superblock = specimen.superblock();
+        let bitmaps = superblock.all_groups().map(|group| superblock.bitmap(group, 0));
+        let headers = superblock.all_groups().map(|group| superblock.group_header(group));
+        for addr in bitmaps.chain(headers).chain([specimen.inode("/")]) {
+            specimen.disk.poke(addr.offset(), &[0; 4096]);
+        }
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let tree = contents(specimen).await;
+        assert_eq!(tree[&(in_lost_found("/frames") + "/second")], original()["/frames/second"]);
+    });
+}

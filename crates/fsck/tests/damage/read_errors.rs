@@ -1,0 +1,102 @@
+//! A disk that fails or garbles reads while a repair runs.
+
+use std::time::Duration;
+
+use allmend_env::{sleep, spawn};
+use allmend_fsck::{Error, Sectors};
+
+use crate::*;
+
+/// Requires that a repair stops at the sector at `offset`, and that all is there once the disk reads it again.
+async fn assert_stops_and_loses_nothing(specimen: &Specimen, offset: u64, expected: &Tree) {
+    specimen.fail_sector(offset, Failing::Reads);
+    // Giving up one sector gives up no other.
+    match specimen.repair_losing(Sectors(vec![7..=7])).await {
+        Err(Error::Unreadable(sectors)) => assert_eq!(sectors.to_string(), (offset / 512).to_string()),
+        outcome => panic!("the repair did not stop: {outcome:?}"),
+    }
+    specimen.disk.set_faults(Faults::default());
+    assert!(contents(specimen).await == *expected);
+}
+
+#[test]
+fn a_repair_stops_at_a_file_that_it_cannot_read() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let node = specimen.block(specimen.inode("/wide")).node().child(0).addr();
+        for addr in [specimen.inode("/frames/second"), specimen.inode("/docs"), specimen.inode("/"), node] {
+            assert_stops_and_loses_nothing(specimen, addr.offset() + 1024, original()).await;
+        }
+    });
+}
+
+#[test]
+fn a_repair_stops_at_a_table_of_bad_sectors_that_it_cannot_read() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(specimen.inode("/docs").offset(), Failing::Writes);
+        let fs = specimen.mount().await.unwrap();
+        allmend_specimen::write_file(&fs, specimen.file("/docs"), "in-a-spare", 10).await.unwrap();
+        let expected = read_tree(&fs).await.unwrap();
+        fs.unmount().await.unwrap();
+        assert_eq!(assert_clean(specimen).await.remapped_sectors, 1);
+        specimen.disk.set_faults(Faults::default());
+        assert_stops_and_loses_nothing(specimen, specimen.superblock().remap_table_offset(), &expected).await;
+    });
+}
+
+#[test]
+fn a_repair_stops_at_a_journal_that_it_cannot_read() {
+    for place in 0..3 {
+        Specimen::with(Image::crashed(), 0, async |specimen| {
+            let ((slot, tail), superblock) = (slots::open_journal(specimen), specimen.superblock());
+            let area = superblock.journal_area(slot);
+            let offset = match place {
+                0 => area.start + tail,
+                1 => slots::journal_contents(specimen).await.1,
+                _ => {
+                    specimen.flip_bit(superblock.journal_head_offset(slot));
+                    area.end - 512
+                }
+            };
+            specimen.fail_sector(offset, Failing::Reads);
+            assert!(matches!(specimen.repair_losing(Sectors::default()).await, Err(Error::Unreadable(_))));
+            specimen.disk.set_faults(Faults::default());
+            assert!(contents(specimen).await == specimen.image.tree);
+        });
+    }
+}
+
+#[test]
+fn a_repair_stops_at_a_shared_block_that_it_cannot_copy() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let shared = space::data_of(specimen, "/frames/second") + 1;
+        space::remap(specimen, "/frames/first", shared);
+        specimen.fail_sector(shared.offset(), Failing::Reads);
+        assert!(matches!(specimen.repair_losing(Sectors::default()).await, Err(Error::Unreadable(_))));
+        specimen.disk.set_faults(Faults::default());
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert_eq!(changes(&contents(specimen).await), ["/frames/first"]);
+    });
+}
+
+#[test]
+fn a_repair_outlasts_passing_read_errors() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(specimen.inode("/docs").offset(), Failing::Reads);
+        let disk = specimen.disk.clone();
+        spawn(async move {
+            sleep(Duration::from_secs(5)).await;
+            disk.set_faults(Faults::default());
+        });
+        assert!(specimen.repair_losing(Sectors::default()).await.unwrap().is_clean());
+    });
+}
+
+#[test]
+fn garbled_reads_are_no_damage_from_the_first_on() {
+    for seed in 0..40 {
+        Specimen::with(Image::unmounted(), seed, async |specimen| {
+            specimen.disk.set_faults(Faults { flip_rate: 0.2, ..Faults::default() });
+            assert_clean(specimen).await;
+        });
+    }
+}
