@@ -4,27 +4,23 @@
 //! [`Exclusive`] inode. Dropping it undoes nothing, because nothing has happened yet. In
 //! [`Fs::commit`] everything happens without a yield: journal, ledger and cache change as one.
 
+mod size;
+
 use std::rc::Rc;
 
 use allmend_env::{Instant, failpoint};
 use allmend_format::inode::{self, Flag, Time};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
-use allmend_journal::{Change, Lsn, MAX_TRANSACTION_BLOCKS};
+use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
 
 use crate::inode::{Exclusive, Inode};
-use crate::space::{Claim, Reservation};
+use crate::space::{Claim, Ledger, Reservation};
 use crate::tree::Tree;
-use crate::{Error, Fs, Lack, Lock, Result, interrupt};
+use crate::{Error, Fs, Lock, Result, interrupt};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
-
-/// What one more change to a tree may add to a transaction: two splits a level, and ledger pages. Most of those
-/// are for the longest extended attribute, whose nodes go together.
-const STEP_BLOCKS_MAX: usize = 72;
-/// How many extents an edit may take and free before it counts as full.
-const EXTENTS_MAX: usize = 128;
 
 /// What becomes of a file when an edit commits.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -156,18 +152,22 @@ impl<'a> Edit<'a> {
         self.free(addr.into());
     }
 
-    /// Whether long work must commit now and go on in another transaction.
-    pub fn is_full(&self) -> bool {
-        self.claims.len() + self.freed.len() >= EXTENTS_MAX || self.fills_transaction()
-    }
-
-    /// Whether one more step could make it too large for the journal.
-    fn fills_transaction(&self) -> bool {
-        // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
-        // can be turned back may count on it.
-        let pages_max = if self.is_owed { usize::MAX } else { self.tree.fs.ledger.borrow().pages() + 1 };
-        let ledger_pages = pages_max.min(3 * (self.claims.len() + self.freed.len()));
-        self.tree.changed.len() + ledger_pages + STEP_BLOCKS_MAX > MAX_TRANSACTION_BLOCKS
+    /// Makes its changes to `ledger`.
+    fn enter_in(&self, ledger: &mut Ledger) {
+        let file = self.file();
+        self.claims.iter().for_each(|claim| ledger.spend(claim.extent()));
+        self.freed.iter().for_each(|extent| ledger.regain(*extent));
+        match self.fate {
+            Fate::Unchanged => {}
+            Fate::Listed => ledger.list(file),
+            Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
+        }
+        if self.fate == Fate::Deleted {
+            ledger.add_files(-1);
+            ledger.regain(file.block().into());
+        } else if self.locked.is_none() {
+            ledger.add_files(1);
+        }
     }
 
     fn add_blocks(&mut self, blocks: i64) {
@@ -211,6 +211,7 @@ impl Fs {
             interrupt::check()?;
         }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
+        self.expect_to_fit(edits.as_mut())?;
         let mut changes = Vec::with_capacity(8);
         let lsn = Lsn(self.journal.last().0 + 1);
         let inodes: Vec<_> =
@@ -237,9 +238,6 @@ impl Fs {
         let taken = edits.iter().flat_map(|edit| &edit.claims).map(Claim::extent);
         if listed + freed + taken.clone().count() > 0 && !edits.iter().any(|edit| edit.is_owed) {
             self.expect_room(listed > 0)?;
-            if edits.iter().any(|edit| edit.ledger_pages < ledger.pages() && edit.fills_transaction()) {
-                return Err(Error::Crowded(Lack::Cells));
-            }
         }
         Ok(ledger.fits(listed + freed, taken))
     }
@@ -248,26 +246,17 @@ impl Fs {
     /// inode, unless the file was deleted.
     fn apply(&self, edit: Edit<'_>, lsn: Lsn, changes: &mut Vec<Change>) -> Option<Rc<Inode>> {
         let file = edit.file();
-        let Tree { root, changed, .. } = edit.tree;
         let mut ledger = self.ledger.borrow_mut();
-        for claim in edit.claims {
-            ledger.spend(claim.keep());
-        }
-        for extent in edit.freed {
-            ledger.regain(extent);
-            self.pool.quarantine(extent, None);
-        }
+        edit.enter_in(&mut ledger);
+        let Tree { root, changed, .. } = edit.tree;
+        edit.claims.into_iter().for_each(|claim| _ = claim.keep());
+        edit.freed.into_iter().for_each(|extent| self.pool.quarantine(extent, None));
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
-        match edit.fate {
-            Fate::Unchanged => {}
-            // The call that prepared the link will resolve it.
-            Fate::Listed if root.inode().has(Flag::PreparedLink) => ledger.list(file),
-            Fate::Listed => self.orphans.list(&mut ledger, file, root.inode().links == 0),
-            Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
+        // A prepared link is resolved by the call that prepared it.
+        if edit.fate == Fate::Listed && !root.inode().has(Flag::PreparedLink) {
+            self.orphans.list(&mut ledger, file, root.inode().links == 0);
         }
         if edit.fate == Fate::Deleted {
-            ledger.add_files(-1);
-            ledger.regain(file.block().into());
             changes.push(self.bury(file));
             return None;
         }
@@ -280,7 +269,6 @@ impl Fs {
             }
             None => {
                 changes.push(Change::Create(root.clone()));
-                ledger.add_files(1);
                 let inode = Inode::new(root, Instant::ZERO, Vec::new());
                 self.inodes.borrow_mut().insert(file, inode.clone());
                 inode

@@ -133,16 +133,23 @@ impl Edit<'_> {
             }
             self.fields().set(Flag::Trimming, false);
         }
-        // Attributes go whole, and inline bytes last, so that every step leaves a sound file.
+        // An attribute goes from its end, and inline bytes go last and together, so that every step leaves a sound file.
         while self.tree.root.node().level() > 0 {
-            match self.tree.first(XATTRS).await? {
-                Some(_) if self.is_full() => return Ok(false),
-                Some(key) => self.remove_all(key..=key | (XATTR_PLACE_KEYS - 1)).await?,
-                None => match self.tree.first(RECEIPTS).await? {
-                    Some(_) if self.is_full() => return Ok(false),
-                    Some(key) => self.remove(key).await?,
-                    None => self.remove_all(CONTENT).await?,
-                },
+            if self.is_full() {
+                return Ok(false);
+            }
+            if let Some(first) = self.tree.first(XATTRS).await? {
+                let mut last = first;
+                let note = |key, _: &[u8]| {
+                    last = key;
+                    Ok(ControlFlow::<()>::Continue(()))
+                };
+                self.tree.scan(first..=first | (XATTR_PLACE_KEYS - 1), note).await?;
+                self.remove(last).await?;
+            } else if let Some(key) = self.tree.first(RECEIPTS).await? {
+                self.remove(key).await?;
+            } else {
+                self.remove_all(CONTENT).await?;
             }
         }
         Ok(true)

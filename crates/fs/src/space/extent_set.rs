@@ -12,7 +12,7 @@ pub enum Delta {
 }
 
 /// The same extents twice over: each start with its length, and each length with its start.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ExtentSet {
     by_start: BTreeMap<BlockAddr, u64>,
     by_length: BTreeSet<(u64, BlockAddr)>,

@@ -14,12 +14,14 @@ use super::extent_set::{Delta, ExtentSet};
 use crate::{Error, Fs, Result};
 
 /// What one slot's ledger lists: the extents of its pool, and its orphans.
+#[derive(Clone)]
 pub(crate) struct Ledger {
     space: ExtentSet,
     cells: Cells,
 }
 
 /// The pages, and which cell says what.
+#[derive(Clone)]
 struct Cells {
     superblock: Superblock,
     slot: Slot,
@@ -167,6 +169,12 @@ impl Ledger {
 
     pub fn unlist(&mut self, file: FileId) {
         self.cells.vacate(Entry::Orphan(file));
+    }
+
+    /// How many pages [`Ledger::drain_changes`] would add.
+    pub fn changed_pages(&self) -> usize {
+        let changed = &self.cells.changed_pages;
+        changed.len() + usize::from(changed.first().is_some_and(|first| *first != 0))
     }
 
     /// Adds the pages that have changed to a transaction.

@@ -20,4 +20,5 @@ mod seams;
 mod silent_nodes;
 mod space;
 mod thin;
+mod transactions;
 mod upgrades;

@@ -1,0 +1,90 @@
+//! How large a transaction is, which the journal limits to [`MAX_TRANSACTION_BLOCKS`].
+//!
+//! A transaction holds each edit's inode, its changed tree nodes, and the ledger pages that change. A user can
+//! arrange for every extent that is taken or freed to change three pages of its own. So there are two rules:
+//!
+//! - Long work asks [`Edit::is_full`] before each *step*, which is one data extent and at most three changes to the
+//!   tree. That leaves room for the worst step, so such work is never too large in a tree of up to four levels below
+//!   its root. A fifth takes hundreds of millions of splits.
+//! - Every transaction is measured before it changes anything, and refused if it is too large. That can befall
+//!   the replacement of a very long extended attribute, which cannot be done in steps.
+
+use allmend_format::ledger::PAGE_CELLS;
+use allmend_journal::{MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS};
+
+use super::{Edit, Fate};
+use crate::{Error, Fs, Lack, Result};
+
+/// How many extents an edit may take and free before it counts as full.
+const EXTENTS_MAX: usize = 128;
+
+/// Taking an extent empties one cell and fills two. Freeing one empties two and fills one.
+const PAGES_PER_EXTENT: usize = 3;
+
+/// The inode, the ledger's first page, the page that lists the file, and those for freeing the inode's block.
+const FIXED_BLOCKS: usize = 3 + PAGES_PER_EXTENT;
+
+/// The most blocks that a step adds, in a tree that has so many `levels` below its root when the step ends.
+const fn step_blocks_max(levels: usize) -> usize {
+    // It changes two nodes of each level. One of them is new, or both if the root has split.
+    let insertion = 2 * levels + (levels + 1) * PAGES_PER_EXTENT;
+    // It changes one node of each level, frees one, and frees another as the root sinks.
+    let removal = levels + 2 * levels * PAGES_PER_EXTENT;
+    3 * if insertion > removal { insertion } else { removal } + PAGES_PER_EXTENT
+}
+
+const _: () = assert!(FIXED_BLOCKS + step_blocks_max(4 + 1) <= MAX_TRANSACTION_BLOCKS);
+
+impl Edit<'_> {
+    /// Whether long work must commit now and go on in another transaction. Never before its first step.
+    pub fn is_full(&self) -> bool {
+        let is_untouched = self.tree.changed.is_empty() && self.extents() == 0;
+        let step = step_blocks_max(usize::from(self.tree.root.node().level()) + 1);
+        self.extents() >= EXTENTS_MAX || !is_untouched && self.blocks_max() + step > MAX_TRANSACTION_BLOCKS
+    }
+
+    fn extents(&self) -> usize {
+        self.claims.len() + self.freed.len()
+    }
+
+    /// The most blocks that it could take as it stands.
+    fn blocks_max(&self) -> usize {
+        // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
+        // can be turned back may count on it.
+        let pages_max = if self.is_owed { usize::MAX } else { self.tree.fs.ledger.borrow().pages() + 1 };
+        FIXED_BLOCKS + self.tree.changed.len() + pages_max.min(PAGES_PER_EXTENT * self.extents())
+    }
+}
+
+impl Fs {
+    /// Fails if `edits` are too large for the journal. The ledger must have the cells for them.
+    pub(super) fn expect_to_fit(&self, edits: &[Edit<'_>]) -> Result<()> {
+        let ledger = self.ledger.borrow();
+        let sum = |of: fn(&Edit<'_>) -> usize| edits.iter().map(of).sum::<usize>();
+        let nodes = sum(|edit| 1 + edit.tree.changed.len());
+        let pages_max = sum(|edit| FIXED_BLOCKS - 1 + PAGES_PER_EXTENT * edit.extents());
+        let pages = || {
+            let mut trial = ledger.clone();
+            edits.iter().for_each(|edit| edit.enter_in(&mut trial));
+            trial.changed_pages()
+        };
+        let fits = |pages| nodes + pages <= MAX_TRANSACTION_BLOCKS;
+        let forgets = sum(|edit| edit.freed_nodes.len() + usize::from(edit.fate == Fate::Deleted));
+        // The copy is dear, and seldom needed.
+        let new_pages = pages_max.div_ceil(PAGE_CELLS);
+        if forgets <= MAX_TRANSACTION_FORGETS
+            && (fits(pages_max.min(ledger.pages() + new_pages)) || fits(pages()))
+        {
+            return Ok(());
+        }
+        if edits.iter().any(|edit| !edit.is_owed && edit.ledger_pages < ledger.pages()) {
+            // It counted on a smaller ledger.
+            return Err(Error::Crowded(Lack::Cells));
+        }
+        tracing::warn!(
+            "a change to inode {} is too large for one transaction, and is refused",
+            edits[0].file()
+        );
+        Err(Error::NoSpace)
+    }
+}
