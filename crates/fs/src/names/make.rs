@@ -15,6 +15,9 @@ use crate::{
     Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
 };
 
+/// The most names that a file can be given. Each that a node's kernel knows adds to the cost of every call on the file.
+pub const LINKS_MAX: u32 = 1 << 18;
+
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
     pub async fn make(&self, dir: FileId, name: &[u8], new: NewFile<'_>) -> Result<Entry> {
@@ -117,6 +120,7 @@ impl Fs {
         match file.kind() {
             FileKind::Directory => Err(Error::NotPermitted),
             _ if file.fields().links == 0 && !self.is_linkable(file.id) => Err(Error::NotFound),
+            _ if file.fields().links >= LINKS_MAX => Err(Error::TooManyLinks),
             _ => self.write_back(file).await,
         }
     }

@@ -18,6 +18,7 @@ mod rename;
 mod scope;
 mod unnamed;
 
+pub use make::LINKS_MAX;
 pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
 
 /// What a node knows of directories, besides the inodes whose locks it has.

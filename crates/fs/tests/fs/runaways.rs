@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
-use allmend_fs::{Allocate, Error, Fs, Interrupt, Rename, SetXattr, WriteAt};
+use allmend_fs::{Allocate, Error, Fs, Interrupt, LINKS_MAX, Rename, SetXattr, WriteAt};
 
 use crate::rig::{MIB, contents, create, mkdir, on_volume, put};
 
@@ -80,6 +80,24 @@ fn a_move_does_not_hold_an_endless_line_of_ancestors() {
             mkdir(fs, fs.root(), "moved").await;
             let moved = fs.rename(fs.root(), b"moved", deepest, b"moved", Rename::Replace).await;
             assert!(matches!(moved, Err(Error::TooDeep)), "{moved:?}");
+        };
+        rig.mount().await.run(work).await;
+    });
+}
+
+#[test]
+fn a_file_gets_only_so_many_links_and_can_still_be_moved() {
+    on_volume(256 * MIB, async |rig| {
+        let work = async |fs: &Fs| {
+            let (root, other) = (fs.root(), mkdir(fs, fs.root(), "other").await);
+            let file = put(fs, root, "0", b"").await.unwrap();
+            for number in 1..LINKS_MAX {
+                fs.link(file, root, number.to_string().as_bytes()).await.unwrap();
+            }
+            assert!(matches!(fs.link(file, other, b"more").await, Err(Error::TooManyLinks)));
+            fs.rename(root, b"0", other, b"0", Rename::Replace).await.unwrap();
+            fs.unlink(other, b"0").await.unwrap();
+            fs.link(file, other, b"more").await.unwrap();
         };
         rig.mount().await.run(work).await;
     });

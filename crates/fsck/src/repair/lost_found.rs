@@ -1,9 +1,10 @@
 //! Files that no directory names get a name in `/lost+found`, after their inode's number.
 
+use std::collections::BTreeMap;
+
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::item::DirEntry;
 use allmend_format::{Block, BlockKind, FileId, Superblock};
-use rustc_hash::FxHashMap;
 
 use super::allocator::Allocator;
 use super::file::NewEntry;
@@ -65,7 +66,7 @@ pub(super) fn empty_directory(superblock: &Superblock, file: FileId, permissions
 
 /// The names in the root that `lost+found` might want.
 #[derive(Default)]
-struct Rivals(FxHashMap<Vec<u8>, FileId>);
+struct Rivals(BTreeMap<Vec<u8>, FileId>);
 
 impl Visitor for Rivals {
     fn item(&mut self, _key: u64, value: &[u8]) {
