@@ -14,16 +14,21 @@ apt_get() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 "$@" </dev/null
 }
 
+missing_packages() {
+    local name
+    for name; do
+        [[ $(dpkg-query -Wf '${db:Status-Status}' "$name" 2>/dev/null) == installed ]] || echo "$name"
+    done
+}
+
 # need_packages NAME...: installs the missing ones, and keeps them from starting services.
 need_packages() {
-    local name missing=()
+    local missing
     if ! command -v dpkg-query >/dev/null; then
         echo "This is not Debian. If something is missing below, install your system's version of: $*" >&2
         return
     fi
-    for name; do
-        [[ $(dpkg-query -Wf '${db:Status-Status}' "$name" 2>/dev/null) == installed ]] || missing+=("$name")
-    done
+    mapfile -t missing < <(missing_packages "$@")
     ((${#missing[@]})) || return 0
     echo "Installing ${missing[*]}"
     (
@@ -34,6 +39,9 @@ need_packages() {
         fi
         apt_get update
         apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+        # To make room for those, apt removes a backport that conflicts with them, even one that we need.
+        mapfile -t missing < <(missing_packages "$@")
+        ((${#missing[@]} == 0)) || apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
     )
 }
 
