@@ -12,6 +12,7 @@ mod hindsight;
 mod ledger;
 mod losses;
 mod names;
+mod open_bugs;
 mod owners;
 mod prefetching;
 mod rig;

@@ -216,3 +216,35 @@ fn whichever_commit_is_lost_the_other_nodes_files_are_unharmed() {
         });
     }
 }
+
+#[test]
+fn a_file_whose_truncation_is_lost_does_not_show_what_its_blocks_have_held_since() {
+    allmend_env::known_bug("bug-lost-commit-shows-another-files-bytes", "another file's bytes", || {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            let node = Node::mount(specimen, 1).await;
+            let work = node.run(async |fs| {
+                let (public, private) = (mkdir(fs, "public").await, mkdir(fs, "private").await);
+                let (_, secret) = write_file(fs, private, "secret", 0).await.unwrap();
+                let (old, _) = write_file(fs, public, "old", 16 * BLOCK_BYTES).await.unwrap();
+                let emptied = allmend_fs::SetAttr { size: Some(0), ..Default::default() };
+                fs.setattr(old, emptied).await.unwrap();
+                sleep(Duration::from_secs(5)).await;
+                fs.write(&secret, WriteAt::End, &[b'x'; 16 * BLOCK_BYTES]).await.unwrap();
+                fs.flush(&secret).await.unwrap();
+                fs.setattr(secret.file(), emptied).await.unwrap();
+                write_file(fs, private, "last", 10).await.unwrap();
+                old
+            });
+            let old = work.await;
+            node.host.kill();
+            let is_old = |record: Record<'_>| matches!(record, Record::Image { addr, .. } | Record::Delta { addr, .. } if addr == old.block());
+            specimen.flip_bit(node.commits_with(specimen, is_old).await.last().unwrap() + 70);
+            assert!(specimen.repair().await.unwrap().is_sound());
+            let read = async move |fs: &Fs| {
+                let found = fs.read(&fs.open(old).await.unwrap().0, 0, 16 * BLOCK_BYTES).await.unwrap();
+                found.chunks(BLOCK_BYTES).any(|block| block == [b'x'; BLOCK_BYTES])
+            };
+            assert!(!Node::mount(specimen, 2).await.run(read).await, "it shows another file's bytes");
+        });
+    });
+}

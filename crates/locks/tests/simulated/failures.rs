@@ -222,3 +222,20 @@ fn many_nodes_can_join_at_once() {
         join_all(nodes.iter().map(|node| node.touch(key(1), Exclusive))).await;
     });
 }
+
+#[test]
+fn the_death_of_three_keepers_holds_up_no_lock_that_they_never_held() {
+    allmend_env::known_bug("bug-three-dead-keepers-stall-untouched-locks", "untouched locks wait", || {
+        story(6, async |farm, nodes| {
+            let doomed = keepers(farm, 0);
+            let (dead, alive): (Vec<_>, Vec<_>) =
+                nodes.iter().cloned().partition(|node| doomed.contains(&node.id));
+            touch_many(&alive[0], 0, Exclusive).await;
+            farm.replays_held.set(true);
+            dead.iter().for_each(|node| node.host.kill());
+            let handoffs = alive[1].run(async |node| touch_many(&node, 0, Exclusive).await);
+            sleep(ms(10_000)).await;
+            assert!(handoffs.is_finished(), "untouched locks wait for the replays");
+        });
+    });
+}

@@ -6,6 +6,7 @@ mod durability;
 mod killing;
 mod permissions;
 mod races;
+mod ring;
 mod steps;
 mod tenure;
 

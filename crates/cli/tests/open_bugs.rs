@@ -1,0 +1,68 @@
+//! Promises that are still broken. Each test is expected to fail, and its bug is among the README's known issues.
+
+mod common;
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+
+use allmend_env::known_bug;
+use common::{Farm, Setup, allmend};
+use rustix::fs::{OFlags, open};
+use rustix::io::Errno;
+
+#[test]
+fn a_running_program_is_kept_from_writers_on_every_node() {
+    known_bug("bug-running-program-is-guarded-on-one-node", "opened for writing", || {
+        let farm = Farm::new(2);
+        farm.shell("cp /bin/cat 0/cat");
+        let mut cat = Command::new(farm.path(0, "cat")).stdin(Stdio::piped()).spawn().unwrap();
+        let refusals = [0, 1].map(|node| open(farm.path(node, "cat"), OFlags::WRONLY, 0.into()).err());
+        assert!(cat.wait().unwrap().success());
+        farm.finish();
+        assert_eq!(refusals[0], Some(Errno::TXTBSY));
+        assert_eq!(refusals[1], Some(Errno::TXTBSY), "it was opened for writing on the other node");
+    });
+}
+
+#[test]
+fn a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory() {
+    known_bug("bug-leaving-uncovers-the-bare-directory", "beside the volume", || {
+        let farm = Farm::new(2);
+        let (frame, _running) = (farm.path(0, "frame"), File::open(farm.path(0, "")).unwrap());
+        farm.node(0).leave();
+        let is_confirmed = fs::write(frame, "pixels").is_ok();
+        assert!(!is_confirmed || farm.path(1, "frame").exists(), "a closed frame lies beside the volume");
+    });
+}
+
+#[test]
+fn a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it() {
+    known_bug("bug-disk-does-not-prove-itself", "the impostor got", || {
+        let secrets = Farm::empty(Setup::default());
+        let file = secrets.dir().join("chap");
+        fs::write(&file, "farm:correct-horse-battery\n").unwrap();
+        fs::set_permissions(&file, Permissions::from_mode(0o600)).unwrap();
+        let chap = vec!["--chap-file", file.to_str().unwrap().to_owned().leak()];
+        let farm = Farm::unformatted(Setup {
+            disk_options: chap.clone(),
+            mount_options: chap.clone(),
+            ..Setup::default()
+        });
+        farm.must([vec!["mkfs", &farm.url()], chap].concat());
+        farm.mount(0);
+
+        // The same blocks on the same port, from a server that has no secret.
+        farm.disk().kill();
+        let url = farm.url();
+        let port = url.trim_start_matches("iscsi://").split('/').next().unwrap();
+        let mut serve =
+            allmend(["disk", "serve", "--size", Setup::default().size, "--listen", port, "--dir"]);
+        serve.arg(farm.dir().join("disk"));
+        let impostor = farm.start(serve);
+        impostor.wait_for_log("iscsi://");
+        let saved =
+            farm.shell("timeout -s KILL 60 dd if=/bin/cat of=0/frame conv=fsync status=none; echo $?");
+        assert_ne!(saved.trim(), "0", "the impostor got the frame");
+    });
+}

@@ -1,0 +1,108 @@
+//! Promises that are still broken. Each test is expected to fail, and its bug is among the README's known issues.
+
+use std::time::Duration;
+
+use allmend_disk::{BadRange, Faults};
+use allmend_env::sim::{self, Fault};
+use allmend_env::{known_bug, sleep};
+use allmend_fs::{Allocate, WriteAt};
+
+use crate::rig::*;
+
+const BLOCK: u64 = 4096;
+
+#[test]
+fn space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume() {
+    known_bug("bug-keep-size-space-says-enospc", "NoSpace", || {
+        on_volume(256 * MIB, async |rig| {
+            let write = rig.mount().await.run(async |fs| {
+                let file = create(fs, fs.root(), "scattered").await.unwrap();
+                fs.allocate(&file, Allocate::Reserve { keep_size: true }, 0, 8 * MIB).await.unwrap();
+                let mut count = 0;
+                for bytes in [MIB, 5000, 0] {
+                    while put(fs, fs.root(), &count.to_string(), &noise(0, bytes)).await.is_ok() {
+                        count += 1;
+                    }
+                    count += 1;
+                }
+                for offset in (0..8 * MIB).step_by(3 * BLOCK as usize) {
+                    fs.write(&file, WriteAt::Offset(offset), b"pixels").await?;
+                }
+                fs.flush(&file).await
+            });
+            write.await.unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_hole_is_punched_whole_or_not_at_all_in_a_crash() {
+    known_bug("bug-crash-leaves-a-punch-half-done", "half of the hole", || {
+        on_volume(256 * MIB, async |rig| {
+            let (node, heir) = (rig.mount().await, rig.mount().await);
+            let file = node.run(async |fs| put(fs, fs.root(), "file", &[1; 4 * BLOCK as usize]).await);
+            let file = file.await.unwrap();
+            let trap = Trap::set("fs.write_back.before_data", Fault::Delay(Duration::from_secs(5)));
+            let _punch = node.run(async move |fs| {
+                fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 100, 3 * BLOCK).await
+            });
+            trap.sprung().await;
+            sleep(Duration::from_secs(2)).await;
+            rig.kill(&node);
+            let found = heir.run(async move |fs| contents(fs, file).await).await;
+            let zeros = found.iter().filter(|byte| **byte == 0).count() as u64;
+            assert!(zeros == 0 || zeros == 3 * BLOCK, "half of the hole is there: {zeros} zeros");
+        });
+    });
+}
+
+#[test]
+fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
+    known_bug("bug-lease-outlives-a-hidden-pause", "a stale size", || {
+        on_volume(256 * MIB, async |rig| {
+            let (writer, sleeper) = (rig.mount().await, rig.mount().await);
+            let file = writer.run(async |fs| put(fs, fs.root(), "file", b"old").await.unwrap()).await;
+            sleeper.run(async move |fs| contents(fs, file).await).await;
+            sleeper.host.pause();
+            sleeper.host.set_clock_drift(-999_999);
+            let append = writer.run(async move |fs| {
+                let (handle, _) = fs.open(file).await?;
+                fs.write(&handle, WriteAt::End, b"new").await?;
+                fs.flush(&handle).await
+            });
+            append.await.unwrap();
+            sleeper.host.set_clock_drift(0);
+            let size = sleeper.run(async move |fs| fs.getattr(file).await.map(|attr| attr.size));
+            sleeper.host.resume();
+            assert!(!matches!(size.await, Ok(3)), "a stale size after {:?}", sim::elapsed());
+        });
+    });
+}
+
+#[test]
+fn a_call_ends_though_a_dead_nodes_journal_cannot_be_read() {
+    known_bug("bug-unreadable-journal-holds-calls-for-ever", "still waits", || {
+        on_volume(256 * MIB, async |rig| {
+            let (node, heir) = (rig.mount().await, rig.mount().await);
+            let (file, slot) = node
+                .run(async |fs| {
+                    (put(fs, fs.root(), "file", b"pixels").await.unwrap(), fs.cluster().me().slot)
+                })
+                .await;
+            let journal =
+                allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap().journal_area(slot);
+            let bad = BadRange {
+                offset: journal.start,
+                bytes: journal.end - journal.start,
+                reads: true,
+                writes: false,
+            };
+            rig.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
+            rig.kill(&node);
+            let call = heir.run(async move |fs| fs.getattr(file).await);
+            sleep(Duration::from_secs(60)).await;
+            assert!(call.is_finished(), "a survivor still waits after a minute");
+            rig.disk.set_faults(Faults::default());
+        });
+    });
+}
