@@ -30,7 +30,8 @@ async fn spread(fs: &Fs, victim: FileId, nodes: usize) -> Vec<Handle> {
     for name in (0..2000).map(|number| number.to_string()) {
         names.insert(put(fs, root, &name, b"").await.unwrap().block().0, name);
     }
-    let is_inside = |block: &u64| block % 4 == 0 && (block - 2..block + 3).all(|it| names.contains_key(&it));
+    let is_inside =
+        |block: &u64| block.is_multiple_of(4) && (block - 2..block + 3).all(|it| names.contains_key(&it));
     let spaced: Vec<_> = names.keys().copied().filter(is_inside).collect();
     let (crumbs, homes) = (&spaced[..nodes + 1], &spaced[spaced.len() - nodes..]);
     for home in homes {
