@@ -105,7 +105,7 @@ piles up at this rate. Between the two commits the directory owner was rewritten
 ## A reservation that is cleared or dropped
 
 A fenced node's writes could land if the reservation went while its connection stood. That cannot be closed from the node's side: nothing else stands between a write on the wire and the
-medium. The fencer could end the victim's sessions by logging in under its name and ISID, but an array with a secret for each initiator forbids that, and we did not build it. It was narrowed instead.
+medium. The fencer [ends the victim's sessions](bug-write-on-the-wire-outlives-the-fence.md) by logging in under its name and ISID, but an array with a secret for each initiator forbids that. So it is also narrowed.
 TCP gives up a write after 5 s, even for a paused process or a closed socket, where it went on for a quarter of an hour; no test covers that. No fence is recorded unless the reservation stands.
 And every node looks for it every 2 s.
 

@@ -4,7 +4,9 @@
 //! each other. The holder has no slot, so it writes its heartbeat in the *lobby*. If it dies, the next
 //! process that wants the volume fences it.
 
-use allmend_device::Disk;
+use std::rc::Rc;
+
+use allmend_device::{Disk, Witness};
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, ReservationKey, Writer};
 use allmend_format::view::Roster;
@@ -16,7 +18,7 @@ use crate::mend::{Mended, Mending};
 use crate::recovery::recover;
 use crate::registrant::{Registrant, Running};
 use crate::silence::{Silence, find_dead};
-use crate::{Error, Replay, Result, Timing, mkfs, slots};
+use crate::{Error, Replay, Result, Timing, mkfs, slots, witness};
 
 const NAME: &str = "fsck";
 
@@ -26,6 +28,7 @@ pub struct Exclusive {
     dead: Vec<(NodeId, Silence)>,
     mended: Vec<Mended>,
     reserved_again: bool,
+    witness: Option<Rc<Witness>>,
 }
 
 impl Exclusive {
@@ -51,8 +54,8 @@ impl Exclusive {
     }
 
     async fn hold(me: Running, mended: Vec<Mended>) -> Result<Self> {
-        let mut exclusive = Self { me, dead: Vec::new(), mended, reserved_again: false };
-        match exclusive.me.unless_stopped(take(&exclusive.me)).await? {
+        let mut exclusive = Self { me, dead: Vec::new(), mended, reserved_again: false, witness: None };
+        match exclusive.me.unless_stopped(take(&exclusive.me, &mut exclusive.witness)).await? {
             Ok(taken) => (exclusive.dead, exclusive.reserved_again) = taken,
             Err(error) => {
                 let _ = exclusive.release().await;
@@ -89,6 +92,7 @@ impl Exclusive {
 
     /// Lets nodes mount again. The session can no longer write.
     pub async fn release(self) -> Result<()> {
+        drop(self.witness);
         let me = &self.me;
         me.views.edit(|roster| _ = roster.head.exclusive.take_if(|key| *key == me.key)).await?;
         me.unregister().await
@@ -97,7 +101,7 @@ impl Exclusive {
 
 /// Marks the volume as taken and fences everybody else. Returns the nodes that died with it mounted, and
 /// whether the reservation had to be taken again.
-async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
+async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec<(NodeId, Silence)>, bool)> {
     me.agreed_controls().await?;
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;
@@ -112,6 +116,7 @@ async fn take(me: &Registrant) -> Result<(Vec<(NodeId, Silence)>, bool)> {
         };
         me.views.edit(mark).await?;
     }
+    *witness = Some(witness::of_exclusive_hold(me));
     failpoint("cluster.exclusive.after_mark").await;
 
     let was_lost = !mkfs::is_reserved(&me.disk, me.views.roster().head.sentinel).await?;

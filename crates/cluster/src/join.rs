@@ -8,15 +8,15 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use allmend_env::{Bug, failpoint, planted, random, reached, sleep};
+use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
 use allmend_format::view::State;
-use allmend_format::{InSector, NodeId, Protocols, Slot};
+use allmend_format::{NodeId, Protocols, Slot};
 
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
-use crate::{Error, Replay, Result, exclusive};
+use crate::{Error, Replay, Result, exclusive, witness};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
 pub(crate) async fn take_slot(
@@ -74,10 +74,10 @@ pub(crate) async fn leave(me: &Registrant) -> Result<()> {
 
 async fn give_up_slot(me: &Registrant) -> Result<()> {
     if let Some(node) = me.node.take() {
-        me.disk.heed_sector(None);
         // A heartbeat still in flight must not land on the next tenant's.
         drop(me.last_heartbeat.lock().await);
         failpoint("cluster.leave.before_free").await;
+        me.tenancy.take();
         let free = |control: &mut Control| {
             if control.tenant_if(node).is_some() {
                 control.generation += 1;
@@ -232,15 +232,8 @@ impl Claim<'_> {
         if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
             return Ok(None);
         }
-        let (node, volume) = (control.node_in(slot), me.superblock.volume);
-        me.node.set(Some(node));
-        let is_fenced = move |sector: &[u8]| {
-            let control = sector.try_into().ok().and_then(|sector| Control::decode(sector, volume, slot.0));
-            control.is_some_and(|control| control.tenant_if(node).is_none_or(|tenant| tenant.fenced))
-        };
-        if !planted(Bug::NoFencing) {
-            me.disk.heed_sector(Some((me.superblock.control_offset(slot), std::rc::Rc::new(is_fenced))));
-        }
+        me.node.set(Some(control.node_in(slot)));
+        me.tenancy.set(Some(witness::of_tenancy(me, control.node_in(slot))));
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
             Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {

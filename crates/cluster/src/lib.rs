@@ -38,6 +38,7 @@ mod view_batch;
 mod view_store;
 mod void;
 mod watch;
+mod witness;
 
 pub use cluster::Cluster;
 pub use config::{Config, Timing};

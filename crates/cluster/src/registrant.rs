@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::Disk;
+use allmend_device::{Disk, Witness};
 use allmend_env::{Instant, failpoint, now, random, reached, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
 use allmend_format::view::Roster;
@@ -52,6 +52,8 @@ pub(crate) struct Registrant {
     /// The incarnation, while it has a slot. Without one it writes its heartbeat in the *lobby*, a few
     /// sectors that all such registrants share.
     pub node: Cell<Option<NodeId>>,
+    /// Has the session heed that slot's control sector.
+    pub tenancy: Cell<Option<Rc<Witness>>>,
     pub clock: WatchClock,
     pub lease: Lease,
     pub views: ViewStore,
@@ -105,6 +107,7 @@ impl Registrant {
             key,
             timing,
             node: Cell::default(),
+            tenancy: Cell::default(),
             lease: Lease::default(),
             views,
             last_heartbeat: Mutex::default(),

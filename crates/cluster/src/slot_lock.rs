@@ -4,6 +4,9 @@
 //! for, once the recovery is over: a node that lives in the slot holds no lock on it. It passes
 //! from one recoverer to the next only after the first has been fenced, so two never write at once.
 
+use std::rc::Rc;
+
+use allmend_device::Witness;
 use allmend_env::{failpoint, reached};
 use allmend_format::NodeId;
 use allmend_format::slot::{Control, Recovery, Writer};
@@ -12,7 +15,7 @@ use crate::fence::{fence, fence_key};
 use crate::registrant::Registrant;
 use crate::silence::find_dead;
 use crate::slots::Reading;
-use crate::{Fenced, Result};
+use crate::{Fenced, Result, witness};
 
 /// The lock of a dead incarnation's slot, held by this node.
 pub(crate) struct SlotLock<'a> {
@@ -20,6 +23,8 @@ pub(crate) struct SlotLock<'a> {
     dead: NodeId,
     /// What the dead node was called.
     pub name: String,
+    /// Needed only by a recoverer that has no slot of its own.
+    witness: Option<Rc<Witness>>,
 }
 
 /// How an attempt to take a slot lock ended.
@@ -49,7 +54,8 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
             return Ok(Taking::Done);
         };
         if holder.key == me.key {
-            return Ok(Taking::Taken(SlotLock { me, dead, name: control.name }));
+            let witness = me.node.get().is_none().then(|| witness::of_slot_lock(me, dead));
+            return Ok(Taking::Taken(SlotLock { me, dead, name: control.name, witness }));
         }
         reached("a recovery was left to a live recoverer");
         let has_died = tokio::select! {
@@ -90,6 +96,7 @@ async fn moves_on(me: &Registrant, dead: NodeId, holder: Writer) -> Result<()> {
 impl SlotLock<'_> {
     /// Raises the generation, frees the slot and lets go of the lock, all in one write.
     pub async fn free_slot(self, record: &Recovery) -> Result<()> {
+        drop(self.witness);
         let free = |control: &mut Control| {
             if control.tenant_if(self.dead).is_some() {
                 control.generation += 1;

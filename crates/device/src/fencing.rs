@@ -1,11 +1,31 @@
 //! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
 
+use std::rc::Rc;
+
 use async_trait::async_trait;
 
-use crate::Result;
+use crate::{Result, SECTOR_BYTES};
 
-/// Says whether a sector shows that this node has been fenced.
-pub type Witness = std::rc::Rc<dyn Fn(&[u8]) -> bool>;
+/// A sector in which a fence of this handle would show.
+pub struct Witness {
+    /// Where it lies.
+    pub offset: u64,
+    /// What its contents mean.
+    pub testify: Box<Testify>,
+}
+
+type Testify = dyn Fn(&[u8; SECTOR_BYTES]) -> Testimony;
+
+/// What a [`Witness`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Testimony {
+    /// It shows no fence.
+    Unfenced,
+    /// A fence has begun, or is long over.
+    Fenced,
+    /// The sector is damaged, so the key alone decides.
+    Unclear,
+}
 
 /// How a preemption ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +90,12 @@ pub trait Fencing {
     /// From now on, if the disk loses the reservation, every command fails as if this node were fenced.
     fn rely_on_reservation(&self);
 
-    /// From now on each login first reads the sector at this offset. If that shows a fence, this handle
-    /// counts as fenced even if the disk has its key again.
-    fn heed_sector(&self, witness: Option<(u64, Witness)>);
-
     /// Whether that is why commands fail.
     fn has_lost_reservation(&self) -> bool;
+
+    /// Until `witness` is dropped, it is read before anything else is sent after a login or a pause. If it shows a
+    /// fence, writes fail for good, even if the disk has this handle's key again.
+    fn heed(&self, witness: &Rc<Witness>);
 
     /// What the disk claims to support.
     async fn capabilities(&self) -> Result<Capabilities>;

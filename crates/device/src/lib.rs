@@ -21,7 +21,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use error::{Error, Result};
-pub use fencing::{Capabilities, Fencing, Preempt, Witness};
+pub use fencing::{Capabilities, Fencing, Preempt, Testimony, Witness};
 pub use stats::{PathState, PathStatus, Stats};
 
 /// The unit of every offset and length, and the most that a disk writes atomically.

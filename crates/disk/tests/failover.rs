@@ -154,7 +154,7 @@ fn a_write_that_a_lost_controller_holds_never_lands_on_a_later_one() {
 #[test]
 fn a_fenced_node_writes_nothing_by_any_path_whenever_it_resumes() {
     let caught = Cell::new(0);
-    simulate(150, async || {
+    simulate(300, async || {
         let array = new_array(pick(&[2, 3]), late_writes(3000));
         let (fencer, victim) = (registered(&array, FENCER).await, host(2));
         let array_of_victim = array.clone();
@@ -378,5 +378,53 @@ fn a_hung_controller_holds_up_no_write_for_longer_than_the_back_end_does() {
         sleep(ms(2000)).await;
         load.assert_running();
         assert!(load.longest_wait.get() < ms(2000), "a write took {:?}", load.longest_wait.get());
+    });
+}
+
+#[test]
+fn writes_that_a_fenced_node_has_left_on_the_wire_do_not_land_when_the_reservation_is_cleared() {
+    simulate(32, async || {
+        let array = new_array(pick(&[1, 2]), Faults { latency_us: 2000, ..Faults::default() });
+        let (fencer, victim, array_of_victim) = (registered(&array, FENCER).await, host(2), array.clone());
+        let disk = victim.spawn(async move { registered(&array_of_victim, WRITER).await }).await;
+        sim::cut(victim, array.host());
+        let load = Load::start(&array, &disk, victim);
+        sleep(ms(10)).await;
+        assert_eq!(fencer.preempt_and_abort(WRITER).await.unwrap(), Preempt::Done);
+        array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
+        sleep(ms(random() % 500)).await;
+        sim::mend_all();
+        sleep(ms(10_000)).await;
+        assert!(array.peek(0, AREA_BYTES) == [0; AREA_BYTES], "it has written");
+        for lane in load.lanes {
+            assert_eq!(lane.await, Error::Fenced);
+        }
+    });
+}
+
+/// Nobody has ended its sessions then, just as on an array that lets nobody log in under another's name.
+#[test]
+fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
+    allmend_env::known_bug("bug-write-on-the-wire-outlives-the-fence", "it has written", || {
+        simulate(1, async || {
+            let array = new_array(1, Faults { latency_us: 50_000, ..Faults::default() });
+            let mount = |host: Host, key| {
+                let array = array.clone();
+                host.spawn(async move { registered(&array, key).await })
+            };
+            let [fencing, victim] = [host(1), host(2)];
+            let (fencer, disk) = (mount(fencing, FENCER).await, mount(victim, WRITER).await);
+            sim::cut(victim, array.host());
+            let _load = Load::start(&array, &disk, victim);
+            fencing.spawn(async move { fencer.preempt_and_abort(WRITER).await });
+            let is_registered =
+                || array.report().initiators.iter().any(|it| it.key == WRITER && it.registered);
+            until("its key is gone", || !is_registered()).await;
+            fencing.kill();
+            array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
+            sim::mend_all();
+            sleep(ms(1000)).await;
+            assert!(array.peek(0, AREA_BYTES) == [0; AREA_BYTES], "it has written");
+        });
     });
 }

@@ -46,6 +46,13 @@ pub trait InSector: Serialize + DeserializeOwned {
             .ok()
             .filter(|value: &Self| value.is_sound() && value.encode(volume, index) == *sector)
     }
+
+    /// Whether `sector` is a whole one of this kind, and was written for some volume other than `volume`.
+    fn is_of_another_volume(sector: &Sector, volume: VolumeId) -> bool {
+        let (checked, sum) = sector.split_at(CHECKED_BYTES);
+        let is_foreign = checked.strip_prefix(&Self::MAGIC).is_some_and(|rest| !rest.starts_with(&volume.0));
+        is_foreign && sum == checksum(checked).to_le_bytes()
+    }
 }
 
 fn header(magic: [u8; 4], volume: VolumeId, index: u16) -> [u8; HEADER_BYTES] {

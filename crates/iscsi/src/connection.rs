@@ -50,6 +50,9 @@ const COMMAND_TIME_MAX: Duration = Duration::from_secs(30);
 const LOGOUT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Neither a tick nor a command for this long means that this process was paused, and may have been fenced.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
+/// A shorter pause is enough for a fence by order. After one this long, which is more than any tick, the others may
+/// also have counted out the lease and taken over this node's blocks.
+const VETTING_PAUSE_MIN: Duration = Duration::from_millis(600);
 /// The most ordinary commands to have in flight.
 const DEPTH_MAX: usize = 120;
 /// Places in the target's queue that only urgent commands may take.
@@ -90,6 +93,8 @@ pub(crate) struct Connection<'a> {
     doom: Option<io::Error>,
     /// The time of the last tick or command.
     awake: Instant,
+    /// When it last looked for commands to send.
+    dispatched: Instant,
 }
 
 impl Connection<'_> {
@@ -117,6 +122,7 @@ impl Connection<'_> {
             is_pinged: false,
             doom: None,
             awake: allmend_env::now(),
+            dispatched: allmend_env::now(),
         };
         let ending = connection.run(stream, inbox).await;
         let mut unanswered: Vec<_> = connection.flights.into_iter().collect();
@@ -179,6 +185,11 @@ impl Connection<'_> {
 
     /// Sends as many commands as the target has room for, the urgent ones first.
     fn dispatch(&mut self) -> io::Result<()> {
+        let now = allmend_env::now();
+        if now - std::mem::replace(&mut self.dispatched, now) >= VETTING_PAUSE_MIN {
+            self.session.require_vetting(self.path);
+            self.session.update();
+        }
         let mut queue = self.path.queue.borrow_mut();
         while let (Ok(spare), true) =
             (usize::try_from(distance(self.cmd_sn, self.max_cmd_sn)), self.path.is_up())

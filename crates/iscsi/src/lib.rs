@@ -7,6 +7,7 @@
 //! disk, reservations  the two traits, as SCSI commands
 //! session, alua       which path a command takes, and which answers are final
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
+//! vetting             whether the volume shows a fence that the disk has forgotten
 //! path, login         logging in, again and again
 //! connection, queue   one TCP stream, and whose turn it is there
 //! ```
@@ -21,10 +22,12 @@ mod path;
 mod probe;
 mod queue;
 mod registrar;
+mod reinstate;
 mod reservations;
 mod reset;
 mod session;
 mod url;
+mod vetting;
 pub mod wire;
 
 pub use allmend_device::{Disk, Error, Preempt, Result, SECTOR_BYTES, Stats, Swap};

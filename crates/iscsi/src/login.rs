@@ -90,6 +90,16 @@ impl Portal {
         Portal::new(vec![address], self.target.get().cloned(), self.options.clone())
     }
 
+    /// The same portal, as another initiator's path would log in to it.
+    pub fn posing_as(&self, initiator_name: String, isid: u64) -> Portal {
+        let options = Options { initiator_name, on_open_disk: None, ..self.options.clone() };
+        Portal { isid, ..Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options) }
+    }
+
+    pub fn isid(&self) -> u64 {
+        self.isid
+    }
+
     pub fn has_address(&self, address: SocketAddr) -> bool {
         self.addresses.borrow().contains(&address)
     }
@@ -341,6 +351,11 @@ impl Link {
                 return Ok((header.status(), sense, answer));
             }
         }
+    }
+
+    pub async fn log_out(mut self) {
+        let request = Header::new(opcode::LOGOUT_REQUEST).with_task_tag(1);
+        let _ = self.exchange(request, &Keys::default(), opcode::LOGOUT_RESPONSE).await;
     }
 
     async fn send_targets(&mut self, which: &str) -> io::Result<Keys> {

@@ -19,10 +19,10 @@ use crate::connection::Connection;
 use crate::keys::{self, PATHS_MAX};
 use crate::login::{Link, Portal, TargetPort};
 use crate::probe;
-use crate::queue::{Command, Effect, Queue, Request};
-use crate::registrar::{Registration, Standing};
+use crate::queue::{Command, Effect, Queue};
+use crate::registrar::Registration;
 use crate::session::{Fence, Queueing, Session};
-use crate::wire::scsi::{Cdb, op};
+use crate::vetting::{self, Vetting};
 
 const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
@@ -51,6 +51,7 @@ pub(crate) struct Path {
     pub access: Cell<Access>,
     pub access_changed: Notify,
     pub registration: Cell<Registration>,
+    pub vetting: Vetting,
     pub doubts: RefCell<Doubts>,
     /// How many commands have been sent on it.
     pub commands: Cell<u64>,
@@ -99,11 +100,13 @@ impl Session {
             access: Cell::new(Access::Optimized),
             access_changed: Notify::new(),
             registration: Cell::new(Registration::Absent),
+            vetting: Vetting::default(),
             doubts: RefCell::default(),
             commands: Cell::new(0),
         });
         self.paths.borrow_mut().push(path.clone());
         allmend_env::spawn(alua::follow(self.clone(), path.clone()));
+        allmend_env::spawn(vetting::keep_vetted(self.clone(), path.clone()));
         allmend_env::spawn(path.run(self.clone(), link));
         self.update();
     }
@@ -191,6 +194,7 @@ impl Path {
         self.logins.update(|logins| logins + 1);
         self.has_written.set(false);
         self.access_changed.notify_one();
+        session.require_vetting(self);
         self.end_doubts(session);
         session.update();
     }
@@ -282,24 +286,6 @@ impl Path {
             session.fence.set(Fence::Lost);
             session.update();
             return Ok(None);
-        }
-        let witness = session.witness.borrow().clone();
-        if let Some((key, (offset, is_fenced))) = witness {
-            let read = Request::reading(Cdb::on_sectors(op::READ_16, 0, offset / 512, 1), 512);
-            // A controller in standby cannot read. That path should be asked again before it becomes a carrier.
-            match link.ask(session.lun(), &read).await {
-                Ok(sector) if is_fenced(&sector) => {
-                    // While the key is gone the disk refuses this node by itself. Its return takes another login.
-                    let listed = keys::parse_keys(&link.ask(session.lun(), &keys::read_keys()).await?);
-                    let is_gone = listed.is_ok_and(|listed| !keys::vouch_for(&listed, key));
-                    if !is_gone && session.witness.borrow().is_some() {
-                        session.standing.replace(Standing::Fenced);
-                        session.update();
-                    }
-                }
-                Err(error) if !error.to_string().starts_with("a command fails") => return Err(error),
-                _ => {}
-            }
         }
         Ok(Some(link))
     }

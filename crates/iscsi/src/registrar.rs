@@ -260,6 +260,8 @@ impl Registrar {
         if is_first {
             self.session.standing.replace(Standing::Registered);
         }
+        // The registration that vouched for it may be one that the array has brought back.
+        self.session.require_vetting(path);
         note_as_of(path, login, Registration::Admitted { since: now() });
         Ok(())
     }

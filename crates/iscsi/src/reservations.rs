@@ -1,8 +1,9 @@
 //! Fencing by persistent reservations. This node's own registrations are `registrar`'s business.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Capabilities, Fencing};
+use allmend_device::{Capabilities, Fencing, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -12,7 +13,7 @@ use crate::registrar::{Registrar, Standing};
 use crate::session::{Fence, Session};
 use crate::wire::number;
 use crate::wire::scsi::action;
-use crate::{Error, Preempt, Result, keys};
+use crate::{Error, Preempt, Result, keys, reinstate};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,7 +62,13 @@ impl Fencing for Initiator {
             return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));
         }
         let own_key = self.key()?;
-        match keys::evict(async |request| self.send(request).await, own_key, keys::family(victim_key)).await {
+        let victim = keys::family(victim_key);
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let evicted = keys::evict(async |request| self.send(request).await, own_key, victim).await;
+        if evicted.is_ok() {
+            reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
+        }
+        match evicted {
             Ok(true) => Ok(Preempt::Done),
             Ok(false) | Err(Error::Fenced) => Ok(Preempt::Conflict),
             Err(error) => Err(error),
@@ -86,12 +93,12 @@ impl Fencing for Initiator {
         }
     }
 
-    fn heed_sector(&self, witness: Option<(u64, allmend_device::Witness)>) {
-        self.shared.session.0.witness.replace(self.registered_key().zip(witness));
-    }
-
     fn has_lost_reservation(&self) -> bool {
         self.shared.session.0.fence.get() == Fence::Lost
+    }
+
+    fn heed(&self, witness: &Rc<Witness>) {
+        self.shared.session.0.heed(witness);
     }
 
     async fn capabilities(&self) -> Result<Capabilities> {

@@ -4,14 +4,15 @@
 //! ended by a new login on the same path or by a drain from another (see `registrar`). So once a caller has
 //! its answer, no copy of the command is left anywhere.
 //!
-//! Commands go only to the *carriers*: the paths that are logged in, admitted, and best by ALUA. While there
-//! is none, they wait here for as long as it takes.
+//! Commands go only to the *carriers*: the paths that are logged in, admitted, vetted, and best by ALUA. While
+//! there is none, they wait here for as long as it takes.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use allmend_device::Witness;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
@@ -60,8 +61,7 @@ pub(crate) struct Session {
     pub identity: OnceCell<(u64, Bytes)>,
     pub fence: Cell<Fence>,
     pub standing: RefCell<Standing>,
-    /// This node's key, and the offset and the test of the sector that says whether it has been fenced.
-    pub witness: RefCell<Option<(u64, (u64, allmend_device::Witness))>>,
+    pub witnesses: RefCell<Vec<Weak<Witness>>>,
     pub resets: Resets,
     pub stats: RefCell<Stats>,
 }
@@ -181,7 +181,11 @@ impl Session {
         let needs_admission = self.standing.borrow().needs_admission();
         let is_usable = |path: &&Rc<Path>| {
             let may_write = path.is_admitted() || path.is_draining() || !needs_admission;
-            !is_over && path.is_up() && path.access.get().is_active() && may_write
+            !is_over
+                && path.is_up()
+                && path.access.get().is_active()
+                && may_write
+                && path.vetting.has_passed()
         };
         let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
         let mut carriers: Vec<_> =

@@ -87,7 +87,6 @@ fn all_stop_when_the_reservation_is_lost_and_a_check_lets_them_back_though_one_i
     }
 }
 
-/// No fence can help here. It may write for a moment, but must not go on.
 #[test]
 fn a_node_that_the_view_has_dropped_stops_even_if_the_disk_gives_it_its_key_back() {
     simulate(4, async || {

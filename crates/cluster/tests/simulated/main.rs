@@ -7,6 +7,7 @@ mod chaos;
 mod exclusive;
 mod failovers;
 mod farm;
+mod key_comes_back;
 mod lost_reservation;
 mod membership;
 mod messages;

@@ -1,0 +1,149 @@
+//! The array restarts from an older copy of its registrations, and so gives a fenced node its key back.
+
+use std::rc::Rc;
+
+use allmend_cluster::{Exclusive, fence_by_order, format_disk};
+use allmend_disk::ControllerState::{Optimized, Standby};
+use allmend_env::sim::{Fault, Host};
+use allmend_env::{random, sleep};
+use allmend_format::{Plan, SECTOR_BYTES, Superblock};
+use allmend_iscsi::wire::scsi::action;
+use allmend_iscsi::{Disk, Error};
+
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
+
+/// A place that nothing else writes.
+const DATA: u64 = 1 << 39;
+const SECTORS: usize = 20;
+
+/// Wakes `host` with many writes to make, of which a unit attention would stop only one. None may land.
+async fn wake_and_write(farm: &Farm, host: Host, disk: &Disk, meanwhile: impl Future<Output = ()>) {
+    let write = |sector: usize| {
+        let (disk, offset) = (disk.clone(), DATA + (sector * SECTOR_BYTES) as u64);
+        host.spawn(async move { disk.write(offset, vec![1; SECTOR_BYTES].into()).await })
+    };
+    let writes: Vec<_> = (0..SECTORS).map(write).collect();
+    host.resume();
+    meanwhile.await;
+    until("the writes have ended", || writes.iter().all(|write| write.is_finished())).await;
+    assert!(farm.disk.peek(DATA, SECTORS * SECTOR_BYTES) == [0; SECTORS * SECTOR_BYTES], "it has written");
+    for write in writes {
+        assert_eq!(write.await, Err(Error::Fenced));
+    }
+}
+
+/// A farm of one idle node, which is paused, and the registrations as they are then.
+async fn one_paused_node(controllers: u16) -> (Rc<Farm>, Vec<u8>) {
+    let farm = Farm::format_array(4, controllers).await;
+    farm.chatter.set(None);
+    farm.mount_all([0]).await;
+    sleep(ms(random() % 500)).await;
+    farm.host(0).pause();
+    let saved = farm.disk.saved_reservations();
+    (farm, saved)
+}
+
+async fn order_the_fence(farm: &Farm) {
+    fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
+}
+
+#[test]
+fn a_fenced_node_writes_nothing_with_its_old_key_however_short_its_pause() {
+    simulate(16, async || {
+        let (farm, saved) = one_paused_node(pick(&[1, 2])).await;
+        order_the_fence(&farm).await;
+        farm.disk.restart_with_reservations(&saved);
+        sleep(ms(pick(&[0, 1000, 5000]))).await;
+        wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
+    });
+}
+
+#[test]
+fn nor_if_it_logs_in_while_the_controllers_are_in_standby() {
+    simulate(8, async || {
+        let (farm, saved) = one_paused_node(2).await;
+        order_the_fence(&farm).await;
+        farm.disk.restart_with_reservations(&saved);
+        (0..2).for_each(|controller| farm.disk.set_controller(controller, Standby));
+        let take_over = async {
+            sleep(ms(1000)).await;
+            farm.disk.set_controller(pick(&[0, 1]), Optimized);
+        };
+        wake_and_write(&farm, farm.host(0), farm.node(0).disk(), take_over).await;
+    });
+}
+
+#[test]
+fn nor_if_the_array_restarts_before_the_fence_is_recorded() {
+    simulate(8, async || {
+        let (farm, saved) = one_paused_node(pick(&[1, 2])).await;
+        let (fencer, caught) = (farm.clone(), trap("cluster.fence.before_record", Fault::Pause));
+        farm.host(1).spawn(async move { order_the_fence(&fencer).await });
+        until("the key is gone", || caught.get().is_some()).await;
+        farm.disk.restart_with_reservations(&saved);
+        wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
+    });
+}
+
+#[test]
+fn nor_if_the_disk_holds_another_volume_by_then() {
+    simulate(4, async || {
+        let (farm, saved) = one_paused_node(1).await;
+        let other = Superblock::plan(1 << 40, Plan { slots: Some(4), journal_bytes: None }, random).unwrap();
+        format_disk(&farm.connect().await, &other).await.unwrap();
+        farm.disk.restart_with_reservations(&saved);
+        wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
+    });
+}
+
+#[test]
+fn nor_after_a_pause_as_long_as_a_lease_in_which_the_reservation_is_cleared() {
+    simulate(8, async || {
+        let (farm, _) = one_paused_node(1).await;
+        order_the_fence(&farm).await;
+        farm.disk.end_reservation(action::CLEAR);
+        sleep(ms(600)).await;
+        wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
+    });
+}
+
+#[test]
+fn a_fenced_check_writes_nothing_with_its_old_key() {
+    simulate(4, async || {
+        let farm = Farm::format(4).await;
+        let checker = farm.clone();
+        let take = farm.host(0).spawn(async move {
+            let disk = checker.connect().await;
+            (Exclusive::take(&disk, &checker.superblock).await.unwrap(), disk)
+        });
+        let (_exclusive, disk) = take.await;
+        farm.host(0).pause();
+        let saved = farm.disk.saved_reservations();
+        farm.mount_all([1]).await;
+        farm.host(1).kill();
+        farm.disk.restart_with_reservations(&saved);
+        wake_and_write(&farm, farm.host(0), &disk, async {}).await;
+    });
+}
+
+/// It has no slot yet, since it is recovering the one that it had before.
+#[test]
+fn a_mount_that_was_fenced_in_a_replay_does_not_finish_it_with_its_old_key() {
+    simulate(4, async || {
+        let farm = Farm::start(4, 1).await;
+        let journal = farm.superblock.journal_area(farm.node(0).me().slot).start;
+        farm.host(0).kill();
+        let caught = trap("cluster.recover.before_replay", Fault::Pause);
+        let zombie = farm.mount(0);
+        until("it is about to replay", || caught.get().is_some()).await;
+        let saved = farm.disk.saved_reservations();
+        farm.mount_as(1, "n0").joined().await.unwrap();
+        sleep(ms(100)).await;
+        farm.host(1).kill();
+        farm.disk.restart_with_reservations(&saved);
+        farm.host(0).resume();
+        let outcome = zombie.joined().await;
+        assert!(farm.disk.peek(journal, SECTOR_BYTES) != [0; SECTOR_BYTES], "it has wiped a later journal");
+        assert!(outcome.is_err());
+    });
+}

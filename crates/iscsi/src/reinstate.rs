@@ -1,0 +1,85 @@
+//! Ending a fenced node's sessions, so that its last writes do not depend on the reservation to stop them.
+//!
+//! A preemption leaves the victim's connections standing. What is still in their sockets arrives later, and lands
+//! if the reservation has gone by then, or the key has come back. So the fencer also logs in under the name and ISID of each of
+//! the victim's paths, upon which the target must end the old session (RFC 7143, 6.3.5). The victim then has to log
+//! in again, and looks for the reservation and its own fence before it sends anything.
+//!
+//! The fence does not rest on this. An array may refuse, as one does that has a secret for each initiator.
+
+use std::time::Duration;
+
+use allmend_env::{reached, spawn, timeout};
+use futures::future::join_all;
+
+use crate::keys;
+use crate::queue::Request;
+use crate::session::Session;
+use crate::wire::number;
+use crate::wire::scsi::action;
+
+/// How long a fence waits for these logins. They go on afterwards.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// The most that an allocation length can ask for. It has room for about 700 registrations.
+const STATUS_BYTES: usize = 0xfffc;
+const DESCRIPTOR_HEAD_BYTES: usize = 24;
+
+/// One registration, as READ FULL STATUS describes it.
+struct ListedNexus {
+    key: u64,
+    relative_target_port: u64,
+    initiator_name: String,
+    isid: u64,
+}
+
+pub(crate) fn read_full_status() -> Request {
+    keys::reserve_in(action::READ_FULL_STATUS, STATUS_BYTES)
+}
+
+/// Ends the sessions that `status` lists under the family of `victim`, which has been preempted since.
+pub(crate) async fn end_sessions(session: &Session, status: &[u8], victim: u64) {
+    let (listed, mut logins) = (parse(status), Vec::new());
+    for path in session.paths.borrow().iter() {
+        // Our own registrations tell which target port each of our portals leads to.
+        let own = listed.iter().find(|nexus| nexus.isid == path.portal.isid());
+        let leads_to = |nexus: &ListedNexus| {
+            own.is_none_or(|own| own.relative_target_port == nexus.relative_target_port)
+        };
+        for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == victim && leads_to(nexus)) {
+            let portal = path.portal.posing_as(nexus.initiator_name.clone(), nexus.isid);
+            logins.push(spawn(async move {
+                match portal.log_in().await {
+                    Ok(link) => {
+                        reached("a fenced node's session was ended");
+                        spawn(link.log_out());
+                    }
+                    Err(error) => tracing::debug!("cannot end a fenced node's session at {portal}: {error}"),
+                }
+            }));
+        }
+    }
+    let _ = timeout(PATIENCE, join_all(logins)).await;
+}
+
+/// The whole descriptors in `status` that name an iSCSI initiator port.
+fn parse(status: &[u8]) -> Vec<ListedNexus> {
+    let (mut rest, mut listed) = (status.get(8..).unwrap_or_default(), Vec::new());
+    while let Some((descriptor, after)) =
+        rest.split_at_checked(DESCRIPTOR_HEAD_BYTES + number(rest, 20, 4) as usize)
+    {
+        listed.extend(parse_descriptor(descriptor));
+        rest = after;
+    }
+    listed
+}
+
+fn parse_descriptor(descriptor: &[u8]) -> Option<ListedNexus> {
+    let port_name = str::from_utf8(descriptor.get(DESCRIPTOR_HEAD_BYTES + 4..)?).ok()?;
+    let (initiator_name, isid) = port_name.split('\0').next()?.rsplit_once(",i,0x")?;
+    Some(ListedNexus {
+        key: number(descriptor, 0, 8),
+        relative_target_port: number(descriptor, 18, 2),
+        initiator_name: initiator_name.to_owned(),
+        isid: u64::from_str_radix(isid, 16).ok()?,
+    })
+}

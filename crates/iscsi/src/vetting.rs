@@ -1,0 +1,108 @@
+//! Asking the volume whether this node has been fenced, where its key alone is no proof.
+//!
+//! An array that restarts from an older copy of its registrations gives a fenced node its key back. The fence is
+//! also written on the volume, in sectors that the caller names: its *witnesses*. So a path carries nothing until
+//! it has read them since it last logged in, was registered, or stood still. That is *vetting* it.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_device::{Testimony, Witness};
+use allmend_env::{reached, sleep};
+
+use crate::path::Path;
+use crate::queue::Request;
+use crate::registrar::Standing;
+use crate::session::Session;
+use crate::wire::scsi::{Cdb, op};
+use crate::{Error, Result, SECTOR_BYTES};
+
+/// The pause after a reading that a lost connection, or a path that was not ready, cut short.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A sector that says nothing is read this often, in case the fault is passing.
+const READINGS_MAX: usize = 4;
+
+/// Whether a path has been vetted since it last needed to be.
+#[derive(Default)]
+pub(crate) struct Vetting {
+    /// How often it has needed to be.
+    needed: Cell<u64>,
+    /// That count when the last reading that passed it began.
+    passed: Cell<u64>,
+}
+
+impl Vetting {
+    pub fn has_passed(&self) -> bool {
+        self.passed.get() == self.needed.get()
+    }
+}
+
+impl Session {
+    /// Keeps `path` from being a carrier, from the next [`Self::update`] on, until it has been vetted anew.
+    pub fn require_vetting(&self, path: &Path) {
+        if !self.witnesses().is_empty() {
+            path.vetting.needed.update(|needed| needed + 1);
+        }
+    }
+
+    pub fn heed(&self, witness: &Rc<Witness>) {
+        self.witnesses.borrow_mut().push(Rc::downgrade(witness));
+    }
+
+    fn witnesses(&self) -> Vec<Weak<Witness>> {
+        self.witnesses.borrow_mut().retain(|witness| witness.strong_count() > 0);
+        self.witnesses.borrow().clone()
+    }
+
+    /// What `witness` says, read on `path`. One that its owner has dropped meanwhile says nothing.
+    async fn hear(&self, path: &Path, witness: &Weak<Witness>) -> Result<Testimony> {
+        for _ in 0..READINGS_MAX {
+            let Some(offset) = witness.upgrade().map(|witness| witness.offset) else { break };
+            let cdb = Cdb::on_sectors(op::READ_16, 0, offset / SECTOR_BYTES as u64, 1);
+            let sector = match self.ask(path, Request::reading(cdb, SECTOR_BYTES)).await.result {
+                Err(Error::Closed) => return Err(Error::Closed),
+                sector => sector.unwrap_or_default(),
+            };
+            match witness.upgrade().zip(sector.first_chunk()).map(|(it, sector)| (it.testify)(sector)) {
+                None | Some(Testimony::Unclear) => {}
+                Some(testimony) => return Ok(testimony),
+            }
+        }
+        Ok(Testimony::Unclear)
+    }
+
+    /// Fences this session from within, if a witness tells of a fence.
+    async fn vet(&self, path: &Path) -> Result<()> {
+        for witness in self.witnesses() {
+            if self.hear(path, &witness).await? == Testimony::Fenced {
+                // A flush needs the same rights as a write, and does no harm if it has them.
+                let flush = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
+                if self.ask(path, flush).await.result.is_ok() {
+                    reached("a fenced node found that the disk would let it write");
+                    tracing::warn!(
+                        "the volume shows that this node is fenced, though the disk does not refuse it"
+                    );
+                }
+                self.standing.replace(Standing::Fenced);
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Vets `path` whenever it needs that and can read, which it cannot in standby.
+pub(crate) async fn keep_vetted(session: Rc<Session>, path: Rc<Path>) {
+    while session.until(|| !path.vetting.has_passed() && path.is_up() && path.access.get().is_active()).await
+    {
+        let needed = path.vetting.needed.get();
+        match session.vet(&path).await {
+            Ok(()) => {
+                path.vetting.passed.set(needed);
+                session.update();
+            }
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
