@@ -144,6 +144,47 @@ fn a_job_that_catches_its_signal_or_exits_by_itself_still_waits_for_the_disk() {
     farm.finish();
 }
 
+/// Nobody waits for a read-ahead, so the kernel never interrupts one. But it keeps its pages locked.
+#[test]
+fn a_writer_can_be_killed_behind_the_read_ahead_of_a_job_that_has_ended() {
+    let farm = Farm::new(1);
+    let endings = ["killed", "reaped", "unreaped"];
+    let jobs = endings.map(|name| {
+        farm.shell(&format!("head -c 90000 /dev/zero | tr '\\0' o >0/{name}"));
+        let open = |flags| format!("fd = os.open('{name}', os.{flags})");
+        let read_ahead = "os.posix_fadvise(fd, 0, 90000, os.POSIX_FADV_WILLNEED)";
+        let end = if name == "killed" { STOP } else { "os._exit(0)" };
+        let reader =
+            start(&farm, &open("O_RDONLY"), &format!("{read_ahead}; print('sent', flush=True); {end}"));
+        (name, reader, start(&farm, &open("O_RDWR"), "os.pwrite(fd, b'late', 5000)"))
+    });
+    let disk = Control::new(farm.dir().join("disk"));
+    disk.stall(OUTAGE).unwrap();
+    for (ending, reader, writer) in &jobs {
+        reader.resume();
+        wait_until("the read-ahead", || reader.log().contains("sent"));
+        writer.resume();
+        let wchan = || fs::read_to_string(format!("/proc/{}/wchan", writer.pid())).unwrap();
+        wait_until("the writer to wait", || wchan().contains("wait"));
+        match *ending {
+            "killed" => kill(reader, Signal::KILL),
+            "reaped" => assert!(reader.wait().success()),
+            _ => wait_until("the reader to end", || state_of(&reader.pid().to_string()) == "Z"),
+        }
+        kill(writer, Signal::KILL);
+    }
+
+    disk.stall(Duration::ZERO).unwrap();
+    let node = farm.node(0);
+    wait_until("the calls to be undone", || {
+        node.counter("/fuse/unanswered") + node.counter("/fuse/open") == 0
+    });
+    for name in endings {
+        assert!(fs::read(farm.path(0, name)).unwrap() == [b'o'; 90000], "{name}");
+    }
+    farm.finish();
+}
+
 /// Every kind of call is abandoned at some point on its way, while the other jobs take its locks.
 #[test]
 fn busy_jobs_that_are_killed_in_an_outage_leave_every_node_with_the_same_files() {

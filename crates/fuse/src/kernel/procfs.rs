@@ -159,11 +159,18 @@ pub async fn killed(thread: u32, may_be_gone: bool) {
     if thread == 0 {
         return std::future::pending().await;
     }
-    let is_gone =
-        move || Pid::from_raw(thread as i32).is_some_and(|it| test_kill_process(it) == Err(Errno::SRCH));
-    let is_over = move || is_killed(thread).unwrap_or_else(|| may_be_gone && is_gone());
+    let is_over = move || is_killed(thread) == Some(true) || may_be_gone && is_gone(thread);
     while !tokio::task::spawn_blocking(is_over).await.unwrap_or(false) {
         sleep(KILLED_POLL).await;
+    }
+}
+
+/// Whether `thread` has ended, be it reaped or not.
+fn is_gone(thread: u32) -> bool {
+    match read(thread, "status") {
+        Some(status) => field(&status, "State:").is_some_and(|state| state.trim().starts_with(['Z', 'X'])),
+        // The look may have failed for want of a descriptor.
+        None => Pid::from_raw(thread as i32).is_some_and(|it| test_kill_process(it) == Err(Errno::SRCH)),
     }
 }
 
