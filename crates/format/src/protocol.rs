@@ -21,7 +21,10 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 4 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 5 };
+
+    /// The first version in which a directory's owner can be told not to make a change.
+    pub const WITHDRAWALS: u16 = 5;
 
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {

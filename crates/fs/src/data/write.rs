@@ -163,6 +163,8 @@ impl Fs {
         for block in merged {
             old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
         }
+        // The caller may have been killed, and let go, during those reads.
+        interrupt::check()?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.put(offset, data);

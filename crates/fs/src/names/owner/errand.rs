@@ -3,12 +3,16 @@
 //! Once a program has been reaped, its successor relies on what it finds, so the change must be made by then or never.
 //! The owner confirms a withdrawal at once, and needs no disk for it. If it has committed the change, nobody is shown
 //! the old state any more. If it has not, the commit will fail. An owner that is silent keeps the caller waiting.
+//!
+//! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
+//! and the owner lists an errand in the very turn in which it gets it. An owner that is gone counts as having confirmed:
+//! whatever it committed stays behind its locks until its journal has been replayed.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use allmend_cluster::Channel;
-use allmend_format::{FileId, NodeId};
+use allmend_format::{FileId, NodeId, Protocols};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +42,14 @@ impl Fs {
         let entrusted = interrupt::entrust()?;
         let withdraw = async move {
             entrusted.interrupted().await;
-            self.ask::<()>(owner, peers::WITHDRAW, &errand).await;
-            drop(entrusted);
+            // An older release knows no withdrawals, so the caller must wait for its answer.
+            if self.cluster.protocol_with(owner).is_none_or(|version| version >= Protocols::WITHDRAWALS) {
+                self.ask::<()>(owner, peers::WITHDRAW, &errand).await;
+                drop(entrusted);
+            }
             std::future::pending().await
         };
+        // The request is polled first, and so is sent first.
         tokio::select! {
             biased;
             answer = self.ask(owner, channel, request) => Ok(answer),

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{now, sleep};
-use allmend_fs::{Error, FileId, Fs, Interrupt, Rename, Result};
+use allmend_env::{known_bug, now, sleep};
+use allmend_format::Protocols;
+use allmend_fs::{Config, Error, FileId, Fs, Interrupt, Rename, Result, WriteAt};
 
 use super::{BEFORE, owned_directory, state};
 use crate::rig::*;
@@ -41,18 +42,22 @@ async fn kill(asker: &Node, dir: FileId, kind: usize, is_time: Rc<Cell<bool>>) -
     work.await
 }
 
+/// Delays the next commit of `node`. The result says whether that has begun.
+fn hold_up_commit(node: &Node) -> Rc<Cell<bool>> {
+    let (host, is_waiting) = (node.host, Rc::new(Cell::new(false)));
+    let noted = is_waiting.clone();
+    sim::on_failpoint(move |at, name| {
+        (at == host && name == "fs.commit.before" && !noted.replace(true)).then_some(Fault::Delay(DELAY))
+    });
+    is_waiting
+}
+
 #[test]
 fn a_change_that_waits_at_its_owner_is_withdrawn_at_once() {
     for kind in 0..5 {
         on_volume(256 * MIB, async |rig| {
             let (owner, asker, dir) = owned_directory(rig).await;
-            let (host, is_waiting) = (owner.host, Rc::new(Cell::new(false)));
-            let noted = is_waiting.clone();
-            sim::on_failpoint(move |at, name| {
-                (at == host && name == "fs.commit.before" && !noted.replace(true))
-                    .then_some(Fault::Delay(DELAY))
-            });
-            let (outcome, kept) = kill(&asker, dir, kind, is_waiting).await;
+            let (outcome, kept) = kill(&asker, dir, kind, hold_up_commit(&owner)).await;
             assert!(matches!(outcome, Err(Error::Interrupted)), "{kind}: {outcome:?}");
             assert!(kept < DELAY / 20, "{kind}: {kept:?}");
             sleep(DELAY).await;
@@ -61,23 +66,114 @@ fn a_change_that_waits_at_its_owner_is_withdrawn_at_once() {
     }
 }
 
+/// Has the owner `fall_silent` just before the request is sent, kills the caller, and has the owner `come_back` after
+/// `length`. Returns for how long the caller was kept.
+async fn kill_in_silence(
+    asker: &Node,
+    dir: FileId,
+    kind: usize,
+    length: Duration,
+    fall_silent: impl FnOnce(),
+    come_back: impl FnOnce(),
+) -> Duration {
+    let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+    let is_sent = Rc::new(Cell::new(false));
+    let silence = async {
+        trap.sprung().await;
+        fall_silent();
+        sleep(DELAY / 10).await;
+        is_sent.set(true);
+        sleep(length).await;
+        come_back();
+    };
+    let ((_, kept), ()) = tokio::join!(kill(asker, dir, kind, is_sent.clone()), silence);
+    kept
+}
+
+async fn kept_by_paused_owner(rig: &Rig, kind: usize) -> Duration {
+    let (owner, asker, dir) = owned_directory(rig).await;
+    kill_in_silence(&asker, dir, kind, DELAY, || owner.host.pause(), || owner.host.resume()).await
+}
+
 #[test]
 fn a_caller_is_kept_while_its_change_lies_with_a_paused_owner() {
     for kind in 0..5 {
         on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_directory(rig).await;
-            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
-            let is_sent = Rc::new(Cell::new(false));
-            let pause = async {
-                trap.sprung().await;
-                owner.host.pause();
-                sleep(DELAY / 10).await;
-                is_sent.set(true);
-                sleep(DELAY / 2).await;
-                owner.host.resume();
-            };
-            let ((_, kept), ()) = tokio::join!(kill(&asker, dir, kind, is_sent.clone()), pause);
-            assert!(kept > DELAY / 4, "{kind}: {kept:?}");
+            let kept = kept_by_paused_owner(rig, kind).await;
+            assert!(kept > DELAY * 9 / 10, "{kind}: {kept:?}");
         });
     }
+}
+
+#[test]
+fn a_killed_caller_ends_within_a_second_though_the_owner_is_paused() {
+    known_bug("bug-killed-caller-waits-for-a-silent-owner", "it was kept for", || {
+        on_volume(256 * MIB, async |rig| {
+            let kept = kept_by_paused_owner(rig, 1).await;
+            assert!(kept < Duration::from_secs(1), "it was kept for {kept:?}");
+        });
+    });
+}
+
+/// The request and its withdrawal are both sent again, over a new connection.
+#[test]
+fn a_change_that_is_held_up_in_the_network_is_withdrawn_when_it_arrives() {
+    for kind in 0..5 {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let (cut, mend) = (
+                || sim::cut(asker.host, owner.host),
+                || {
+                    sim::break_connections(asker.host, owner.host);
+                    sim::mend_all();
+                    Trap::set("fs.commit.before", Fault::Delay(DELAY / 10));
+                },
+            );
+            let kept = kill_in_silence(&asker, dir, kind, DELAY / 5, cut, mend).await;
+            assert!(kept > DELAY / 6, "{kind}: {kept:?}");
+            assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
+        });
+    }
+}
+
+#[test]
+fn a_killed_callers_change_is_not_tried_again_when_the_owner_dies() {
+    for kind in 0..5 {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            kill_in_silence(&asker, dir, kind, DELAY, || owner.host.pause(), || rig.kill(&owner)).await;
+            assert_eq!(state(&asker, dir).await, BEFORE, "{kind}");
+        });
+    }
+}
+
+#[test]
+fn a_caller_waits_for_the_answer_of_an_owner_that_knows_no_withdrawals() {
+    on_volume(256 * MIB, async |rig| {
+        let mut old = Config::default();
+        old.cluster.protocols.newest = Protocols::WITHDRAWALS - 1;
+        let (owner, asker) = (rig.mount_with(old).await, rig.mount().await);
+        let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+        asker.run(async move |fs| put(fs, dir, "a", b"a").await.unwrap()).await;
+        owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
+        let (outcome, kept) = kill(&asker, dir, 1, hold_up_commit(&owner)).await;
+        assert!(outcome.is_ok() && kept > DELAY * 9 / 10, "{outcome:?} after {kept:?}");
+    });
+}
+
+#[test]
+fn a_write_that_is_killed_while_it_reads_the_rest_of_its_block_is_not_made() {
+    on_volume(256 * MIB, async |rig| {
+        let (node, old) = (rig.mount().await, noise(1, MIB));
+        let write = node.run(async move |fs| {
+            let file = put(fs, fs.root(), "frame", &old).await.unwrap();
+            let ((handle, _), interrupt) = (fs.open(file).await.unwrap(), Interrupt::default());
+            // The write goes first, as far as its read of the disk.
+            let write = interrupt.scope(fs.write(&handle, WriteAt::Offset(5000), b"late"));
+            let (written, ()) = tokio::join!(biased; write, interrupt.raise_and_wait());
+            assert!(matches!(written, Err(Error::Interrupted)), "{written:?}");
+            assert!(contents(fs, file).await == old);
+        });
+        write.await;
+    });
 }
