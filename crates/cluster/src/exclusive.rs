@@ -15,6 +15,7 @@ use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_all_but, fence_key};
 use crate::mend::{Mended, Mending};
+use crate::mounted::refuse_if_alive;
 use crate::recovery::recover;
 use crate::registrant::{Registrant, Running};
 use crate::silence::{Silence, find_dead};
@@ -107,7 +108,10 @@ async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec
         clear_if_abandoned(me).await?;
         let number = me.views.number();
         let controls = slots::read_all(&me.disk, &me.superblock).await?;
-        try_join_all(controls.into_iter().map(|(slot, control)| refuse_if_alive(me, slot, control))).await?;
+        let refuse = async |(slot, control): (Slot, Option<Control>)| {
+            refuse_if_alive(me, slot, &control.ok_or(Error::DamagedControl(slot))?).await
+        };
+        try_join_all(controls.into_iter().map(refuse)).await?;
         // If the view's number is the same, nobody has joined since all tenants were found dead.
         let mark = |roster: &mut Roster| {
             if roster.head.number == number && roster.head.exclusive.is_none() {
@@ -135,17 +139,6 @@ async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
     fence_all_but(&me.disk, &[me.key, me.views.roster().head.sentinel]).await?;
     Ok((tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect(), was_lost))
-}
-
-/// Fails if `slot` has a tenant that lives.
-async fn refuse_if_alive(me: &Registrant, slot: Slot, control: Option<Control>) -> Result<()> {
-    let control = control.ok_or(Error::DamagedControl(slot))?;
-    let Some(tenant) = &control.tenant else { return Ok(()) };
-    let node = control.node_in(slot);
-    match find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await? {
-        Some(_) => Ok(()),
-        None => Err(Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))),
-    }
 }
 
 /// Fails if someone else has the volume to itself and lives. If it has died, it is fenced.

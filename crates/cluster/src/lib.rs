@@ -20,6 +20,7 @@ mod join;
 mod lease;
 mod mend;
 mod mkfs;
+mod mounted;
 mod partition;
 mod peers;
 mod read_errors;

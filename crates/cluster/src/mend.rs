@@ -7,13 +7,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
 use allmend_device::Disk;
-use allmend_env::{sleep, wall_clock};
+use allmend_env::wall_clock;
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
 use allmend_format::{InSector, Protocols, Slot, Superblock};
 use bytes::Bytes;
 
 use crate::fence::fence_all_but;
+use crate::mounted::refuse_if_anybody_lives;
 use crate::registrant::{register_key, withdraw};
 use crate::slots::{self, Reading};
 use crate::{Error, Exclusive, Result, Timing, mkfs, view_store};
@@ -41,12 +42,13 @@ type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
 impl Mending {
     /// Registers `disk` and looks for damage. It changes no sector.
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        let mut mending = Self { disk: disk.clone(), key: register_key(disk).await?, damaged: None };
+        let mut mending =
+            Self { disk: disk.clone(), key: register_key(disk, Timing::default()).await?, damaged: None };
         let refusal = async {
             let (roster, controls) = examine(disk, superblock).await?;
             let is_damaged = roster.is_none() || controls.iter().any(|(_, control)| control.is_none());
             if is_damaged {
-                refuse_if_anybody_beats(disk, superblock).await?;
+                refuse_if_anybody_lives(disk, superblock, Some(superblock)).await?;
             }
             Ok(is_damaged)
         };
@@ -130,22 +132,6 @@ async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
         control.take_if(|control| entry.contradicts(control));
     }
     Ok((roster, controls))
-}
-
-async fn refuse_if_anybody_beats(disk: &Disk, superblock: &Superblock) -> Result<()> {
-    let heartbeats = async || -> Result<_> {
-        let area = superblock.view_area();
-        let lobby = disk.read(area.start, (area.end - area.start) as usize).await?;
-        Ok((lobby, disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await?))
-    };
-    // The last write of a node that has just died may still land.
-    sleep(Timing::LEASE).await;
-    let before = heartbeats().await?;
-    sleep(Timing::default().fence_after).await;
-    if heartbeats().await? != before {
-        return Err(Error::Mounted("a node that still writes its heartbeat".to_owned()));
-    }
-    Ok(())
 }
 
 /// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.

@@ -7,9 +7,10 @@
 use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
-use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
+use allmend_format::{InSector, Slot, Superblock};
 
 use crate::fence::fence_all_but;
+use crate::mounted::refuse_if_anybody_lives;
 use crate::registrant::{our_keys, register_key, withdraw};
 use crate::{Error, Result, Timing, view_store};
 
@@ -32,13 +33,7 @@ pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> 
     if our_keys(disk).await?.len() <= 1 {
         return Ok(());
     }
-    let heartbeats = || disk.read(layout.heartbeat_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES);
-    let before = heartbeats().await?;
-    allmend_env::sleep(Timing::default().fence_after).await;
-    match heartbeats().await? == before {
-        true => Ok(()),
-        false => Err(Error::Mounted("nodes that are still writing to it".into())),
-    }
+    refuse_if_anybody_lives(disk, layout, None).await
 }
 
 /// Reserves the disk, fences whoever used it before, and writes the slots and the view.
@@ -51,9 +46,12 @@ pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> 
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let sentinel = match disk.registered_key() {
         Some(key) => ReservationKey(key),
-        None => register_key(disk).await?,
+        None => register_key(disk, Timing::default()).await?,
     };
     if let Err(error) = reserve(disk).await {
+        return Err(withdraw(disk, error).await);
+    }
+    if let Err(error) = check_can_preempt(disk).await {
         return Err(withdraw(disk, error).await);
     }
     fence_all_but(disk, &[sentinel]).await?;
@@ -63,6 +61,17 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let controls = superblock.possible_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
+}
+
+/// No disk says whether it has PREEMPT AND ABORT, so it is tried on a key that nobody has. A disk that has it
+/// answers with a conflict.
+async fn check_can_preempt(disk: &Disk) -> Result<()> {
+    let keys = disk.read_keys().await?;
+    let unused = (1..).find(|key| !keys.contains(key)).expect("a disk has few keys");
+    match disk.preempt_and_abort(unused).await {
+        Err(allmend_device::Error::Rejected(_)) => Err(Error::CannotFence("PREEMPT AND ABORT")),
+        answer => Ok(answer.map(drop)?),
+    }
 }
 
 /// Takes the reservation, which lets only registered keys write.

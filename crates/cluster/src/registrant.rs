@@ -23,9 +23,10 @@ use crate::{Error, Result, Stats, Stopped, Timing};
 /// The top byte of all our keys. Keys without it belong to other software, and are left alone.
 const KEY_TAG: u64 = 0xa1;
 
-/// Draws a key that has never been used, and registers it.
-pub(crate) async fn register_key(disk: &Disk) -> Result<ReservationKey> {
-    let key = ReservationKey(KEY_TAG << 56 | random() >> 8);
+/// Draws a key that has never been used, and registers it. It tells the tools of a raised `fence_after`.
+pub(crate) async fn register_key(disk: &Disk, timing: Timing) -> Result<ReservationKey> {
+    let patience = Some(timing.fence_after).filter(|it| *it > Timing::default().fence_after);
+    let key = ReservationKey(KEY_TAG << 56 | random() >> 8).with_patience(patience);
     disk.register(key.0).await?;
     Ok(key)
 }
@@ -81,7 +82,7 @@ impl Registrant {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let key = register_key(disk).await?;
+        let key = register_key(disk, timing).await?;
         failpoint("cluster.join.after_register").await;
         Self::start(disk, superblock, name, timing, key).await
     }

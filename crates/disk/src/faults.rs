@@ -57,6 +57,8 @@ pub struct Faults {
     pub silent_aborts: bool,
     /// A LOGICAL UNIT RESET is answered with "not supported".
     pub refuses_resets: bool,
+    /// PREEMPT AND ABORT is answered as a command that the disk does not have.
+    pub refuses_preemptions: bool,
     /// There is room for this many registrations.
     pub registrations_max: u32,
 }
@@ -111,6 +113,7 @@ impl Default for Faults {
             lost_answer_rate: 0.0,
             silent_aborts: false,
             refuses_resets: false,
+            refuses_preemptions: false,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }
     }

@@ -55,6 +55,13 @@ pub trait InSector: Serialize + DeserializeOwned {
     }
 }
 
+impl VolumeId {
+    /// The volume that `sector` says it belongs to, for when no superblock tells.
+    pub fn of_sector(sector: &Sector) -> Self {
+        Self(std::array::from_fn(|index| sector[4 + index]))
+    }
+}
+
 fn header(magic: [u8; 4], volume: VolumeId, index: u16) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..4].copy_from_slice(&magic);

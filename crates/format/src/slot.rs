@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,36 @@ pub const NAME_BYTES_MAX: usize = 64;
 /// A SCSI reservation key. Each run of a program that writes to the volume draws its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReservationKey(pub u64);
+
+/// In a key that states a patience, bits 42 to 55 hold this number, and the six bits below them the patience.
+const STATES_PATIENCE: u64 = 0x2fa7;
+const PATIENCE_SHIFT: u32 = 36;
+const PATIENCE_STEPS: u64 = 64;
+
+impl ReservationKey {
+    /// This key, made to say for how long its owner may be silent, or to say nothing. The disk lists its keys
+    /// however damaged the volume is, and to a release that knows nothing of this it is a key like any other.
+    #[must_use]
+    pub fn with_patience(self, patience: Option<Duration>) -> Self {
+        let Some(patience) = patience else {
+            return if self.patience().is_some() { Self(self.0 ^ 1 << 55) } else { self };
+        };
+        let step = (0..PATIENCE_STEPS).find(|step| patience_at(*step) >= patience);
+        let field = STATES_PATIENCE * PATIENCE_STEPS + step.unwrap_or(PATIENCE_STEPS - 1);
+        Self(self.0 & !(0xf_ffff << PATIENCE_SHIFT) | field << PATIENCE_SHIFT)
+    }
+
+    /// The patience that it states, rounded up by at most a quarter.
+    pub fn patience(self) -> Option<Duration> {
+        let field = self.0 >> PATIENCE_SHIFT & 0xf_ffff;
+        (field / PATIENCE_STEPS == STATES_PATIENCE).then(|| patience_at(field % PATIENCE_STEPS))
+    }
+}
+
+/// 4, 5, 6, 7, 8, 10, 12, 14, 16, 20 seconds, and so on.
+fn patience_at(step: u64) -> Duration {
+    Duration::from_secs((4 + step % 4) << (step / 4))
+}
 
 impl fmt::Display for ReservationKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -240,6 +271,13 @@ mod tests {
             note: vec![u8::MAX; NOTE_BYTES_MAX],
         };
         assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
+    }
+
+    #[test]
+    fn a_key_states_a_patience_only_if_it_is_meant_to() {
+        let key = ReservationKey(0xa1ff_ffff_ffff_ffff).with_patience(Some(Duration::from_secs(60)));
+        assert_eq!((key.0 >> 56, key.patience()), (0xa1, Some(Duration::from_secs(64))));
+        assert_eq!(key.with_patience(None).patience(), None);
     }
 
     #[test]

@@ -32,7 +32,8 @@ impl Task {
 
     pub(super) async fn reserve_out(&self, data: &[u8]) -> Outcome {
         let (action, scope_and_kind) = (self.cdb.action(), self.cdb.0[2]);
-        if action > action::REGISTER_AND_IGNORE {
+        let is_refused = action == action::PREEMPT_AND_ABORT && self.faults.refuses_preemptions;
+        if action > action::REGISTER_AND_IGNORE || is_refused {
             return Err(Sense::INVALID_FIELD.into());
         }
         if self.cdb.field(5, 4) != PARAMETER_BYTES as u64 || data.len() < PARAMETER_BYTES {

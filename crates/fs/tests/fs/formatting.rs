@@ -1,11 +1,14 @@
 //! `mkfs` destroys nothing unasked, and nothing that is mounted.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
+use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
-use allmend_env::sim::{Host, Sim};
-use allmend_format::SECTOR_BYTES;
-use allmend_fs::{Plan, VolumeError};
+use allmend_env::sim::{self, Host, Sim};
+use allmend_env::sleep;
+use allmend_format::{SECTOR_BYTES, Slot};
+use allmend_fs::{Config, Plan, VolumeError};
 
 use crate::rig::*;
 
@@ -49,4 +52,62 @@ fn a_volume_that_has_lost_its_first_block_is_destroyed_only_by_force_and_once_it
         rig.kill(&node);
         mkfs(&rig.disk, true).await.unwrap();
     });
+}
+
+#[test]
+fn a_disk_that_cannot_preempt_is_refused_and_left_as_it_was() {
+    Sim::new(1).block_on(async {
+        let disk = disk_that_starts_with(b"XFSB");
+        disk.set_faults(Faults { refuses_preemptions: true, ..disk.faults() });
+        assert!(mkfs(&disk, true).await.unwrap_err().to_string().contains("PREEMPT AND ABORT"));
+        assert!(disk.peek(0, 1 << 20).iter().skip(4).all(|byte| *byte == 0));
+        assert!(connect(&disk).await.read_keys().await.unwrap().is_empty());
+    });
+}
+
+/// Requires that the tools leave `node` its mount while it is `away`, whatever they can still read of the volume.
+fn the_tools_spare(config: Config, away: impl Fn(&Rig, &Node), back: impl Fn(&Rig, &Node)) {
+    for damaged in [None, Some(0), Some(1)] {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount_with(config.clone()).await;
+            let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
+            away(rig, &node);
+            let offset = damaged.map(|which| [0, superblock.control_offset(Slot(3))][which]);
+            let sound = offset.map(|offset| (offset, rig.disk.peek(offset, SECTOR_BYTES)));
+            offset.into_iter().for_each(|offset| rig.disk.poke(offset, &[0; SECTOR_BYTES]));
+
+            let repair = allmend_fsck::Options { repair: true, ..Default::default() };
+            let tools = async {
+                let refusal = allmend_fsck::check(&connect(&rig.disk).await, repair).await.unwrap_err();
+                assert!(refusal.to_string().contains("mounted"), "{refusal}");
+            };
+            let formatting = async {
+                let refusal = mkfs(&rig.disk, true).await.unwrap_err();
+                assert!(refusal.to_string().contains("mounted"), "{refusal}");
+            };
+            let returning = async {
+                sleep(Duration::from_secs(20)).await;
+                back(rig, &node);
+            };
+            futures::join!(tools, formatting, returning);
+            sound.into_iter().for_each(|(offset, sector)| rig.disk.poke(offset, &sector));
+            node.run(async |fs| put(fs, fs.root(), "file", b"kept").await.unwrap()).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_answers_is_mounted_however_long_it_is_without_the_disk() {
+    the_tools_spare(
+        Config::default(),
+        |rig, node| sim::cut(node.host, rig.disk.host()),
+        |rig, node| sim::mend(node.host, rig.disk.host()),
+    );
+}
+
+#[test]
+fn the_tools_give_a_paused_node_the_time_that_it_was_mounted_with() {
+    let mut config = Config::default();
+    config.cluster.timing.fence_after = Duration::from_secs(30);
+    the_tools_spare(config, |_, node| node.host.pause(), |_, node| node.host.resume());
 }

@@ -43,7 +43,10 @@ pub(super) async fn plan(
             return Ok(Some((FileNumber::ROOT, vec![entry])));
         };
         let in_root = survey.namespace.holder(file) == Some(FileNumber::ROOT);
-        if in_root && census[file].kind == Some(FileKind::Directory) {
+        if in_root
+            && census[file].kind == Some(FileKind::Directory)
+            && is_private(&volume.fetch_known(census[file].id).await?)
+        {
             let entries = survey.namespace.lost.iter().filter_map(|lost| {
                 let lost = &census[*lost];
                 Some(NewEntry { file: lost.id, kind: lost.kind?, name: format!("#{}", lost.id).into() })
@@ -52,6 +55,12 @@ pub(super) async fn plan(
         }
     }
     Ok(None)
+}
+
+/// Whether only the superuser can enter it. A lost file may have relied on its directory to keep others out,
+/// and any user may have made one of this name. With an ACL, the group's bits are its mask.
+fn is_private(directory: &Block) -> bool {
+    directory.inode().uid == 0 && directory.inode().mode.get() & 0o077 == 0
 }
 
 /// The inode of an empty directory in the root, which belongs to the superuser.

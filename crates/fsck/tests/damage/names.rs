@@ -198,3 +198,17 @@ fn a_directory_of_three_levels_is_rebuilt() {
         assert!(contents(specimen).await == before);
     });
 }
+
+#[test]
+fn lost_files_go_to_no_directory_that_a_user_can_enter() {
+    for (uid, permissions) in [(7000, 0o700), (0, 0o755)] {
+        let tree = mended(&[Unreachable], |s| {
+            s.remove_entry("/", "docs");
+            s.add_entry("/", "lost+found", s.file("/docs"), Directory, 0);
+            let mode = Directory.mode_bits() | permissions;
+            s.edit_inode("/docs", |inode| (inode.uid, inode.mode) = (uid.into(), mode.into()));
+            s.remove_entry("/frames", "first");
+        });
+        assert!(tree.contains_key(&in_lost_found("/frames/first").replace("found", "found.1")));
+    }
+}

@@ -1,0 +1,120 @@
+//! Whether a node still has the volume mounted, which `fsck` and `mkfs` must know before they fence it.
+//!
+//! A tool is in no hurry, and what it does next cannot be undone. So a node that answers on its port is mounted,
+//! however long it has been without the disk. And a silent one gets the time that it was mounted with.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use allmend_device::Disk;
+use allmend_env::{net, now, sleep, timeout};
+use allmend_format::slot::{Control, ReservationKey, Tenant, Writer};
+use allmend_format::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, VolumeId};
+use futures::future::join_all;
+
+use crate::registrant::{Registrant, our_keys};
+use crate::silence::{Port, find_dead};
+use crate::{Error, Result, Timing, Visit, read_around_errors};
+
+const KNOCK_TIME: Duration = Duration::from_secs(1);
+
+/// Fails if `slot` has a tenant that lives.
+pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
+    let Some(tenant) = control.tenant.as_ref().filter(|tenant| !tenant.fenced) else { return Ok(()) };
+    let (node, began) = (control.node_in(slot), now());
+    let port = async || knock(Some(&me.superblock), node, tenant.address).await;
+    let answers = async {
+        while port().await != Port::Answers {
+            sleep(me.timing.beat).await;
+        }
+    };
+    let is_dead = async {
+        while find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await?.is_some() {
+            if began.elapsed() >= patience(tenant.key) || port().await == Port::Refuses {
+                return Result::<_>::Ok(true);
+            }
+            sleep(me.timing.beat).await;
+        }
+        Ok(false)
+    };
+    tokio::select! {
+        biased;
+        () = answers => {}
+        is_dead = is_dead => if is_dead? { return Ok(()) },
+    }
+    Err(mounted(node, control, tenant))
+}
+
+/// Fails if anybody beats or answers. It is for a volume that is too damaged to be joined, and `superblock` is
+/// `None` if even that is lost. The tables have the same place on every volume, so any `layout` will do.
+pub(crate) async fn refuse_if_anybody_lives(
+    disk: &Disk,
+    layout: &Superblock,
+    superblock: Option<&Superblock>,
+) -> Result<()> {
+    let read = async |offset, len| disk.read(offset, len).await;
+    let read = async |offset, len| {
+        Result::<_>::Ok(read_around_errors(&read, offset, len, Duration::ZERO).await?.bytes)
+    };
+    let (table_bytes, view) = (usize::from(SLOTS_MAX) * SECTOR_BYTES, layout.view_area());
+    let heartbeats = async || -> Result<_> {
+        let lobby = read(view.start, (view.end - view.start) as usize).await?;
+        Ok((lobby, read(layout.heartbeat_offset(Slot(0)), table_bytes).await?))
+    };
+    let table = read(layout.control_offset(Slot(0)), table_bytes).await?;
+    let decode = |(slot, sector): (u16, &Sector)| {
+        let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
+        let control = Control::decode(sector, volume, slot)?;
+        let tenant = control.tenant.clone().filter(|tenant| !tenant.fenced)?;
+        Some((control.node_in(Slot(slot)), control, tenant))
+    };
+    let tenants: Vec<_> = (0..).zip(table.as_chunks().0).filter_map(decode).collect();
+
+    // The last write of a node that has just died may still land.
+    sleep(Timing::LEASE).await;
+    let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());
+    loop {
+        let knocks = tenants.iter().map(|(node, _, tenant)| knock(superblock, *node, tenant.address));
+        for ((node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
+            match port {
+                Port::Answers => return Err(mounted(*node, control, tenant)),
+                Port::Refuses => keys.retain(|key| *key != tenant.key),
+                Port::Silent => {}
+            }
+        }
+        if began.elapsed() >= keys.iter().copied().map(patience).fold(Timing::default().fence_after, Ord::max)
+        {
+            break;
+        }
+        sleep(KNOCK_TIME).await;
+    }
+    match heartbeats().await? == before {
+        true => Ok(()),
+        false => Err(Error::Mounted("a node that still writes its heartbeat".to_owned())),
+    }
+}
+
+/// For how long the owner of `key` may be silent, beyond what is usual.
+fn patience(key: ReservationKey) -> Duration {
+    key.patience().unwrap_or_default()
+}
+
+fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
+    Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))
+}
+
+/// Calls `node`. Without the volume's secret, whatever takes the connection counts as an answer.
+async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
+    let call = async {
+        match superblock {
+            Some(superblock) => Visit::open(superblock, node, address).await.map(drop),
+            None => net::connect(address, None).await.map(drop),
+        }
+    };
+    match timeout(KNOCK_TIME, call).await {
+        Ok(Ok(())) => Port::Answers,
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
+        _ => Port::Silent,
+    }
+}

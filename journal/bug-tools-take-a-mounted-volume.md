@@ -1,0 +1,23 @@
+# `mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes
+
+## How it showed
+
+The nodes had waited 6 s for a disk that the tool could reach. They answered on their ports all the while. A paused node was also fenced after 3 s, whatever its `--fence-after`.
+
+## Cause
+
+The tools judged a node as its peers do, who must get on with their work, and always with the default timeouts. On a damaged volume they looked only at the heartbeats.
+
+## Fix
+
+`cluster/src/mounted.rs`: a node that answers is mounted, also when the view, a control sector or the superblock is damaged. A node with a raised `--fence-after` states it in its
+reservation key, which the disk lists however damaged the volume is, and the tools wait that long for it unless its port refuses.
+
+## Test
+
+`a_node_that_answers_is_mounted_however_long_it_is_without_the_disk` and `the_tools_give_a_paused_node_the_time_that_it_was_mounted_with`.
+
+## Cost
+
+After a loss of power the tools wait as long as the nodes would have. Such a key has 36 random bits, not 56. One key in 16,384 of an earlier release seems to state a
+time, and a tool then waits longer if that node is silent; `allmend fence` ends the wait. A tool that reaches neither the nodes nor their heartbeats still takes them for dead.
