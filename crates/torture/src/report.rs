@@ -36,6 +36,8 @@ pub struct Report {
     pub(crate) undecided: Vec<String>,
     /// The histories that had no order until their overtaken `RENAME_NOREPLACE`s were taken as two lookups.
     pub(crate) split_histories: u64,
+    /// The walks that found no leaf in a tree that was exchanged and emptied meanwhile.
+    pub(crate) walks_into_felled_trees: u64,
     /// The scripts in which a cached read that overlapped a save ended in zeros.
     pub(crate) excused_scripts: u64,
     pub(crate) longest_wait: Micros,
@@ -85,6 +87,7 @@ impl Report {
         self.calls += other.calls;
         self.excused_scripts += other.excused_scripts;
         self.split_histories += other.split_histories;
+        self.walks_into_felled_trees += other.walks_into_felled_trees;
         self.undecided.extend(other.undecided);
         self.oldest_loss = self.oldest_loss.max(other.oldest_loss);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
@@ -174,6 +177,10 @@ impl fmt::Display for Report {
             "the oldest unclosed write that a crash took back was {:.2} s old",
             seconds(self.oldest_loss)
         )?;
+        if self.walks_into_felled_trees > 0 {
+            let rule = "into a tree that was exchanged, removed and emptied while they ran";
+            writeln!(f, "counted apart: {} walks {rule}", self.walks_into_felled_trees)?;
+        }
         if self.split_histories > 0 {
             let rule = "in which a RENAME_NOREPLACE that lost its source to another node could say EEXIST";
             writeln!(f, "counted apart: {} histories {rule}", self.split_histories)?;

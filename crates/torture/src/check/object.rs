@@ -1,7 +1,7 @@
 //! Checks one object's history against the promises of coherence, durability and atomicity: chooses the
 //! calls that are bound to an order, counts what each one proves, and explains a contradiction.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::State;
 use super::order::{self, Outcome};
@@ -21,6 +21,13 @@ pub fn check(all: &[Op], timeline: &Timeline, report: &mut Report) {
     {
         report.split_histories += 1;
         return check(&split, timeline, report);
+    }
+    if let Outcome::Contradiction(index, _) = outcome
+        && let Some(seen) = as_walk_into_felled_tree(ordered[index], all)
+    {
+        report.walks_into_felled_trees += 1;
+        let replace = |op: &Op| Op::clone(if std::ptr::eq(op, ordered[index]) { &seen } else { op });
+        return check(&Vec::from_iter(all.iter().map(replace)), timeline, report);
     }
     let culprit = match outcome {
         Outcome::Explained => None,
@@ -62,6 +69,44 @@ fn split_refused_renames(ops: &[Op]) -> Option<Vec<Op>> {
         _ => vec![op.clone()],
     };
     Some(ops.iter().flat_map(split).collect::<Vec<_>>()).filter(|split| split.len() > ops.len())
+}
+
+/// Any file system walks a path one name at a time. A walk can enter a tree that is then exchanged, perhaps moved on,
+/// taken from its last name and emptied, and so find no leaf although its own name always had a tree.
+///
+/// If all of that can have happened while `walk` ran, returns it as a call that only found its name in use.
+fn as_walk_into_felled_tree(walk: &Op, ops: &[Op]) -> Option<Op> {
+    let (Object::Directories(_), Call::Lookup { name }, Answer::Missing) =
+        (walk.object, walk.call, &walk.answer)
+    else {
+        return None;
+    };
+    let is_beside = |op: &&Op| op.changes() && op.start <= walk.end && walk.start <= op.end;
+    let beside = Vec::from_iter(ops.iter().filter(is_beside));
+    // The names that the tree can have had, each with the earliest time, and whether it had been moved there.
+    let (mut places, mut tried) = (vec![(name, walk.start, false)], FxHashSet::default());
+    while let Some((place, since, has_moved)) = places.pop() {
+        // A tree is emptied only once its removal has returned, and been synced.
+        let fells = |op: &&Op| {
+            op.call == Call::Remove { name: place } && op.confirmed && (since..=walk.end).contains(&op.end)
+        };
+        if has_moved && beside.iter().any(fells) {
+            return Some(Op { call: Call::Listed { name }, answer: Answer::Exists, ..walk.clone() });
+        }
+        for op in &beside {
+            let next = match op.call {
+                _ if op.end < since => None,
+                Call::Rename { from, to, onto: Onto::Exchange } if to == place => Some(from),
+                // Any other first move leaves the name empty, which explains the walk without this.
+                Call::Rename { from, to, onto } if from == place && (has_moved || onto == Onto::Exchange) => {
+                    Some(to)
+                }
+                _ => None,
+            };
+            places.extend(next.map(|next| (next, since.max(op.start), true)).filter(|it| tried.insert(*it)));
+        }
+    }
+    None
 }
 
 /// Leaves out the calls that promise nothing about order.

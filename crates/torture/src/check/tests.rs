@@ -158,6 +158,28 @@ fn a_rename_that_must_not_replace_may_say_exists_without_a_source_only_if_anothe
 }
 
 #[test]
+fn a_walk_may_find_no_leaf_only_if_its_tree_was_exchanged_and_felled_while_it_ran() {
+    const EXCHANGE: Call = Rename { from: 1, to: 0, onto: Onto::Exchange };
+    let exchanged = |object| {
+        let plant = |story: Story, name| story.at(0, 0, Create { name, stamp: 5 + u32::from(name) }, Done);
+        (0..3).fold(on(object), plant).during(0, 20, 30, EXCHANGE, Done)
+    };
+    let fell = |story: Story, name| story.during(1, 40, 50, Remove { name }, Done).closed();
+    let walk = |story: Story, start, end| story.during(2, start, end, Lookup { name: 0 }, Missing);
+    let trees = || exchanged(Object::Directories(0));
+    let moved_on = trees().at(0, 35, Rename { from: 1, to: 3, onto: Onto::Refuse }, Done);
+    for felled in [fell(trees(), 1), fell(moved_on, 3)] {
+        let report = walk(felled, 25, 60).report();
+        assert_eq!((report.violated(), report.walks_into_felled_trees), (vec![], 1));
+    }
+    walk(fell(trees(), 1), 31, 60).breaks(FreshPath);
+    walk(fell(trees(), 1), 25, 45).breaks(FreshPath);
+    walk(fell(trees(), 2), 25, 60).breaks(FreshPath);
+    walk(trees().during(1, 40, 50, Remove { name: 1 }, Done), 25, 60).breaks(FreshPath);
+    walk(fell(exchanged(NAMES), 1), 25, 60).breaks(FreshName);
+}
+
+#[test]
 fn a_lock_passes_on_only_when_it_is_released_or_its_holder_dies() {
     let held = on(Object::Lock(0)).at(0, 0, Create { name: 0, stamp: 5 }, Done);
     let taken = |story: Story| story.at(1, 700, Create { name: 0, stamp: 6 }, Done);
