@@ -69,11 +69,11 @@ fn a_cached_stat_open_or_read_costs_no_message_and_no_disk_command() {
     assert_eq!(cost, Cost::default());
 
     let asked = || node.counter("/fuse/calls/lookup") + node.counter("/fuse/calls/getattr");
-    wait_until("a hundred stats that ask only for their last names", || {
+    wait_until("a hundred stats that ask once for each name", || {
         let before = asked();
         (0..50)
             .for_each(|_| assert!(node.path("assets/trees/oak").exists() && !node.path("absent").exists()));
-        asked() == before + 100
+        asked() == before + 50 * (3 + 1)
     });
     let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {

@@ -132,27 +132,16 @@ fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
     farm.finish();
 }
 
-/// A dentry cannot be expired, because an unanswered `mkdir` has its directory locked.
 #[test]
-fn a_blocked_drop_of_a_name_holds_up_no_other_node_and_no_exit() {
+fn a_directory_that_an_unanswered_call_has_locked_holds_up_no_other_node_and_no_exit() {
     let farm = Farm::new(2);
     let node = farm.node(1);
-    farm.shell("mkdir -p 1/{0..99}/name");
+    farm.shell("mkdir -p 1/dir/name; stat 1/dir/name");
     node.set_failpoints("fuse.make.begin hold");
     std::thread::scope(|scope| {
-        // The name has to be changed before it times out, which a busy machine may not manage at once.
-        let mut attempts = 0..;
-        wait_until("a drop to block", || {
-            let dir = attempts.next().unwrap().to_string();
-            let (here, there) = (node.path(&dir), farm.path(0, &dir));
-            node.wait_until_trusted(&here.join("name"));
-            let (held, locker) = (node.counter("/fuse/calls/mkdir"), here.join("locker"));
-            scope.spawn(|| assert!(fs::create_dir(locker).is_err()));
-            wait_until("the mkdir to arrive", || node.counter("/fuse/calls/mkdir") > held);
-            fs::remove_dir(there.join("name")).unwrap();
-            has_blocked_thread(&node)
-        });
-        assert!(node.counter("/fuse/dentries_waited_out") > 0);
+        scope.spawn(|| assert!(fs::create_dir(node.path("dir/locker")).is_err()));
+        node.wait_for_failpoint("fuse.make.begin");
+        fs::remove_dir(farm.path(0, "dir/name")).unwrap();
         node.kill();
     });
     farm.finish();

@@ -147,11 +147,6 @@ impl Permissions {
         self.mode & libc::S_ISVTX != 0
     }
 
-    /// Whether every caller has `rights`, so that nobody needs to be checked.
-    pub fn grants_everyone(&self, rights: u32) -> bool {
-        self.acl.is_none() && [6, 3, 0].iter().all(|class| self.mode >> class & rights == rights)
-    }
-
     /// Whether `caller` has `capability` over this file.
     pub fn yields_to(&self, caller: &dyn Caller, capability: Capability) -> bool {
         caller.is_capable(capability, self.uid, self.gid)

@@ -65,7 +65,6 @@ const REQUIRED: &[(u64, &str)] = &[
 const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
     (200, "a recoverer was replaced"),
     (200, "a dirty page was written so that it could be dropped"),
-    (200, "a notification waited for a directory's lock"),
     (200, "a page was locked when it was to be dropped"),
     (200, "the kernel discarded the attributes in a reply"),
     (5000, "the kernel settled a rename by itself"),

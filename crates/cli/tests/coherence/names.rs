@@ -17,7 +17,6 @@ fn list(path: &Path) -> Vec<String> {
 #[test]
 fn names_that_come_go_and_change_show_in_lookups_and_listings() {
     let farm = Farm::new(2);
-    // A fresh directory each time, since names are not cached in one that has just changed.
     for round in 0..ROUNDS {
         let path = |node, name: &str| farm.path(node, format!("{round}/{name}"));
         let maker = round % 2;
@@ -30,9 +29,6 @@ fn names_that_come_go_and_change_show_in_lookups_and_listings() {
         assert!(!path(1, "new").exists() && path(1, "removed").exists() && path(1, "inner").exists());
         assert_eq!(fs::read(path(1, "replaced")).unwrap(), b"replaced");
         assert_eq!(list(&path(1, "")), ["inner", "kept", "removed", "replaced", "spare"]);
-        if round < 2 {
-            farm.node(1).wait_until_trusted(&path(1, "inner"));
-        }
 
         fs::write(path(0, "new"), "").unwrap();
         fs::hard_link(path(0, "replaced"), path(0, "old")).unwrap();
@@ -95,72 +91,50 @@ fn the_owner_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
     farm.finish();
 }
 
+/// A name that the kernel may keep can outlive a change, if the thread that was told of it is slow to run.
 #[test]
-fn a_cached_name_is_expired_before_another_node_moves_it() {
+fn every_walk_asks_for_every_directory_on_its_way() {
     let farm = Farm::new(2);
-    let mut dirs = 0..;
-    let ended =
-        || ["expired", "waited_out"].map(|how| farm.node(1).counter(&format!("/fuse/dentries_{how}")));
-    // The name has to be changed before it times out, which a busy machine may not manage at once.
-    wait_until("a dentry to be taken back", || {
-        let dir = dirs.next().unwrap();
-        let path = |node, name: &str| farm.path(node, format!("{dir}/{name}"));
-        fs::create_dir_all(path(0, "name")).unwrap();
-        farm.node(1).wait_until_trusted(&path(1, "name"));
-        let before = ended();
-        fs::rename(path(0, "name"), path(0, "moved")).unwrap();
-        assert!(!path(1, "name").exists());
-        ended() != before
-    });
+    farm.shell("mkdir -p 1/top/name");
+    let walk = || rustix::fs::open(farm.path(1, "top/name"), rustix::fs::OFlags::PATH, 0.into()).map(drop);
+    let before = farm.node(1).counter("/fuse/calls/lookup");
+    (0..1000).for_each(|_| walk().unwrap());
+    assert!(farm.node(1).counter("/fuse/calls/lookup") >= before + 2000);
+    farm.shell("mv 0/top/name 0/top/moved");
+    assert_eq!(walk(), Err(rustix::io::Errno::NOENT));
     farm.finish();
 }
 
 #[test]
-fn a_cached_name_that_a_caller_keeps_from_being_expired_is_waited_out() {
+fn a_name_is_moved_by_another_node_while_a_caller_here_has_its_directory_locked() {
     let farm = Farm::new(2);
     let node = farm.node(1);
-    let mut dirs = 0..;
-    wait_until("a dentry to be waited out", || {
-        let dir = dirs.next().unwrap().to_string();
-        let (here, there) = (node.path(&dir), farm.path(0, &dir));
-        fs::create_dir_all(here.join("name")).unwrap();
-        let mkdirs = node.counter("/fuse/calls/mkdir");
-        node.set_failpoints("fuse.make.begin hold");
-        node.wait_until_trusted(&here.join("name"));
-        let is_found = std::thread::scope(|scope| {
-            // The kernel has the directory locked for it.
-            scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
-            wait_until("the mkdir to arrive", || node.counter("/fuse/calls/mkdir") > mkdirs);
-            fs::rename(there.join("name"), there.join("moved")).unwrap();
-            let lookups = node.counter("/fuse/calls/lookup");
-            let look = scope.spawn(|| here.join("name").exists());
-            wait_until("the look to end or ask", || {
-                look.is_finished() || node.counter("/fuse/calls/lookup") > lookups
-            });
-            node.set_failpoints("");
-            look.join().unwrap()
+    let (here, there) = (node.path("dir"), farm.path(0, "dir"));
+    farm.shell("mkdir -p 1/dir/name; stat 1/dir/name");
+    node.set_failpoints("fuse.make.begin hold");
+    let is_found = std::thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
+        node.wait_for_failpoint("fuse.make.begin");
+        fs::rename(there.join("name"), there.join("moved")).unwrap();
+        let lookups = node.counter("/fuse/calls/lookup");
+        let look = scope.spawn(|| here.join("name").exists());
+        wait_until("the look to end or ask", || {
+            look.is_finished() || node.counter("/fuse/calls/lookup") >= lookups + 2
         });
-        assert!(!is_found && here.join("moved").exists() && there.join("made").exists());
-        node.counter("/fuse/dentries_waited_out") > 0
+        node.set_failpoints("");
+        look.join().unwrap()
     });
+    assert!(!is_found && here.join("moved").exists() && there.join("made").exists());
     farm.finish();
 }
 
-/// The kernel would carry the dentry's timeout along to the new name, where no recall would look for it.
 #[test]
-fn a_caller_that_moves_a_cached_name_is_sent_back_and_leaves_no_timeout_behind() {
+fn a_directory_that_was_moved_here_follows_a_move_elsewhere() {
     let farm = Farm::new(2);
-    let mut dirs = 0..;
-    wait_until("a caller to be sent back", || {
-        let dir = dirs.next().unwrap();
-        let path = |node, name: &str| farm.path(node, format!("{dir}/{name}"));
-        ["from/name", "to"].iter().for_each(|name| fs::create_dir_all(path(1, name)).unwrap());
-        farm.node(1).wait_until_trusted(&path(1, "from/name"));
-        fs::rename(path(1, "from/name"), path(1, "to/name")).unwrap();
-        fs::rename(path(0, "to/name"), path(0, "to/moved")).unwrap();
-        assert!(!path(1, "to/name").exists() && path(1, "to/moved").exists());
-        farm.node(1).counter("/fuse/callers_sent_back") > 0
-    });
+    farm.shell("mkdir -p 1/from/name 1/to; stat 1/from/name");
+    fs::rename(farm.path(1, "from/name"), farm.path(1, "to/name")).unwrap();
+    fs::rename(farm.path(0, "to/name"), farm.path(0, "to/moved")).unwrap();
+    assert!(!farm.path(1, "to/name").exists() && farm.path(1, "to/moved").exists());
     farm.finish();
 }
 

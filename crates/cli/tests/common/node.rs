@@ -81,16 +81,6 @@ impl Node {
             .unwrap_or_else(|| panic!("no counter {path} in {stats:#}"))
     }
 
-    /// Waits until its kernel walks to the directory `dir` without asking.
-    #[track_caller]
-    pub fn wait_until_trusted(&self, dir: &Path) {
-        wait_until("the dentry to be cached", || {
-            let lookups = self.counter("/fuse/calls/lookup");
-            rustix::fs::open(dir, rustix::fs::OFlags::PATH, 0.into()).unwrap();
-            self.counter("/fuse/calls/lookup") == lookups
-        });
-    }
-
     pub fn free_bytes(&self) -> u64 {
         let usage = rustix::fs::statvfs(&self.mount).unwrap();
         usage.f_bfree * usage.f_frsize

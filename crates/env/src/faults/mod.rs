@@ -64,7 +64,7 @@ bugs! {
     RenewUnawares = "renew-unawares",
     /// Give the kernel one inode for all the names of a file.
     OneInodeForTwoNames = "one-inode-for-two-names",
-    /// Leave the kernel a name that another node is changing.
+    /// Let the kernel keep a name, which another node can change.
     NameOutlivesChange = "name-outlives-change",
     /// Leave the kernel's size short when another node extends an open file.
     SizeNotRaised = "size-not-raised",

@@ -27,9 +27,6 @@ use crate::{Attr, Caller, EXECUTE, Entry, Error, Fs, Lock, Lookup, Result, peers
 /// node's, and the kernel keeps the whole directory locked until the lookup is answered.
 const PATIENCE: Duration = Duration::from_millis(30);
 
-/// Other nodes must have left a directory alone for this long before the kernel may keep any of its names.
-const QUIET_MIN: Duration = Duration::from_millis(500);
-
 /// Asks a directory's owner what a name stands for.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Find<'a> {
@@ -80,37 +77,16 @@ impl Question for Find<'_> {
     }
 }
 
-/// How long the kernel may go through a name in `dir` without asking. It then checks no permission, and a change
-/// to the directory may have to wait for the timeout. So that is short next to the time since the last change.
-fn dentry_life(dir: &Inode) -> Duration {
-    let is_public = dir.known_permissions().is_some_and(|permissions| permissions.grants_everyone(EXECUTE));
-    match dir.unchanged_for() {
-        _ if !is_public => Duration::ZERO,
-        quiet if quiet >= QUIET_MIN => quiet / 8,
-        _ if dir.is_contended() => Duration::ZERO,
-        // Only this node has been changing it, and probably goes on working below it.
-        _ => QUIET_MIN / 8,
-    }
-}
-
 impl Fs {
-    /// What `name` in `dir` stands for.
-    pub async fn lookup(&self, dir: FileId, name: &[u8]) -> Result<Lookup> {
-        self.lookup_noting(dir, name, |_| {}).await
-    }
-
-    /// [`Fs::lookup`], for `caller`. The name has validity only if it may be repeated to any other caller too.
+    /// [`Fs::lookup`], for `caller`. The name has no validity, since another caller may lack the right to it.
     pub async fn lookup_for(&self, dir: FileId, name: &[u8], caller: &dyn Caller) -> Result<Option<Entry>> {
         self.permissions(dir).await?.check(caller, EXECUTE)?;
-        let mut life = Duration::ZERO;
-        let Lookup::Found(entry) = self.lookup_noting(dir, name, |dir| life = dentry_life(dir)).await? else {
-            return Ok(None);
-        };
-        Ok(Some(Entry { valid_until: entry.valid_until.min(env::now() + life), ..entry }))
+        let Lookup::Found(entry) = self.lookup(dir, name).await? else { return Ok(None) };
+        Ok(Some(Entry { valid_until: Instant::ZERO, ..entry }))
     }
 
-    /// [`Fs::lookup`], which shows `rests_on` the directory if a name that it has found has any validity.
-    async fn lookup_noting(&self, dir: FileId, name: &[u8], rests_on: impl FnOnce(&Inode)) -> Result<Lookup> {
+    /// What `name` in `dir` stands for.
+    pub async fn lookup(&self, dir: FileId, name: &[u8]) -> Result<Lookup> {
         check_name(name)?;
         let mut vanished = None;
         loop {
@@ -140,9 +116,6 @@ impl Fs {
             }
             let unchanged =
                 parent.filter(|parent| !parent.evicted.get() && Some(parent.block().version()) == version);
-            if let Some(parent) = &unchanged {
-                rests_on(parent);
-            }
             let valid_until = unchanged.map_or(Instant::ZERO, |parent| self.valid_until(&parent));
             return Ok(Lookup::Found(Entry { file: target.file, kind: target.kind, attr, valid_until }));
         }

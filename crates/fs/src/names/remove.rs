@@ -115,6 +115,7 @@ pub fn expect_removable(file: &Shared, as_directory: bool, caller: &dyn Caller) 
     match (file.kind() == FileKind::Directory, as_directory) {
         (true, true) if file.fields().size != 0 => Err(Error::NotEmpty),
         (true, true) if !caller.may_remove(Some(file.id)) => Err(Error::Displaced),
+        (false, false) if !caller.may_remove(None) => Err(Error::Displaced),
         (true, false) => Err(Error::IsDirectory),
         (false, true) => Err(Error::NotDirectory),
         _ => Ok(()),

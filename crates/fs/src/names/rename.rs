@@ -124,7 +124,9 @@ impl Fs {
             (Rename::Exchange, _) if scope.encloses[1] => return Err(Error::Invalid),
             (Rename::Exchange, None) => return Err(Error::NotFound),
             (Rename::Replace, None) if !caller.may_remove(None) => return Err(Error::Displaced),
-            (_, Some(other)) if other == moved => return Ok(renamed),
+            (_, Some(other)) if other == moved => {
+                return if caller.may_remove(None) { Ok(renamed) } else { Err(Error::Displaced) };
+            }
             _ => {}
         }
         let swapped = other.filter(|_| rule == Rename::Exchange);

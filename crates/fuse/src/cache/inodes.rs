@@ -17,7 +17,6 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::attributes::Attributes;
-use super::dentries::Dentries;
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
@@ -57,7 +56,6 @@ pub struct File {
     /// The replies that must take effect before the kernel is told anything newer about its size.
     pub(super) receipts: Receipts,
     pub(super) pages: OnceCell<Box<Pages>>,
-    pub(super) dentries: OnceCell<Box<Dentries>>,
 }
 
 impl Inode {
@@ -132,8 +130,8 @@ impl Inodes {
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
-            let (inodes, receipts, pages, dentries) = Default::default();
-            Rc::new(File { id, inodes, receipts, pages, dentries })
+            let (inodes, receipts, pages) = Default::default();
+            Rc::new(File { id, inodes, receipts, pages })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {
@@ -176,7 +174,13 @@ impl Inodes {
         self.give_name(name, inode);
     }
 
-    /// The directories that a call under way may have found under `name`.
+    /// `name`, and the names of the directories above it.
+    pub fn way_to(&self, name: &Name) -> impl Iterator<Item = Name> {
+        let above = |(parent, _): &Name| self.get(*parent)?.names.borrow().last().cloned();
+        std::iter::successors(Some(name.clone()), above).take(libc::PATH_MAX as usize)
+    }
+
+    /// The directories that a call under way may have found under `name`, if its thread is not known.
     pub fn directories_called(&self, name: &Name) -> Vec<Rc<Inode>> {
         let Some(inode) = self.by_name.get(name) else { return Vec::new() };
         let displaced = inode.displaced.borrow();

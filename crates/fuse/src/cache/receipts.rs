@@ -1,8 +1,8 @@
 //! Knowing that a reply has taken effect.
 //!
 //! The kernel acts on a reply in the thread that asked, whenever that next runs. Some replies it applies however
-//! late that is: a dentry's timeout (`fuse_change_entry_timeout`), and the size in the reply to a `SETATTR`
-//! (`fuse_do_setattr`). A notification that overtook one of those would be undone by it.
+//! late that is, such as the size in the reply to a `SETATTR` (`fuse_do_setattr`).
+//! A notification that overtook one of those would be undone by it.
 //!
 //! So such a reply gets a *receipt*, and the notification waits for it. Nearly always the receipt is the same
 //! thread's next request. Failing that, the scheduler's record shows that the thread has run.

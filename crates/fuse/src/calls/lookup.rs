@@ -1,17 +1,20 @@
 //! Looking a name up, and choosing the inode that the kernel gets for it.
+//!
+//! **No dentry has a timeout.** Every name is looked up at each use, so the kernel never goes by a false one, there
+//! is none to take back when a lock goes, and the right to search each directory is checked every time.
 
-use std::pin::pin;
 use std::rc::Rc;
-use std::task::Poll;
 use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, timeout};
+use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, Handle, READ, WRITE};
 use rustix::io::Errno;
 
 use super::caller::Sender;
 use super::names::in_directory;
+use super::sightings::Sighting;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, placeholder, to_wire};
@@ -34,37 +37,52 @@ impl Adapter {
     pub(super) async fn lookup(&self, parent: &Inode, request: &mut Request) -> Answer {
         let name = (parent.id, request.take_name()?);
         failpoint("fuse.lookup.begin").await;
-        let (sender, thread) = (self.sender(request), request.header.thread);
-        let is_retrying = self.retries.is_retrying(request);
-        let Found { entry, handle, is_forbidden } = match self.find(parent, &name, &sender, is_retrying).await
+        let told = self.tell_name(parent, &name, request).await;
+        let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
+        self.retries.looked_up(
+            request,
+            &name,
+            !matches!(kind, Some(FileKind::Directory | FileKind::Symlink)),
+        );
+        self.sightings.note(request.header.thread, name, sighting);
+        told.map(|(entry, ..)| Reply::Entry(entry))
+    }
+
+    async fn tell_name(
+        &self,
+        parent: &Inode,
+        name: &Name,
+        request: &Request,
+    ) -> Result<(Entry, Sighting, FileKind), Errno> {
+        let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
+        let Found { entry, handle, is_forbidden } = match self.find(parent, name, &sender, is_retrying).await
         {
-            Err(Errno::IO) => Box::pin(self.find_damaged(parent, &name, &sender)).await?,
+            Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
             found => found?,
         };
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
-            return Ok(Reply::Entry(self.isolate(&attr)));
+            return Ok((self.isolate(&attr), Sighting::Private, entry.kind));
         }
-        let is_private = entry.kind == FileKind::Directory && self.retries.is_private(request, &name);
-        let inode = self.inode_for(&name, &entry, request.header.uid, is_private);
+        let is_private = entry.kind == FileKind::Directory
+            && self.retries.wants_private(request, name)
+            && !Box::pin(self.is_kept_from(&sender, parent.file.id, entry.file)).await;
+        let inode = self.inode_for(name, &entry, request.header.uid, is_private);
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
-        let (attributes, valid_until) = match &entry.attr {
-            None => (self.cache.tell_nothing(&inode), entry.valid_until),
-            Some(attr) => {
-                let mut told = pin!(self.cache.tell(&inode, attr, thread));
-                match futures::poll!(&mut told) {
-                    Poll::Ready(attributes) => (attributes, entry.valid_until),
-                    // The name may be recalled meanwhile.
-                    Poll::Pending => (told.await, Instant::ZERO),
-                }
-            }
+        let attributes = match &entry.attr {
+            None => self.cache.tell_nothing(&inode),
+            Some(attr) => self.cache.tell(&inode, attr, request.header.thread).await,
         };
-        let dentry = match entry.kind {
-            FileKind::Directory => self.cache.grant_dentry(parent, &name.1, valid_until, thread),
-            _ => Timeout::NONE,
-        };
-        Ok(Reply::Entry(Entry::new(inode.id, dentry, attributes)))
+        let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };
+        Ok((Entry::new(inode.id, attributes), sighting, entry.kind))
+    }
+
+    /// Whether `sender` lacks the right to take `victim` out of `dir`. A private inode costs the directory its dentry,
+    /// and with that its path and whatever is mounted on it, so such a caller must not get one.
+    async fn is_kept_from(&self, sender: &Sender<'_>, dir: FileId, victim: FileId) -> bool {
+        let Ok(dir) = self.fs.permissions(dir).await else { return false };
+        self.fs.permissions(victim).await.is_ok_and(|victim| dir.check_removal(sender, &victim).is_err())
     }
 
     async fn find(
@@ -108,7 +126,7 @@ impl Adapter {
         Ok(Found { entry, handle: None, is_forbidden: false })
     }
 
-    /// Adds to `entry` what takes a further wait. The name may be recalled meanwhile, so nothing has any validity.
+    /// Adds to `entry` what takes a further wait. The lock may be recalled meanwhile, so nothing has any validity.
     async fn complete(
         &self,
         entry: allmend_fs::Entry,
@@ -130,11 +148,7 @@ impl Adapter {
         let is_forbidden =
             rights != 0 && self.fs.permissions(entry.file).await?.check(sender, rights).is_err();
         let attr = attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr });
-        Ok(Found {
-            entry: allmend_fs::Entry { attr, valid_until: Instant::ZERO, ..entry },
-            handle,
-            is_forbidden,
-        })
+        Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle, is_forbidden })
     }
 
     /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
@@ -167,6 +181,6 @@ impl Adapter {
     fn isolate(&self, attr: &Attr) -> Entry {
         let attributes = to_wire(&Attr { device: 0, ..*attr });
         let inode = self.cache.inodes.borrow_mut().add(attr.file, Attributes::new(attributes));
-        Entry::new(inode.id, Timeout::NONE, (attributes, Timeout::NONE))
+        Entry::new(inode.id, (attributes, Timeout::NONE))
     }
 }

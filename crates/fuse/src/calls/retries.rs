@@ -7,6 +7,9 @@
 //!
 //! A thread counts as retrying until a request of its has been answered that can end a call. If it counts for
 //! too long, that costs only a hold.
+//!
+//! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
+//! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -14,17 +17,19 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, spawn};
 use allmend_fs::Handle;
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
+use super::sightings::make_room;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::inodes::Name;
 use crate::kernel::abi::{NodeId, Opcode};
 use crate::kernel::request::Request;
 
-/// A thread may wait this long in the kernel before its second try, for a directory that a recovery holds up.
-const RETRY_MAX: Duration = Duration::from_secs(60);
+/// How long the threads outside our PID namespace count as retrying. They all have the id 0, so no answer ends that.
+const UNSEEN_RETRY_MAX: Duration = Duration::from_secs(60);
 
 /// How long a file is held for the request that follows its lookup.
 const HOLD: Duration = Duration::from_secs(1);
@@ -41,38 +46,56 @@ pub struct Retries {
 
 struct Retry {
     since: Instant,
-    /// The name that it was about to change, if that is known, and whether it gets the inode of a directory under
-    /// that name to itself. See `Adapter::doomed`.
-    target: Option<(Name, bool)>,
+    target: Option<Target>,
     /// What it has looked up last.
     found: Vec<(NodeId, Weak<Handle>)>,
 }
 
+/// The name under which a call that was sent back is to find a private inode.
+#[derive(Clone)]
+struct Target {
+    /// Only the last component counts, since the second walk may lead to another parent.
+    name: Bytes,
+    /// The names like it that the first try has used for something else.
+    spared: Vec<Name>,
+    /// The last lookup, if no walk can go on from what it found.
+    dead_end: Option<Name>,
+}
+
 impl Retries {
     pub fn is_retrying(&self, request: &Request) -> bool {
-        self.threads
-            .borrow()
-            .get(&request.header.thread)
-            .is_some_and(|retry| retry.since.elapsed() < RETRY_MAX)
+        let thread = request.header.thread;
+        let threads = self.threads.borrow();
+        threads.get(&thread).is_some_and(|retry| thread != 0 || retry.since.elapsed() < UNSEEN_RETRY_MAX)
     }
 
-    pub fn is_private(&self, request: &Request, name: &Name) -> bool {
-        self.threads
-            .borrow()
-            .get(&request.header.thread)
-            .is_some_and(|retry| matches!(&retry.target, Some((target, true)) if target == name))
+    /// Whether a directory that the sender of `request` finds under `name` is to get a private inode.
+    pub fn wants_private(&self, request: &Request, name: &Name) -> bool {
+        let is_for = |target: &Target| {
+            target.name == name.1
+                && !target.spared.contains(name)
+                && target.dead_end.as_ref().is_none_or(|dead_end| dead_end == name)
+        };
+        self.is_retrying(request)
+            && self.threads.borrow()[&request.header.thread].target.as_ref().is_some_and(is_for)
     }
 
-    /// Whether a call that changes `name` may be on its second try. A second try that ends with a failed lookup
-    /// leaves its thread counting as retrying, so the next call is told from it by the name.
-    pub fn may_have_retried(&self, request: &Request, name: &Name) -> bool {
-        let is_same = |retry: &Retry| retry.target.as_ref().is_none_or(|(target, _)| target.1 == name.1);
-        self.is_retrying(request) && self.threads.borrow().get(&request.header.thread).is_some_and(is_same)
+    /// Notes a lookup. A second try that meets a dead end sends no request that would end it. But then the kernel
+    /// asks at most for that name again, so a lookup of any other belongs to the next call.
+    pub fn looked_up(&self, request: &Request, name: &Name, is_dead_end: bool) {
+        let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
+        let Some(retry) = threads.get_mut(&thread).filter(|_| thread != 0) else { return };
+        retry.target.take_if(|target| target.dead_end.as_ref().is_some_and(|dead_end| dead_end != name));
+        if let Some(target) = &mut retry.target {
+            target.dead_end = is_dead_end.then(|| name.clone());
+        }
     }
 
-    /// Sends back a call that was about to change `target`, to find an inode of its own there if `is_private`.
-    pub fn send_back(&self, request: &Request, target: Name, is_private: bool) -> Errno {
-        let retry = Retry { since: now(), target: Some((target, is_private)), found: Vec::new() };
+    /// Sends back a call that was about to remove or replace `target`, and that has used `others` on its way.
+    pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
+        let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
+        let target = Some(Target { name: target.1.clone(), spared, dead_end: None });
+        let retry = Retry { since: now(), target, found: Vec::new() };
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
     }
@@ -88,9 +111,11 @@ impl Retries {
     pub fn answered(&self, opcode: Opcode, request: &Request, answer: Answer) -> Answer {
         let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
         let is_stale = matches!(answer, Err(Errno::STALE));
-        // The threads outside our PID namespace all have the id 0, so one's answer says nothing of another.
-        let may_end_call =
-            thread != 0 && !matches!(opcode, Opcode::Lookup | Opcode::Readlink | Opcode::Getxattr);
+        // The threads outside our PID namespace all have the id 0, so one's answer says nothing of another. Nor
+        // does the answer to a read-ahead or a release, for which its thread has not waited.
+        let may_end_call = thread != 0
+            && !matches!(opcode, Opcode::Lookup | Opcode::Readlink | Opcode::Getxattr)
+            && !matches!(opcode, Opcode::Read | Opcode::Write | Opcode::Release | Opcode::Releasedir);
         let ended = if may_end_call && !threads.is_empty() { threads.remove(&thread) } else { None };
         if !is_stale {
             return answer;
@@ -101,9 +126,7 @@ impl Retries {
             return Err(Errno::NOENT);
         }
         count(&self.sent_back);
-        if threads.len() == threads.capacity() {
-            threads.retain(|_, retry| retry.since.elapsed() < RETRY_MAX);
-        }
+        make_room(&mut threads, |retry| retry.since);
         threads.entry(thread).or_insert(Retry { since: now(), target, found: Vec::new() }).since = now();
         answer
     }
@@ -123,5 +146,40 @@ impl Adapter {
             cache.hear_backlog().await;
             drop(handle);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allmend_env::sim::Sim;
+    use zerocopy::{FromZeros, IntoBytes};
+
+    use super::*;
+    use crate::kernel::abi::InHeader;
+    use crate::kernel::reply::Reply;
+
+    /// Sends a rename back, lets `meanwhile` happen, and says whether its second try gets a private inode.
+    fn is_remembered(meanwhile: impl AsyncFnOnce(&Retries, &Request)) -> bool {
+        let request = Request::parse(InHeader { thread: 7, ..InHeader::new_zeroed() }.as_bytes()).unwrap();
+        let (retries, target) = (Retries::default(), (NodeId::ROOT, Bytes::from("dir")));
+        Sim::new(0).block_on(async {
+            let refusal = retries.send_back(&request, &target, std::iter::empty());
+            _ = retries.answered(Opcode::Rename, &request, Err(refusal));
+            meanwhile(&retries, &request).await;
+            retries.is_retrying(&request) && retries.wants_private(&request, &target)
+        })
+    }
+
+    #[test]
+    fn a_second_try_may_wait_in_the_kernel_for_as_long_as_the_disk_is_away() {
+        assert!(is_remembered(async |_, _| sleep(Duration::from_secs(300)).await));
+    }
+
+    #[test]
+    fn a_second_try_is_ended_by_its_own_answer_and_not_by_that_to_an_earlier_read_ahead() {
+        let outlasts = |opcode| {
+            is_remembered(async |retries, request| _ = retries.answered(opcode, request, Ok(Reply::Empty)))
+        };
+        assert_eq!([Opcode::Read, Opcode::Rename].map(outlasts), [true, false]);
     }
 }

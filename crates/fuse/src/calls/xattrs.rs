@@ -54,9 +54,7 @@ impl Adapter {
             return Err(Errno::PERM);
         }
         let is_directory = inode.file.id.is_directory();
-        let mut _changing = None;
         match &name[..] {
-            ACCESS_ACL if is_directory => _changing = Some(self.stop_trusting(inode).await),
             DEFAULT_ACL if !is_directory => return Err(Errno::ACCESS),
             ACCESS_ACL | DEFAULT_ACL => {}
             _ if NAMESPACES.iter().any(|prefix| name.starts_with(prefix)) => {}

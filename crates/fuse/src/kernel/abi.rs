@@ -61,7 +61,6 @@ pub mod feature {
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
-    pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
     pub const HAS_SYNCFS: u64 = 1 << 44;
 }
@@ -97,10 +96,8 @@ pub const OPEN_FOR_EXEC: u32 = 1 << 5;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
-pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
 pub const NOTIFY_PRUNE: i32 = 9;
-pub const EXPIRE_ONLY: u32 = 1 << 0;
 
 macro_rules! layouts {
     ($($name:ident { $($field:ident: $type:ty),* $(,)? })*) => {$(
@@ -162,7 +159,6 @@ layouts! {
     }
     Dirent { ino: u64, next_offset: u64, name_len: u32, kind: u32 }
     InvalidateInodeOut { node: u64, offset: i64, len: i64 }
-    InvalidateEntryOut { directory: u64, name_len: u32, flags: u32 }
     PruneOut { count: u32, _padding: u32, _spare: u64 }
     StoreOut { node: u64, offset: u64, size: u32, _padding: u32 }
 }

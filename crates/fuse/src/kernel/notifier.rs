@@ -1,7 +1,6 @@
 //! The notifications that can block, sent from other threads than the event loop's.
 //!
-//! Expiring a dentry takes its directory's lock, and dropping a page takes the page's, either of
-//! which an unanswered request may hold. Whenever the queue stands still it gets another
+//! Dropping a page takes its lock, which an unanswered request may hold. Whenever the queue stands still it gets another
 //! thread, so none waits for a blocked one. Threads that stay idle exit, so a quiet node has none.
 
 use std::collections::VecDeque;

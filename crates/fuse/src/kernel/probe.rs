@@ -103,9 +103,7 @@ fn serve(device: &OwnedFd) -> io::Result<()> {
                 let (answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
             }
-            Some(Opcode::Lookup) => {
-                Ok(Reply::Entry(Entry::new(FILE, Timeout::NONE, (attr(1), Timeout::NONE))))
-            }
+            Some(Opcode::Lookup) => Ok(Reply::Entry(Entry::new(FILE, (attr(1), Timeout::NONE)))),
             Some(Opcode::Open) => {
                 let is_direct = request.take::<OpenIn>()?.flags as libc::c_int & libc::O_RDWR != 0;
                 let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allmend_env::{Instant, now};
+use allmend_env::{Bug, Instant, now, planted};
 use bytes::Bytes;
 use rustix::io::Errno;
 use zerocopy::{Immutable, IntoBytes};
@@ -61,7 +61,9 @@ impl Timeout {
 }
 
 impl Entry {
-    pub fn new(inode: NodeId, dentry: Timeout, (attributes, timeout): (Attr, Timeout)) -> Self {
+    /// The dentry gets no timeout.
+    pub fn new(inode: NodeId, (attributes, timeout): (Attr, Timeout)) -> Self {
+        let dentry = if planted(Bug::NameOutlivesChange) { timeout } else { Timeout::NONE };
         Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
     }
 

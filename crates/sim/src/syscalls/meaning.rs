@@ -56,7 +56,6 @@ pub const PHANTOMS: &str = "excepted: the kernel kept too large a size for a sho
 
 const OLD_PLACE: &str =
     "not judged: the kernel took a path from an open directory to lead below the source of a rename";
-const BUSY: &str = "excepted: a directory that was to go had been moved, and the call said EBUSY";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -233,13 +232,11 @@ impl<'a> Meaning<'a> {
         let refusal = refusals
             .into_iter()
             .find(|error| self.errno().is_some_and(|it| it.raw_os_error() == error.errno()));
-        let may_be_busy = matches!(op, names::Op::Rmdir(_) | names::Op::Rename(_, _, Rename::Replace));
         let is_onto_itself = matches!(&op, names::Op::Rename(from, to, _) if from == to);
         let op = Op::Names(self.record.plot, op);
         match refusal {
             Some(Error::Exists | Error::NotDirectory | Error::IsDirectory) if !self.record.sent_change => {}
             Some(error) => self.ops.push((op, Outcome::Refused(error))),
-            None if self.errno() == Some(Errno::BUSY) && may_be_busy => reached(BUSY),
             None if self.errno() == Some(Errno::ACCESS) => self.judged(end.directory, WRITE | SEARCH, false),
             None => {
                 // A rename between two names of one file does nothing, and needs no right.

@@ -1,4 +1,4 @@
-//! Deep paths that are walked often and changed seldom, so that kernels have every step of them cached.
+//! Deep paths that are walked often and changed seldom, so that a step which a kernel had cached would show.
 //!
 //! What changes is in the middle of the path: a permission, a directory that is moved with all that is under
 //! it, or one that is removed. Other deep paths end in a file or a directory whose links are counted.

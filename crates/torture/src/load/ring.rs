@@ -16,10 +16,7 @@ const DIRS: usize = 4;
 
 /// What a call may say when a directory on its path moves at the same moment.
 fn lost_the_race(error: &io::Error) -> bool {
-    matches!(
-        Errno::from_io_error(error),
-        Some(Errno::NOENT | Errno::INVAL | Errno::STALE | Errno::LOOP | Errno::BUSY)
-    )
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::INVAL | Errno::STALE | Errno::LOOP))
 }
 
 /// The paths of `ring` and the directories under it. It stops short if moves make the walk go round.

@@ -1,0 +1,185 @@
+//! After an `rmdir`, or a rename over a directory, the kernel marks dead the directory that it had looked up. That must
+//! be the one that has gone, and seeing to that must cost no other call its right answer.
+
+mod common;
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread;
+
+use common::{Farm, wait_until};
+use rustix::fs::{self as sys, CWD, RenameFlags, inotify};
+use rustix::io::Errno;
+
+fn exchange(farm: &Farm, node: usize, one: &str, other: &str) {
+    sys::renameat_with(CWD, farm.path(node, one), CWD, farm.path(node, other), RenameFlags::EXCHANGE)
+        .unwrap();
+}
+
+fn path_of(open: &File) -> PathBuf {
+    fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
+}
+
+/// Makes `call` on node 1, and runs each of `rivals` while one try of it is held at `fuse.STEP.begin`. The next try is
+/// held at its first lookup in between, which lets this one go on.
+fn race<T: Send>(farm: &Farm, step: &str, call: impl FnOnce() -> T + Send, rivals: &[&dyn Fn()]) -> T {
+    let node = farm.node(1);
+    let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
+    let (hold, mut tries) = (format!("fuse.{step}.begin hold"), holds(step));
+    node.set_failpoints(&hold);
+    thread::scope(|scope| {
+        let caller = scope.spawn(call);
+        for rival in rivals {
+            node.set_failpoints(&hold);
+            wait_until("a try to be held", || holds(step) > tries || caller.is_finished());
+            tries += 1;
+            rival();
+            let lookups = holds("lookup");
+            node.set_failpoints("fuse.lookup.begin hold");
+            wait_until("the try to end", || holds("lookup") > lookups || caller.is_finished());
+        }
+        node.set_failpoints("");
+        caller.join().unwrap()
+    })
+}
+
+#[test]
+fn a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_other_threads_have_found() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell("mkdir -m 700 0/top; mkdir 0/top/dir 0/top/other");
+    let (dir, kept) = (farm.path(1, "top/dir"), File::open(farm.path(1, "top/dir")).unwrap());
+    let forgets = || node.counter("/fuse/calls/forget") + node.counter("/fuse/calls/batchforget");
+    let removed = thread::scope(|scope| {
+        let rival = || {
+            exchange(&farm, 0, "top/dir", "top/other");
+            // The kernel forgets the answer, which does not match its dentry, and then waits for the `rmdir`.
+            let before = forgets();
+            scope.spawn(|| dir.exists());
+            wait_until("the other directory to be forgotten", || forgets() > before);
+        };
+        race(&farm, "remove", || sys::rmdir(&dir), &[&rival])
+    });
+    assert_eq!(removed, Ok(()));
+    assert_eq!(sys::mkdirat(&kept, "alive", 0o777.into()), Ok(()));
+    assert!(!dir.exists() && farm.path(0, "top/other/alive").exists());
+    drop(kept);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_is_moved_from_under_a_rename_of_files_stays_alive() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/source 0/target");
+    let kept = File::open(farm.path(1, "target")).unwrap();
+    let rename = || sys::rename(farm.path(1, "source"), farm.path(1, "target"));
+    let rival = || _ = farm.shell("cd 0; mv target moved; rmdir source; touch source target");
+    assert_eq!(race(&farm, "rename", rename, &[&rival]), Ok(()));
+    assert_eq!(sys::mkdirat(&kept, "alive", 0o777.into()), Ok(()));
+    drop(kept);
+    farm.finish();
+}
+
+#[test]
+fn a_second_try_succeeds_though_it_comes_to_another_parent_and_is_displaced_there_too() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p top/dir next/dir");
+    let kept = ["top/dir", "next/dir"].map(|dir| File::open(farm.path(1, dir)).unwrap());
+    let first = || _ = farm.shell("cd 0; mv top/dir first; mkdir top/dir; mv top old; mv next top");
+    let second = || _ = farm.shell("cd 0; mv top/dir second; mkdir top/dir");
+    assert_eq!(race(&farm, "remove", || sys::rmdir(farm.path(1, "top/dir")), &[&first, &second]), Ok(()));
+    assert!(!farm.path(0, "top/dir").exists());
+    assert_eq!(kept.each_ref().map(|dir| sys::mkdirat(dir, "alive", 0o777.into())), [Ok(()); 2]);
+    drop(kept);
+    farm.finish();
+}
+
+#[test]
+fn a_second_try_leaves_other_directories_of_the_same_name_their_paths() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p dir/dir elsewhere/dir");
+    let others = ["dir", "elsewhere/dir"].map(|dir| File::open(farm.path(1, dir)).unwrap());
+    let calls = || (sys::rmdir(farm.path(1, "dir/dir")), farm.path(1, "elsewhere/dir").exists());
+    let node = farm.node(1);
+    node.set_failpoints("fuse.remove.begin hold");
+    let outcomes = thread::scope(|scope| {
+        let caller = scope.spawn(calls);
+        node.wait_for_failpoint("fuse.remove.begin");
+        farm.shell("cd 0; mv dir/dir moved; mkdir dir/dir");
+        node.set_failpoints("fuse.lookup.begin hold");
+        node.wait_for_failpoint("fuse.lookup.begin");
+        // So the second try ends without a request of its own.
+        farm.shell("rmdir 0/dir/dir");
+        node.set_failpoints("");
+        caller.join().unwrap()
+    });
+    assert_eq!(outcomes, (Err(Errno::NOENT), true));
+    assert_eq!(others.each_ref().map(path_of), ["dir", "elsewhere/dir"].map(|dir| farm.path(1, dir)));
+    drop(others);
+    farm.finish();
+}
+
+/// A call that is sent back holds its directory open for a second, and a node can keep only so many that are removed.
+#[test]
+fn an_rmdir_without_a_rival_is_not_sent_back_and_its_watchers_hear_of_it() {
+    let farm = Farm::new(1);
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    for round in 0..100 {
+        let dir = farm.path(0, round.to_string());
+        fs::create_dir(&dir).unwrap();
+        inotify::add_watch(&watcher, &dir, inotify::WatchFlags::DELETE_SELF).unwrap();
+        fs::remove_dir(&dir).unwrap();
+        let mut buffer = [std::mem::MaybeUninit::uninit(); 256];
+        let heard = inotify::Reader::new(&watcher, &mut buffer).next().map(|event| event.events());
+        assert_eq!(heard, Ok(inotify::ReadFlags::DELETE_SELF));
+    }
+    assert_eq!(farm.node(0).counter("/fuse/callers_sent_back"), 0);
+    drop(watcher);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_removed_at_once_though_an_earlier_one_of_its_name_is_still_open() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 1/dir");
+    let earlier = File::open(farm.path(1, "dir")).unwrap();
+    farm.shell("rmdir 0/dir; mkdir 0/dir");
+    let sent_back = farm.node(1).counter("/fuse/callers_sent_back");
+    assert_eq!(sys::rmdir(farm.path(1, "dir")), Ok(()));
+    assert_eq!(farm.node(1).counter("/fuse/callers_sent_back"), sent_back);
+    drop(earlier);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_can_be_renamed_after_an_exchange_has_put_it_there() {
+    let farm = Farm::new(2);
+    farm.shell("cd 1; mkdir -p live stage/next old");
+    let first = File::open(farm.path(1, "live")).unwrap();
+    farm.shell("mv 0/live 0/first; test ! -e 1/live; mkdir 0/live");
+    let second = File::open(farm.path(1, "live")).unwrap();
+    exchange(&farm, 1, "stage/next", "live");
+    assert_eq!(sys::rename(farm.path(1, "stage/next"), farm.path(1, "old/last")), Ok(()));
+    assert_eq!(path_of(&second), farm.path(1, "old/last"));
+    drop((first, second));
+    farm.finish();
+}
+
+/// A directory that loses its dentry also loses whatever is mounted on it.
+#[test]
+fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; chmod 755 .; mkdir job mine; chown 7000:7000 mine");
+    let job = File::open(farm.path(0, "job")).unwrap();
+    for _ in 0..10 {
+        let mut rename = Command::new("mv");
+        rename.args(["-T", "mine", "job"]).current_dir(farm.path(0, "")).uid(7000).gid(7000);
+        assert!(!rename.output().unwrap().status.success());
+        assert_eq!(path_of(&job), farm.path(0, "job"));
+    }
+    drop(job);
+    farm.finish();
+}

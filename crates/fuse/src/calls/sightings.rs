@@ -1,0 +1,69 @@
+//! What each thread has looked up last.
+//!
+//! The request for a removal or a rename carries only names. But the kernel then moves the dentries that *it* has
+//! found under them, and marks dead the directory that it believes has gone, whatever another node has done since.
+//! No dentry has a timeout, so the calling thread has just looked each name up itself, with the directory locked.
+//! Its last two lookups therefore say exactly which inodes the kernel means.
+
+use std::cell::{Cell, RefCell};
+
+use rustc_hash::FxHashMap;
+
+use crate::cache::inodes::Name;
+use crate::kernel::abi::NodeId;
+
+/// We do not hear of a thread's end, so the older half of the records goes when there are this many. None goes by
+/// the clock, since a thread may wait in the kernel for as long as the disk is away.
+const THREADS_MAX: usize = 16 << 10;
+
+/// What a lookup has told its thread.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sighting {
+    Nothing,
+    Shared(NodeId),
+    /// An inode that no other thread is given, and that the kernel may as well mark dead.
+    Private,
+}
+
+#[derive(Default)]
+pub struct Sightings {
+    threads: RefCell<FxHashMap<u32, Thread>>,
+    lookups: Cell<u64>,
+}
+
+#[derive(Default)]
+struct Thread {
+    /// The count of all lookups at its last one.
+    turn: u64,
+    /// Two different names, the later first.
+    names: [Option<(Name, Sighting)>; 2],
+}
+
+impl Sightings {
+    pub fn note(&self, thread: u32, name: Name, sighting: Sighting) {
+        let mut threads = self.threads.borrow_mut();
+        make_room(&mut threads, |thread| thread.turn);
+        self.lookups.update(|count| count + 1);
+        let Thread { turn, names } = threads.entry(thread).or_default();
+        if names[0].as_ref().is_some_and(|(last, _)| *last != name) {
+            names.swap(0, 1);
+        }
+        (*turn, names[0]) = (self.lookups.get(), Some((name, sighting)));
+    }
+
+    /// What `thread` has found under each of `names`, for the call that it is making. That is not known of the
+    /// threads outside our PID namespace, which all have the id 0.
+    pub fn take<const N: usize>(&self, thread: u32, names: [&Name; N]) -> [Option<Sighting>; N] {
+        let seen = self.threads.borrow_mut().remove(&thread).filter(|_| thread != 0).unwrap_or_default();
+        names.map(|name| seen.names.iter().flatten().find(|(other, _)| other == name).map(|(_, it)| *it))
+    }
+}
+
+/// Keeps a table of threads below [`THREADS_MAX`], by dropping those that were last heard of longest ago.
+pub(super) fn make_room<T, K: Ord + Copy>(threads: &mut FxHashMap<u32, T>, last_heard: impl Fn(&T) -> K) {
+    if threads.len() >= THREADS_MAX {
+        let mut times: Vec<_> = threads.values().map(&last_heard).collect();
+        let median = *times.select_nth_unstable(THREADS_MAX / 2).1;
+        threads.retain(|_, thread| last_heard(thread) > median);
+    }
+}
