@@ -84,7 +84,7 @@ impl Fs {
             failpoint("fs.grow.before_learning").await;
             match fs.superblock.refresh(fs.disk.raw()).await {
                 // The grower will hear that this node has gone.
-                Err(VolumeError::Disk(allmend_device::Error::Fenced)) => std::future::pending().await,
+                Err(VolumeError::Disk(allmend_device::Error::Fenced)) => fs.fall_silent().await,
                 read => read.map_err(|error| error.to_string()),
             }
         });

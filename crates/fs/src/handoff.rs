@@ -41,7 +41,8 @@ impl Holder for Fs {
                 inode.is_recalled.set(keep.is_none());
                 // First, because the kernel may have dirty pages to write.
                 if let Some(kernel) = self.kernel_cache() {
-                    kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep)).await;
+                    let recall = kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep));
+                    self.lock_waits.recalling(inode.id, recall).await;
                 }
             }
             // The sweep may have deleted the file while its lock was lent.
@@ -101,7 +102,7 @@ impl Fs {
         };
         if !is_released || self.expect_unfenced().is_err() {
             // The node is stopping. Its lock must wait for the replay.
-            std::future::pending::<()>().await;
+            self.fall_silent::<()>().await;
         }
         failpoint("fs.handoff.after_release").await;
     }

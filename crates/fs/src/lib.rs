@@ -94,6 +94,7 @@ pub struct Fs {
     ledger: RefCell<space::Ledger>,
     pool: Rc<space::Pool>,
     orphans: space::Orphans,
+    lock_waits: space::LockWaits,
     census: space::Census,
 
     counters: stats::Counters,

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use allmend_cluster::{Cluster, RemappedDisk, Replay, Stopped};
 use allmend_device::Disk;
@@ -20,6 +21,12 @@ use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 const INODE_BYTES: usize = BLOCK_BYTES + 1024;
+
+/// A node that makes no headway with leaving for this long stops, and the others recover it.
+const LEAVING_MAX: Duration = Duration::from_secs(30);
+
+/// How long the news of a fence or of a failed journal may take to stop the node.
+const STOPPING_MAX: Duration = Duration::from_secs(5);
 
 /// How to mount.
 #[derive(Clone, Debug)]
@@ -55,6 +62,9 @@ pub(crate) struct Life {
     /// Read-locked by background work while it runs.
     turns: RwLock<()>,
     leaving: Cell<bool>,
+    /// Read-locked by the work that finds space, for this node or in another's round.
+    trading_turns: RwLock<()>,
+    has_left_off_trading: Cell<bool>,
 }
 
 impl Fs {
@@ -133,6 +143,7 @@ impl Fs {
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),
             pool: Pool::new(pool_blocks, home_group),
             orphans: Default::default(),
+            lock_waits: Default::default(),
             census: Default::default(),
             counters: Default::default(),
             superblock: superblock.into(),
@@ -167,12 +178,17 @@ impl Fs {
     }
 
     /// Leaves cleanly, with nothing to replay. No call may be running or made afterwards.
+    ///
+    /// Background work ends first, and the search for space last, since all else may be waiting for that.
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
             self.life.leaving.set(true);
             let synced = self.sync().await;
             drop(self.life.turns.write().await);
             self.sweep_last().await;
+            self.lock_waits.outlast_all().await;
+            self.life.has_left_off_trading.set(true);
+            drop(self.life.trading_turns.write().await);
             failpoint("fs.unmount.before_leave").await;
             self.leave().await.and(synced)
         };
@@ -181,7 +197,39 @@ impl Fs {
             biased;
             unmounted = unmount => unmounted,
             true = has_failed => Err(Error::Stopped),
+            () = self.stuck_leaving() => {
+                self.cluster.stop("this node could not leave, and has stopped so that the others can recover it");
+                Err(Error::Stopped)
+            }
         }
+    }
+
+    /// Returns once nothing has been committed for [`LEAVING_MAX`]. Time without the disk does not count, nor time in which
+    /// a member is silent, since a leave may have to wait for either.
+    async fn stuck_leaving(&self) {
+        const STEP: Duration = Duration::from_millis(500);
+        let (mut idle, mut last_change) = (Duration::ZERO, self.journal.last());
+        while idle < LEAVING_MAX {
+            env::sleep(STEP).await;
+            let has_cause = self.cluster.lease_end() <= env::now()
+                || self.cluster.view().members.iter().any(|member| member.standing.is_silent());
+            if std::mem::replace(&mut last_change, self.journal.last()) != last_change {
+                idle = Duration::ZERO;
+            } else if !has_cause {
+                idle += STEP;
+            }
+        }
+    }
+
+    /// Never returns. It is for a node that is stopping, and must not say what its replay could prove wrong. Whoever
+    /// waits for the answer, or for a turn or a lock that the caller has, is released when the node has gone. So if
+    /// the node is not going after all, this stops it.
+    pub(crate) async fn fall_silent<T>(&self) -> T {
+        let is_stopped = env::timeout(STOPPING_MAX, self.cluster.stopped()).await.is_ok();
+        if !is_stopped && !self.life.has_left_off_trading.get() {
+            self.cluster.stop("this node can no longer answer the others");
+        }
+        std::future::pending().await
     }
 
     /// Gives up the locks, empties the journal and frees the slot.
@@ -204,6 +252,16 @@ impl Fs {
     pub(crate) fn background_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
         let is_going = self.life.leaving.get() || self.cluster.why_stopped().is_some();
         if is_going { None } else { self.life.turns.try_read().ok() }
+    }
+
+    /// The same for the work that finds space. That goes on until all other work has ended, which may be waiting for
+    /// space, or for a lock whose holder is. It must itself wait for no file's lock.
+    pub(crate) fn trading_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        if self.is_trading() { self.life.trading_turns.try_read().ok() } else { None }
+    }
+
+    pub(crate) fn is_trading(&self) -> bool {
+        !self.life.has_left_off_trading.get() && self.cluster.why_stopped().is_none()
     }
 }
 

@@ -254,7 +254,7 @@ impl Fs {
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
         // A prepared link is resolved by the call that prepared it.
         if edit.fate == Fate::Listed && !root.inode().has(Flag::PreparedLink) {
-            self.orphans.list(&mut ledger, file, root.inode().links == 0);
+            self.orphans.list(&mut ledger, file, Some(root.inode()));
         }
         if edit.fate == Fate::Deleted {
             changes.push(self.bury(file));

@@ -33,7 +33,7 @@ use futures::future::LocalBoxFuture;
 
 pub use guard::{Birth, Guard, Pin};
 pub use key::{Key, Mode};
-pub use locks::Locks;
+pub use locks::{Locks, never_waiting_for};
 pub use stats::{Hot, Stats, Wait};
 
 /// The largest value that travels with a lock. A larger one is left behind.

@@ -13,7 +13,7 @@ use allmend_format::NodeId;
 
 use crate::cache::{Outcome, Promise, Want};
 use crate::key::{Key, Mode};
-use crate::message::{Call, Reply, Urge};
+use crate::message::{Call, Epoch, Reply, Urge};
 use crate::node::Node;
 use crate::{Birth, Config, Guard, Holder, Hot, Stats, Wait};
 
@@ -25,6 +25,16 @@ const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// How long a node that is listed with a pin has to deny it.
 const PIN_WAIT: Duration = Duration::from_millis(250);
+
+tokio::task_local! {
+    static IS_FORBIDDEN: fn(Key) -> bool;
+}
+
+/// Runs `work`, and panics if it ever queues for a key that `is_forbidden`, even by [`Locks::try_lock`]: an idle holder
+/// may take any time to surrender. Tasks that it spawns are free to.
+pub async fn never_waiting_for<F: Future>(is_forbidden: fn(Key) -> bool, work: F) -> F::Output {
+    IS_FORBIDDEN.scope(is_forbidden, work).await
+}
 
 /// A node's cluster locks.
 #[derive(Clone)]
@@ -118,6 +128,7 @@ impl Locks {
 
     /// Queues for the lock, and returns as [`Self::take`] does.
     async fn wait(&self, key: Key, want: Want) -> Result<Result<Guard, Option<NodeId>>, Stopped> {
+        assert!(!IS_FORBIDDEN.try_with(|it| it(key)).unwrap_or(false), "to wait for {key} here can deadlock");
         loop {
             let promise = self.node.with(|state| state.cache.enqueue(&mut state.post, key, want, now()));
             let queued = Queued { node: &self.node, key, mode: want.mode, promise: Some(promise) };
@@ -202,6 +213,20 @@ impl Locks {
         self.node.unless_stopped(Box::pin(confirm)).await
     }
 
+    /// Whether another node says that it has the key pinned. This recalls nothing, so the answer is only a hint.
+    pub async fn seems_pinned_elsewhere(&self, key: Key) -> Result<bool, Stopped> {
+        let ask = async {
+            for node in self.listed_elsewhere(key, Epoch::default()).await {
+                let reply = timeout(PIN_WAIT, self.node.call(node, Call::IsInUse(key))).await;
+                if matches!(reply, Ok(Some(Reply::HasPin(true)))) {
+                    return true;
+                }
+            }
+            false
+        };
+        self.node.unless_stopped(Box::pin(ask)).await
+    }
+
     /// Every other node that has the key pinned, and perhaps some that no longer do. The guard must be
     /// exclusive. Once there are none, this sends nothing until the lock has been away.
     pub async fn pinners(&self, guard: &Guard) -> Result<Vec<NodeId>, Stopped> {
@@ -210,27 +235,29 @@ impl Locks {
         let Some(granted_in) = self.node.with(|state| state.cache.pinned_as_of(key)) else {
             return Ok(Vec::new());
         };
-        let ask = async {
-            loop {
-                let placement = self.node.placement();
-                let keeper = placement.first_keeper(placement.partition_of(key));
-                let reply = tokio::select! {
-                    biased;
-                    reply = async { self.node.call(keeper?, Call::Pins(key)).await } => reply,
-                    () = self.node.view_after(placement.view_number) => continue,
-                };
-                match reply {
-                    // An earlier epoch's table may lack pins that were made since.
-                    Some(Reply::Pins(epoch, nodes)) if epoch >= granted_in => return nodes,
-                    _ => sleep(RETRY_DELAY).await,
-                }
-            }
-        };
-        let listed = self.node.unless_stopped(Box::pin(ask)).await?;
+        let listed = self.node.unless_stopped(Box::pin(self.listed_elsewhere(key, granted_in))).await?;
         if listed.is_empty() {
             self.node.with(|state| state.cache.note_unpinned(key));
         }
         Ok(listed)
+    }
+
+    /// The other nodes that the keepers list for `key`, in the epoch `since` or a later one.
+    async fn listed_elsewhere(&self, key: Key, since: Epoch) -> Vec<NodeId> {
+        loop {
+            let placement = self.node.placement();
+            let keeper = placement.first_keeper(placement.partition_of(key));
+            let reply = tokio::select! {
+                biased;
+                reply = async { self.node.call(keeper?, Call::Pins(key)).await } => reply,
+                () = self.node.view_after(placement.view_number) => continue,
+            };
+            match reply {
+                // An earlier epoch's table may lack pins that were made since.
+                Some(Reply::Pins(epoch, nodes)) if epoch >= since => return nodes,
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
     }
 
     /// Gives the lock up soon, together with others, because what it covered has been deleted.

@@ -147,6 +147,8 @@ pub(crate) enum Call {
     Census(Partition, Epoch),
     /// Do you still have a void lock on this key? If so, surrender it now.
     IsVoid(Key),
+    /// Do you have a pin on this key? To hold its lock does not count.
+    IsInUse(Key),
 }
 
 /// The answer to a [`Call`].
@@ -192,7 +194,7 @@ impl Call {
             Self::Report(..) => "report",
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
-            Self::Pins(_) | Self::HasPin(_) => "pins",
+            Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) => "pins",
         }
     }
 }

@@ -66,6 +66,8 @@ const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
     (200, "a recoverer was replaced"),
     (200, "a dirty page was written so that it could be dropped"),
     (200, "a page was locked when it was to be dropped"),
+    (200, "a full volume refused a page of a file that was being recalled"),
+    (200, "a node left in a famine"),
     (200, "the kernel discarded the attributes in a reply"),
     (5000, "the kernel settled a rename by itself"),
 ];

@@ -13,6 +13,7 @@ use crate::client::Client;
 use crate::dice::{one_in, pick_any};
 use crate::farm::Farm;
 use crate::scenario::{MIB, Scenario};
+use crate::syscalls::{end_famine, fill_volume, starve};
 use crate::{mount, setup};
 
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
@@ -128,6 +129,14 @@ async fn live(farm: &Rc<Farm>) {
         fs.sync().await.ok().map(|()| farm.layout().files + files)
     })
     .await;
+    if farm.scenario.workload.is_some() && one_in(4) {
+        on_any_node(farm, "the volume is nearly full", async |farm, _, fs| fill_volume(&farm, &fs).await)
+            .await;
+        starve(farm).await;
+        farm.until("every node is mounted again", all_are_idle).await;
+        on_any_node(farm, "the famine's files are removed", async |farm, _, fs| end_famine(&farm, &fs).await)
+            .await;
+    }
     let exhausts = farm.scenario.workload.is_none()
         && farm.scenario.volume_bytes < 1024 * MIB
         && (farm.scenario.free_blocks.is_some() || one_in(4));

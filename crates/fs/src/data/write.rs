@@ -67,10 +67,25 @@ impl Fs {
             }
             Ok((offset, growth))
         };
-        match self.with_space(async |space| attempt(space, false).await).await {
+        // The kernel writes a recalled file's pages back one by one, and the next holder waits for them all. So once
+        // one has been refused, the rest get what the pool has: a round hears only of what the call's own reservation lacks.
+        let is_page = matches!(at, WriteAt::Within(_));
+        let attempt = async |space: &Reservation, is_last: bool| {
+            let aside = Reservation::empty(&self.pool);
+            attempt(
+                if is_page && self.lock_waits.has_refused_page(handle.file()) { &aside } else { space },
+                is_last,
+            )
+            .await
+        };
+        let written = match self.with_space(async |space| attempt(space, false).await).await {
             Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
             written => written,
+        };
+        if is_page && matches!(written, Err(Error::NoSpace)) {
+            self.lock_waits.note_refused_page(handle.file());
         }
+        written
     }
 
     /// Takes from a file what it loses when `caller` changes its contents: its set-ID bits and its capabilities.

@@ -4,6 +4,7 @@
 //! is known. If the mappings take several transactions, the size moves in the last, and until then
 //! the file is marked as trimming, so that a crash undoes the extension whole.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use futures::future::join_all;
 
 use super::{BLOCK, Buffer, blocks_of};
 use crate::inode::Exclusive;
-use crate::space::{Claim, Reservation};
+use crate::space::{Claim, Prize, Reservation};
 use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{Error, Fs, Result};
@@ -36,16 +37,33 @@ struct Piece {
 impl Fs {
     /// Makes every write and every change that has returned on this node durable.
     pub async fn sync(&self) -> Result<()> {
-        let written = self.write_back_all().await;
+        let files = self.lately_buffered().into_iter();
+        let written =
+            join_all(files.map(|file| self.write_back_if_buffered(file))).await.into_iter().collect();
         self.commit_all().await.and(written)
     }
 
-    /// Empties every buffer, which also ends its reservation for the worst case.
-    pub(crate) async fn write_back_all(&self) -> Result<()> {
-        let (due, started) = (&self.buffered.due, &self.buffered.started);
-        let files: Vec<_> =
-            due.borrow().iter().chain(started.borrow().iter()).map(|(_, file)| *file).collect();
-        join_all(files.into_iter().map(|file| self.write_back_if_buffered(file))).await.into_iter().collect()
+    /// Empties every buffer, to end its reservation for the worst case. One whose lock is in use is left to a task.
+    /// A failure is reported to whoever has the file open.
+    pub(crate) async fn write_back_for_round(&self) {
+        let write_back = async |file| match self.lock_at_once(file) {
+            Some(guard) => self.write_back(&self.load_exclusive(file, guard).await?).await,
+            None => {
+                self.leave_to_task(file, Prize::Buffer, async move |fs| {
+                    _ = fs.write_back_if_buffered(file).await
+                });
+                Ok(())
+            }
+        };
+        let files: BTreeSet<_> =
+            self.lately_buffered().into_iter().filter(|file| self.has_unwritten(*file)).collect();
+        join_all(files.into_iter().map(write_back)).await;
+    }
+
+    /// Every file that has a buffer, among others that had one a moment ago.
+    fn lately_buffered(&self) -> Vec<FileId> {
+        let (due, started) = (self.buffered.due.borrow(), self.buffered.started.borrow());
+        due.iter().chain(started.iter()).map(|(_, file)| *file).collect()
     }
 
     /// Writes back each buffer that has reached `BUFFERED_MAX`. Runs for as long as the node does.

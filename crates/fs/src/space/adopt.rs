@@ -2,6 +2,9 @@
 //!
 //! Entries move from that ledger to this node's own in ordinary transactions over both, so an
 //! adopter that dies leaves each of them in exactly one.
+//!
+//! A ledger may list more open orphans than the adopter has room for. Those stay where they are until they are closed.
+//! They have no space to give, so a round of calling in space is complete without them.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,17 +12,33 @@ use std::time::Duration;
 use allmend_cluster::Standing;
 use allmend_env::{self as env, failpoint};
 use allmend_format::ledger::Entry;
-use allmend_format::{BLOCK_BYTES, Block, Damage, Extent, Slot};
+use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, Extent, Slot};
+use futures::future::try_join_all;
 
 use super::Ledger;
 use super::groups::Busy;
+use super::orphan::is_only_nameless;
 use crate::{Error, Fs, Lock, Result};
 
 /// How long a slot is left alone after the view changes. An owner that is back by then keeps its ledger.
 const DELAY: Duration = Duration::from_secs(2);
 
+/// How full this node's ledger may be, in 32nds, for it to take entries of any kind, and for it to take those that it
+/// can soon be rid of.
+const ANY_ENTRIES_MAX: usize = 16;
+const PASSING_ENTRIES_MAX: usize = 19;
+
 /// How many entries move in one transaction. Each may touch three pages here and one there.
 const BATCH_ENTRIES: usize = 20;
+
+/// What an adoption has had to leave.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Left {
+    Nothing,
+    OpenOrphans,
+    /// Entries that may hold free space: their ledger was in use, or this node's has no room just now.
+    Space,
+}
 
 impl Fs {
     /// Adopts ownerless ledgers after each change of the view. This is the job of the first active member;
@@ -33,7 +52,7 @@ impl Fs {
             let first = view.members.iter().find(|member| member.standing == Standing::Active);
             if first.is_some_and(|first| first.node == self.cluster.me()) {
                 let Some(_turn) = self.background_turn() else { return };
-                if !self.adopt_all().await.is_ok_and(|all| all) {
+                if !self.adopt_all().await.is_ok_and(|left| left == Left::Nothing) {
                     continue;
                 }
             }
@@ -43,19 +62,18 @@ impl Fs {
         }
     }
 
-    /// Adopts every ledger that has no owner. False if any entries are left over, because another adopter
-    /// or a mounting node was using their ledger, or because this node's ledger has no room.
-    pub(super) async fn adopt_all(&self) -> Result<bool> {
-        let mut all = true;
+    /// Adopts every ledger that has no owner.
+    pub(super) async fn adopt_all(&self) -> Result<Left> {
+        let mut left = Left::Nothing;
         for (slot, head) in self.read_ledger_heads().await? {
             if !self.is_owned(slot) && head.is_none_or(|head| head.ledger().summary.entries != 0) {
                 match self.adopt(slot).await {
                     Err(Error::Corrupt { .. }) => {}
-                    adopted => all &= adopted?,
+                    adopted => left = left.max(adopted?),
                 }
             }
         }
-        Ok(all)
+        Ok(left)
     }
 
     pub(super) fn is_owned(&self, slot: Slot) -> bool {
@@ -74,35 +92,62 @@ impl Fs {
         Ok(heads.collect())
     }
 
-    /// Moves the entries of the ledger of `slot` to this node's. False if some are left.
-    async fn adopt(&self, slot: Slot) -> Result<bool> {
-        let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else { return Ok(false) };
+    /// Moves the entries of the ledger of `slot` to this node's.
+    async fn adopt(&self, slot: Slot) -> Result<Left> {
+        let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else {
+            return Ok(Left::Space);
+        };
         let mut other = Ledger::read(self, slot).await?;
-        let entries: Vec<_> = other.entries().collect();
-        let mut moved = 0;
-        for batch in entries.chunks(BATCH_ENTRIES) {
-            failpoint("fs.adopt.before_commit").await;
-            if !self.move_entries(&mut other, batch).await? {
-                break;
-            }
-            moved += batch.len();
-            failpoint("fs.adopt.after_commit").await;
-        }
+        let listed = other.len();
+        let left = self.move_all(&mut other).await;
         self.journal.release(slot.into()).await?;
-        if moved > 0 {
+        if other.len() < listed {
             env::reached("a ledger was adopted");
-            tracing::debug!("took over {moved} orphans and extents from slot {slot}");
+            tracing::debug!("took over {} orphans and extents from slot {slot}", listed - other.len());
         }
         self.pool.stirred.notify_one();
-        Ok(moved == entries.len())
+        left
     }
 
-    /// Moves `entries` from `other` to this node's ledger, in one transaction. False if that is too full.
-    async fn move_entries(&self, other: &mut Ledger, entries: &[Entry]) -> Result<bool> {
+    /// Moves as much of `other` as there is room for.
+    async fn move_all(&self, other: &mut Ledger) -> Result<Left> {
+        let entries: Vec<_> = other.entries().collect();
+        let mut left = Left::Nothing;
+        for batch in entries.chunks(BATCH_ENTRIES) {
+            failpoint("fs.adopt.before_commit").await;
+            if !self.move_entries(other, batch, ANY_ENTRIES_MAX).await? {
+                let passing = self.without_open_orphans(batch).await?;
+                if !passing.is_empty() && !self.move_entries(other, &passing, PASSING_ENTRIES_MAX).await? {
+                    return Ok(Left::Space);
+                }
+                left = left.max(if passing.len() < batch.len() { Left::OpenOrphans } else { Left::Nothing });
+            }
+            failpoint("fs.adopt.after_commit").await;
+        }
+        Ok(left)
+    }
+
+    /// Those of `entries` that may have space to give. It takes no lock, and a wrong guess is put right by the next try.
+    async fn without_open_orphans(&self, entries: &[Entry]) -> Result<Vec<Entry>> {
+        let unless_open = async |entry: &Entry| {
+            let Entry::Orphan(file) = *entry else { return Ok(Some(*entry)) };
+            let is_open = self.seems_open(file).await? && {
+                let inode = self.journal.dirty(file.block());
+                let inode = inode.or(self.read_scattered(vec![file.block()]).await.into_values().next());
+                inode.is_none_or(|inode| !inode.is(BlockKind::Inode, file) || is_only_nameless(inode.inode()))
+            };
+            Ok::<_, Error>((!is_open).then_some(*entry))
+        };
+        Ok(try_join_all(entries.iter().map(unless_open)).await?.into_iter().flatten().collect())
+    }
+
+    /// Moves `entries` from `other` to this node's ledger, in one transaction. False if that is more than `full_max`
+    /// 32nds full.
+    async fn move_entries(&self, other: &mut Ledger, entries: &[Entry], full_max: usize) -> Result<bool> {
         let room = self.journal.room().await?;
         let (mut own, mut changes) = (self.ledger.borrow_mut(), Vec::new());
         // Making room could mean waiting for other locks, so the rest is left for another try.
-        if self.pool.fragments().max(own.extents()) + own.orphans() > own.capacity() / 2 {
+        if self.pool.fragments().max(own.extents()) + own.orphans() > own.capacity() * full_max / 32 {
             return Ok(false);
         }
         if entries.iter().any(|entry| matches!(entry, Entry::Space(extent) if own.overlaps(*extent))) {
@@ -118,7 +163,7 @@ impl Fs {
                 }
                 Entry::Orphan(file) => {
                     other.unlist(file);
-                    self.orphans.list(&mut own, file, false);
+                    self.orphans.list(&mut own, file, None);
                 }
             }
         }

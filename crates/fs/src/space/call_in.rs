@@ -8,6 +8,8 @@
 //! So a round costs the same however many calls starve, and one that finds too little moves nothing. The
 //! count is not taken at one instant, and blocks on the move can be missed. `NoSpace` therefore comes only
 //! from the second complete round that finds too little.
+//!
+//! A round waits for no file's lock (see `lock_waits`).
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -20,8 +22,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Reservation;
+use super::adopt::Left;
 use super::groups::{Busy, is_stalled};
-use super::orphan::LOCK_PATIENCE;
+use super::lock_waits::without_file_locks;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
 use crate::peers::{CALL_IN, RATION};
 use crate::{Error, Fs, Lock, Result};
@@ -95,8 +98,8 @@ impl Fs {
             join_all(others.map(async |node| Some((node, self.call_in_from(node, terms(node)).await?))));
         let (mut nodes, mut reports): (Vec<_>, Vec<_>) = answers.await.into_iter().flatten().unzip();
 
-        let turn = self.background_turn().ok_or(Error::Stopped)?;
-        let adopted_all = self.adopt_all().await?;
+        let turn = self.trading_turn().ok_or(Error::Stopped)?;
+        let adopted_all = without_file_locks(self.adopt_all()).await? < Left::Space;
         reports.push(self.free_and_report(terms(me)).await?);
         nodes.push(me);
         let mut groups = self.free_in_groups().await?;
@@ -117,7 +120,8 @@ impl Fs {
         join_all(nodes.iter().zip(&rations).map(hand_out)).await;
         let is_scarce = rations.iter().any(|ration| ration.is_scarce);
         // A program's `close` returns a moment before its node hears that the file is closed.
-        if !is_complete || is_scarce && reports.iter().any(|report| report.open_orphans > 0) {
+        let may_find_more = |report: &Report| report.open_orphans > 0 || report.lock_wait_rounds.is_some();
+        if !is_complete || is_scarce && reports.iter().any(may_find_more) {
             env::sleep(PAUSE).await;
         }
         Ok((
@@ -144,27 +148,35 @@ impl Fs {
     /// Answers the two questions of another node's rounds.
     pub(crate) fn serve_call_ins(&self) {
         self.serve(CALL_IN, async |fs, _, terms| {
-            if let Some(_turn) = fs.background_turn()
+            if let Some(_turn) = fs.trading_turn()
                 && let Ok(report) = fs.free_and_report(terms).await
             {
                 return report;
             }
             // A node that is leaving or stopping says nothing: the leader learns that it has gone.
-            std::future::pending().await
+            fs.fall_silent().await
         });
         self.serve(RATION, async |fs, _, ration| fs.take_ration(&ration).await);
     }
 
     /// Frees all that this node can, serves its own waiters from that, and reports what it has and still
-    /// wants. It fails only if the journal does.
+    /// wants. It fails only if the journal does, or the node has left off trading.
     async fn free_and_report(&self, terms: CallIn) -> Result<Report> {
+        without_file_locks(self.make_report(terms)).await
+    }
+
+    async fn make_report(&self, terms: CallIn) -> Result<Report> {
         let (pool, first_latecomer) = (&self.pool, self.pool.waiters.next_ticket());
         pool.frugal_until.set(env::now() + FRUGAL);
         let _tending = pool.tending.lock().await;
-        // This ends the buffers' reservations for the worst case. A failure is reported to whoever has the file open.
-        let fs = self.strong();
-        _ = env::timeout(LOCK_PATIENCE, env::spawn(async move { fs.write_back_all().await.ok() })).await;
-        let open_orphans = self.sweep_all(Busy::Wait).await as u64;
+        self.lock_waits.begin_round();
+        self.write_back_for_round().await;
+        let open_orphans = self.sweep_all(Busy::Skip).await as u64;
+        // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
+        let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();
+        if !self.is_trading() {
+            return Err(Error::Stopped);
+        }
         self.end_quarantine().await?;
 
         let _gathering = pool.gathering.lock().await;
@@ -182,6 +194,7 @@ impl Fs {
             kept_blocks,
             wants,
             open_orphans,
+            lock_wait_rounds,
             damaged_groups: pool.damaged_groups.borrow().iter().copied().collect(),
         })
     }
@@ -190,8 +203,11 @@ impl Fs {
     async fn take_ration(&self, ration: &Ration) {
         let (pool, waiters) = (&self.pool, &self.pool.waiters);
         pool.scarce_until.set(env::now() + if ration.is_scarce { FRUGAL } else { Duration::ZERO });
-        ration.shares.iter().for_each(|(ticket, share)| waiters.note(*ticket, *share));
-        let Some(_turn) = self.background_turn().filter(|_| !ration.lots.is_empty()) else { return };
+        let may_hold_up_a_lock = self.lock_waits.has_stuck_recall();
+        for (ticket, share) in &ration.shares {
+            waiters.note(*ticket, *share, ration.lock_wait_rounds, may_hold_up_a_lock);
+        }
+        let Some(_turn) = self.trading_turn().filter(|_| !ration.lots.is_empty()) else { return };
         env::reached("space was rationed");
         let _gathering = pool.gathering.lock().await;
         let basket = Reservation::empty(pool);

@@ -12,6 +12,7 @@ mod call_in;
 mod extent_set;
 mod groups;
 mod ledger;
+mod lock_waits;
 mod mapped;
 mod orphan;
 mod pool;
@@ -26,6 +27,7 @@ mod usage;
 mod waiters;
 
 pub(crate) use ledger::Ledger;
+pub(crate) use lock_waits::{LockWaits, Prize};
 pub(crate) use orphan::Orphans;
 pub(crate) use pool::{Claim, Pool, Reservation};
 pub use unmap::Unmapping;

@@ -3,6 +3,8 @@
 //! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
 //! goes in the last of them, so a crash anywhere leaves the rest of the work on the disk.
+//!
+//! Rounds of calling in space wait for sweeps, so a sweep waits for no file's lock (see `lock_waits`).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -11,13 +13,15 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant, failpoint};
 use allmend_format::FileId;
-use allmend_format::inode::Flag;
+use allmend_format::inode::{Flag, Inode};
+use allmend_locks::Guard;
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::groups::{Busy, is_stalled};
-use super::{Ledger, Reservation};
+use super::lock_waits::without_file_locks;
+use super::{Ledger, Prize, Reservation};
 use crate::inode::Exclusive;
 use crate::txn::{Edit, Fate};
 use crate::{Error, Fs, Interrupt, Lock, Result};
@@ -31,15 +35,10 @@ const RETRY_MAX: Duration = Duration::from_secs(4);
 /// Sweeps are this far apart, so that each finds a batch.
 const ROUND: Duration = Duration::from_millis(50);
 
-/// How long freeing waits for a file that a living node has. That node may be writing back mapped pages, which
-/// wait for space, and so for the freeing to end.
-pub(super) const LOCK_PATIENCE: Duration = Duration::from_millis(500);
-
 /// How many files are worked on side by side.
 const SWEEP_WIDTH: usize = 32;
 
 /// When each orphan in this node's ledger is next looked at, and how long it waited for that.
-#[derive(Default)]
 pub(crate) struct Orphans {
     queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
     /// Signalled when an orphan becomes the first one due.
@@ -48,13 +47,28 @@ pub(crate) struct Orphans {
     turn: tokio::sync::Mutex<()>,
     /// How many orphans the last sweep of everything could not work off.
     left: Cell<usize>,
+    /// Those that have nothing to free for as long as they are open. There is no need to fetch their locks to see that.
+    nameless: RefCell<FxHashSet<FileId>>,
+    /// Admits the tasks that fetch the locks which a sweep did not have.
+    fetches: Semaphore,
+}
+
+impl Default for Orphans {
+    fn default() -> Self {
+        let (queue, listed, turn, left, nameless) = Default::default();
+        Self { queue, listed, turn, left, nameless, fetches: Semaphore::new(SWEEP_WIDTH) }
+    }
 }
 
 impl Orphans {
-    /// Lists `file` in the transaction being appended.
-    pub fn list(&self, ledger: &mut Ledger, file: FileId, unlinked: bool) {
+    /// Lists `file` in the transaction being appended. `fields` are what that leaves in its inode, if it changes it.
+    pub fn list(&self, ledger: &mut Ledger, file: FileId, fields: Option<&Inode>) {
         ledger.list(file);
-        self.schedule(file, if unlinked { GRACE } else { ROUND });
+        match fields.is_some_and(is_only_nameless) {
+            true => self.nameless.borrow_mut().insert(file),
+            false => self.nameless.borrow_mut().remove(&file),
+        };
+        self.schedule(file, if fields.is_some_and(|fields| fields.links == 0) { GRACE } else { ROUND });
     }
 
     /// Has the sweep look at `file` after `wait`.
@@ -67,8 +81,8 @@ impl Orphans {
     }
 
     /// Notes that a directory's owner may take the last name of `file` at any moment, before this node
-    /// hears of it. A sweep of everything then waits for the file's lock, and so for the outcome. An
-    /// ordinary sweep leaves the file alone for as long as it can.
+    /// hears of it. A sweep of everything then has a task wait for the file's lock, and so for the outcome.
+    /// An ordinary sweep leaves the file alone for as long as it can.
     pub fn expect(&self, file: FileId) {
         self.schedule(file, RETRY_MAX);
     }
@@ -84,14 +98,22 @@ impl Orphans {
     }
 }
 
+/// Whether all that is left to do for a file is to delete it once it is closed.
+pub(super) fn is_only_nameless(fields: &Inode) -> bool {
+    fields.links == 0
+        && ![Flag::Trimming, Flag::PreparedLink, Flag::Deleting].iter().any(|it| fields.has(*it))
+}
+
 /// How a look at an orphan ended.
 enum Outcome {
     /// It is no longer listed.
     Done,
     /// One transaction's worth of work was done, and more may be left.
     Progress,
-    /// It is open somewhere, or its lock was not to be had.
+    /// It is open somewhere.
     InUse,
+    /// Its lock was not to be had.
+    Away,
 }
 
 impl Fs {
@@ -103,7 +125,7 @@ impl Fs {
                 None => self.orphans.listed.notified().await,
                 Some(Duration::ZERO) => {
                     let Some(turn) = self.background_turn() else { return };
-                    self.sweep(Duration::ZERO, Busy::Skip).await;
+                    self.sweep(Duration::ZERO).await;
                     drop(turn);
                     env::sleep(ROUND).await;
                 }
@@ -112,51 +134,85 @@ impl Fs {
         }
     }
 
-    /// Works off every orphan now, without grace, and says how many it had to leave.
+    /// Works off every orphan now, without grace, and says how many it had to leave. Unless `busy` says to skip
+    /// them, it waits for the tasks that fetch locks.
     pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
         // The work is the node's, though a call may have begun it.
-        let left = Interrupt::default().scope(self.sweep(RETRY_MAX, busy)).await;
+        let (mut left, away) = Interrupt::default().scope(self.sweep(RETRY_MAX)).await;
+        if busy != Busy::Skip {
+            self.lock_waits.outlast_current().await;
+            // A task gives up on a silent node's lock, but that will come.
+            if !is_stalled(&self.cluster.view()) {
+                left += away.into_iter().filter(|file| self.ledger.borrow().lists(*file)).count();
+            }
+        }
         self.orphans.left.set(left);
         left
     }
 
-    /// Frees what can be freed at once, before an unmount.
+    /// Frees what can be freed, before an unmount.
     pub(crate) async fn sweep_last(&self) {
         self.sweep_all(Busy::Skip).await;
     }
 
-    /// Looks at the orphans that are due within `horizon`, and says how many it had to leave.
-    async fn sweep(&self, horizon: Duration, busy: Busy) -> usize {
+    /// Looks at the orphans that are due within `horizon`. Says how many it had to leave, and which others it has
+    /// handed to tasks.
+    async fn sweep(&self, horizon: Duration) -> (usize, Vec<FileId>) {
         let _turn = self.orphans.turn.lock().await;
         let due_by = env::now() + horizon;
         let mut seen = FxHashSet::default();
         let due: Vec<_> =
             std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
-        let work = futures::stream::iter(due).map(async |(file, waited)| {
-            let is_left = !matches!(self.work_off(file, busy).await, Ok(Outcome::Done));
-            if is_left {
-                self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
+        let away = RefCell::new(Vec::new());
+        let work = futures::stream::iter(due).map(async |(file, waited)| match self.look_at(file).await {
+            Ok(Outcome::Away) => {
+                self.fetch_and_work_off(file, waited);
+                away.borrow_mut().push(file);
+                0
             }
-            usize::from(is_left)
+            outcome => usize::from(self.note_outcome(file, waited, outcome)),
         });
-        work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, left| sum + left).await
+        let left =
+            without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, left| sum + left))
+                .await;
+        (left, away.take())
     }
 
-    /// Does all that is left to do for one orphan, taking its lock afresh for each transaction.
-    async fn work_off(&self, file: FileId, busy: Busy) -> Result<Outcome> {
-        // A call of this node's then has the lock, and waits for no space.
-        let is_with_owner = || self.inodes.borrow().get(&file).is_some_and(|inode| inode.is_prepared());
+    /// Does what can be done for an orphan without waiting for its lock.
+    async fn look_at(&self, file: FileId) -> Result<Outcome> {
+        let outcome = self.work_off(file, async || Ok(self.lock_at_once(file))).await?;
+        let may_skip = matches!(outcome, Outcome::Away) && self.orphans.nameless.borrow().contains(&file);
+        // A recall would have that node write back its mapped pages, to no purpose.
+        Ok(if may_skip && self.seems_open(file).await? { Outcome::InUse } else { outcome })
+    }
+
+    fn fetch_and_work_off(&self, file: FileId, waited: Duration) {
+        // A task that is already out may have looked before the file was listed again, or closed.
+        if self.lock_waits.is_awaited(file, Prize::Orphan) {
+            return self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
+        }
+        self.leave_to_task(file, Prize::Orphan, async move |fs| {
+            let _permit = fs.orphans.fetches.acquire().await;
+            let outcome = fs.work_off(file, || fs.lock_unless(Busy::WaitForLiving, Lock::File(file))).await;
+            fs.note_outcome(file, waited, outcome);
+        });
+    }
+
+    /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
+    fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
+        let is_left = !matches!(outcome, Ok(Outcome::Done));
+        match is_left {
+            true => self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX)),
+            false => _ = self.orphans.nameless.borrow_mut().remove(&file),
+        }
+        is_left
+    }
+
+    /// Does all that is left to do for one orphan, taking its `lock` afresh for each transaction.
+    async fn work_off(&self, file: FileId, lock: impl AsyncFn() -> Result<Option<Guard>>) -> Result<Outcome> {
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
-            let mut lock = std::pin::pin!(self.lock_unless(busy, Lock::File(file)));
-            let guard = loop {
-                match env::timeout(LOCK_PATIENCE, &mut lock).await {
-                    Ok(guard) => break guard?,
-                    Err(_) if is_stalled(&self.cluster.view()) || is_with_owner() => {}
-                    Err(_) => break None,
-                }
-            };
-            let Some(guard) = guard else { return Ok(Outcome::InUse) };
+            let Some(guard) = lock().await? else { return Ok(Outcome::Away) };
             let step = match self.load_orphan(file, guard).await {
                 Ok(locked) => self.work_off_step(&locked).await,
                 Err(error) => Err(error),
@@ -185,6 +241,7 @@ impl Fs {
             edit.fate = Fate::Unlisted;
         } else if self.is_open_anywhere(locked).await? {
             env::reached("an orphan was still open");
+            self.orphans.nameless.borrow_mut().insert(file);
             return Ok(Outcome::InUse);
         } else {
             if fields.has(Flag::Described) {
@@ -212,6 +269,11 @@ impl Fs {
 
     pub(super) async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
         Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
+    }
+
+    /// A guess at [`Fs::is_open_anywhere`] that needs no lock.
+    pub(super) async fn seems_open(&self, file: FileId) -> Result<bool> {
+        Ok(self.is_open(file) || self.locks.seems_pinned_elsewhere(Lock::File(file).key()).await?)
     }
 
     /// Takes `file` off this node's list of orphans, without touching the file.

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use allmend_format::GroupId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Names a waiting call on its node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub(super) struct Want {
     pub blocks: u64,
     /// How many rounds it has been through. This is its age, measured without any machine's clock.
     pub rounds: u32,
-    /// Whether a round has already found too little for it. A second such round refuses it.
+    /// Whether a round has already found too little for it.
     pub was_short: bool,
 }
 
@@ -35,6 +35,14 @@ pub(super) struct Report {
     pub open_orphans: u64,
     /// Groups whose headers offer what it could not get.
     pub damaged_groups: Vec<GroupId>,
+    /// For how many rounds it has been waiting for a file's lock, behind which there may be space.
+    #[serde(deserialize_with = "unless_absent")]
+    pub lock_wait_rounds: Option<u32>,
+}
+
+/// Reads a last field, which an earlier release does not send.
+fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u32>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 /// What a round decides for one want.
@@ -58,6 +66,9 @@ pub(super) struct Ration {
     pub lots: Vec<(GroupId, u64)>,
     /// Whether some wants go without. No node may then search the groups by itself.
     pub is_scarce: bool,
+    /// The longest wait for a lock that any node has reported.
+    #[serde(deserialize_with = "unless_absent")]
+    pub lock_wait_rounds: Option<u32>,
 }
 
 /// What a round has to share out, besides what the nodes kept.
@@ -113,7 +124,9 @@ pub(super) fn share_out(stock: &Stock, reports: &[Report]) -> Plan {
     let mut groups: BinaryHeap<_> = stock.groups.iter().map(|(id, blocks)| (*blocks, *id)).collect();
     // With enough for all, a taker is spared its next few trades: it may double what it was granted.
     let extra_max = if is_scarce { 0 } else { in_groups / reports.len().max(1) as u64 };
+    let lock_wait_rounds = reports.iter().filter_map(|report| report.lock_wait_rounds).max();
     for (ration, blocks) in rations.iter_mut().zip(granted) {
+        ration.lock_wait_rounds = lock_wait_rounds;
         (ration.lots, ration.is_scarce) = (draw(&mut groups, blocks + blocks.min(extra_max)), is_scarce);
     }
     Plan { rations, donors: richest(reports, missing.saturating_mul(2)) }
@@ -164,6 +177,13 @@ mod tests {
         let stock = Stock { groups: vec![(GroupId(0), in_groups)], is_complete: true, owed_blocks_max };
         let Plan { rations, donors } = share_out(&stock, &reports);
         (rations.iter().map(|ration| ration.shares[0].1).collect(), donors)
+    }
+
+    #[test]
+    fn a_report_of_an_earlier_release_is_understood() {
+        let sent = crate::peers::encode(&Report { kept_blocks: 7, ..Report::default() });
+        let read: Report = postcard::from_bytes(&sent[..sent.len() - 1]).unwrap();
+        assert_eq!((read.kept_blocks, read.lock_wait_rounds), (7, None));
     }
 
     #[test]

@@ -94,7 +94,7 @@ impl Fs {
 
     /// Serves the waiters from this node's own frees and, if it `searches`, from the groups.
     async fn gather_nearby(&self, searches: bool) -> Result<()> {
-        let _turn = self.background_turn().ok_or(Error::Stopped)?;
+        let _turn = self.trading_turn().ok_or(Error::Stopped)?;
         let _gathering = self.pool.gathering.lock().await;
         let basket = Reservation::empty(&self.pool);
         let wanted = || self.pool.waiters.serve(&basket, |_| true);

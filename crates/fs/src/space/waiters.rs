@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use tokio::sync::{Notify, oneshot};
 
 use super::Reservation;
+use super::lock_waits::STUCK_ROUNDS;
 use super::ration::{Share, Ticket, Want};
 use crate::{Error, Result};
 
@@ -28,6 +29,8 @@ pub(super) struct Waiters {
 
 struct Waiter {
     want: Want,
+    /// How many complete rounds have found too little for it, since the last that was not complete.
+    shortfalls: u32,
     answer: oneshot::Sender<Result<Reservation>>,
 }
 
@@ -38,7 +41,7 @@ impl Waiters {
         self.tickets_issued.update(|count| count + 1);
         let (answer, answered) = oneshot::channel();
         let want = Want { ticket, blocks, rounds: 0, was_short: false };
-        self.queue.borrow_mut().insert(ticket, Waiter { want, answer });
+        self.queue.borrow_mut().insert(ticket, Waiter { want, shortfalls: 0, answer });
         self.came.notify_one();
         answered
     }
@@ -85,19 +88,29 @@ impl Waiters {
         wanted.saturating_sub(basket.blocks())
     }
 
-    /// Notes what a round has decided for a waiter. One that is short for the second time is refused.
-    pub fn note(&self, ticket: Ticket, share: Share) {
+    /// Notes what a round has decided for a waiter. One that is short for the second time is refused, but first sits out
+    /// the waits for locks that had begun by then, unless it `may_hold_up_a_lock` itself (see `lock_waits`).
+    pub fn note(
+        &self,
+        ticket: Ticket,
+        share: Share,
+        lock_wait_rounds: Option<u32>,
+        may_hold_up_a_lock: bool,
+    ) {
         let mut queue = self.queue.borrow_mut();
-        let Some(Waiter { want, .. }) = queue.get_mut(&ticket) else { return };
+        let Some(Waiter { want, shortfalls, .. }) = queue.get_mut(&ticket) else { return };
         want.rounds = want.rounds.saturating_add(1);
         match share {
-            Share::Granted | Share::Deferred => {}
-            Share::Unknown => want.was_short = false,
-            Share::Short if !want.was_short => want.was_short = true,
-            Share::Short => {
-                drop(queue);
-                self.answer(ticket, Err(Error::NoSpace));
-            }
+            Share::Granted | Share::Deferred => return,
+            Share::Unknown => *shortfalls = 0,
+            Share::Short => *shortfalls = shortfalls.saturating_add(1),
+        }
+        want.was_short = *shortfalls > 0;
+        let Some(rounds_since_second) = shortfalls.checked_sub(2) else { return };
+        let awaits_lock = lock_wait_rounds.is_some_and(|rounds| rounds >= rounds_since_second);
+        if !awaits_lock || may_hold_up_a_lock && *shortfalls >= STUCK_ROUNDS {
+            drop(queue);
+            self.answer(ticket, Err(Error::NoSpace));
         }
     }
 

@@ -157,3 +157,38 @@ fn a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete
         deletions.await;
     });
 }
+
+/// Each remover stays under its own limit, and the node that adopts from them can take only half a ledger.
+#[test]
+fn a_full_volume_says_so_while_some_open_orphans_cannot_be_adopted_and_frees_those_that_are_closed() {
+    on_volume(256 * MIB, async |rig| {
+        let (reader, mut open) = (rig.mount().await, Vec::new());
+        for round in 0..3 {
+            let remover = rig.mount().await;
+            let names = move || (0..2500).map(move |number| format!("{round}-{number}"));
+            let make = reader.run(async move |fs| {
+                join_all(names().map(async |name| create(fs, fs.root(), &name).await.unwrap())).await
+            });
+            open.push(make.await);
+            let remove = remover.run(async move |fs| {
+                for name in names() {
+                    fs.unlink(fs.root(), name.as_bytes()).await.unwrap();
+                }
+            });
+            remove.await;
+            rig.unmount(&remover).await;
+            allmend_env::sleep(Duration::from_secs(5)).await;
+        }
+        let fill = reader.run(async |fs| {
+            let (file, free_blocks) =
+                (create(fs, fs.root(), "ballast").await.unwrap(), fs.statfs().await.unwrap().free_blocks);
+            let outcome = reserve(fs, &file, 0, free_blocks + 100).await;
+            assert!(matches!(outcome, Err(Error::NoSpace)), "{outcome:?}");
+            // Each inode is a block. Most of these were not adopted.
+            drop(open.pop());
+            reserve(fs, &file, 0, free_blocks + 2400).await.unwrap();
+            drop(open);
+        });
+        allmend_env::timeout(Duration::from_secs(60), fill).await.expect("both calls are answered");
+    });
+}

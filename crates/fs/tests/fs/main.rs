@@ -7,6 +7,7 @@ mod contents;
 mod famine;
 mod forgery;
 mod formatting;
+mod full_volume;
 mod growth;
 mod hindsight;
 mod ledger;

@@ -109,6 +109,11 @@ impl Rig {
 }
 
 impl Node {
+    /// For a stand-in for its kernel, which makes calls of its own.
+    pub fn fs(&self) -> Rc<Fs> {
+        self.fs.clone()
+    }
+
     /// Starts `work` on this node.
     pub fn run<T: 'static>(&self, work: impl AsyncFnOnce(&Fs) -> T + 'static) -> allmend_env::Task<T> {
         let fs = self.fs.clone();

@@ -185,6 +185,10 @@ impl Cache {
         self.entry(key).filter(|entry| !entry.is_void)?.level.mode()
     }
 
+    pub(crate) fn is_pinned(&mut self, key: Key) -> bool {
+        self.entry(key).is_some_and(|entry| entry.pins > 0)
+    }
+
     pub(crate) fn take_value(&mut self, key: Key) -> Option<Bytes> {
         self.guarded(key).value.take()
     }

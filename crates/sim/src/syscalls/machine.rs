@@ -26,7 +26,7 @@ pub struct Machine {
     pub(super) mount: Rc<Mount>,
     pub(super) kernel: Rc<Kernel>,
     /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
-    host: Host,
+    pub(super) host: Host,
     device: Device,
     farm: Weak<Farm>,
     adapter: OnceCell<Weak<Adapter>>,

@@ -4,6 +4,7 @@
 //! of a `program` becomes a `record`. When all is over, each record's `meaning` goes into the history, where it is
 //! held to the same model as a call of the file system, with the allowances for `overlap`.
 
+mod famine;
 mod machine;
 mod meaning;
 mod overlap;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::FileId;
 
+pub use self::famine::{end_famine, fill_volume, starve};
 pub use self::machine::Machine;
 use self::meaning::{Fault, Meaning};
 use self::overlap::CachedWrites;

@@ -131,7 +131,7 @@ impl Fs {
     pub(super) fn serve_forwarded_calls(&self) {
         self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
             let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
-            let Some(turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
+            let Some(_turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
             let is_sound =
                 |(dir, name): &(FileId, Cow<[u8]>)| fs.could_be_directory(*dir) && DirEntry::is_name(name);
             let names = call.names();
@@ -143,11 +143,7 @@ impl Fs {
             let reply = match fs.run_errand(asker, Errand::Forwarded(id.serial), run).await {
                 Ok(files) => Reply::Done(files),
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
-                // An unmount waits for the turn, and the asker for the unmount.
-                Err(Error::Stopped) => {
-                    drop(turn);
-                    std::future::pending().await
-                }
+                Err(Error::Stopped) => fs.fall_silent().await,
                 Err(error) => {
                     let is_it =
                         |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);

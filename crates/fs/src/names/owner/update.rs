@@ -87,7 +87,7 @@ impl Fs {
             let serve = Box::pin(fs.serve_update(asker, update.0, &update.1, &update.2));
             let verdict = match fs.run_errand(asker, Errand::Update(file), serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
-                Err(Error::Stopped) => std::future::pending().await,
+                Err(Error::Stopped) => fs.fall_silent().await,
                 verdict => verdict.unwrap_or(Verdict::Declined),
             };
             failpoint("fs.update.owner_before_answer").await;

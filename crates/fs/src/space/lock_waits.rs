@@ -1,0 +1,130 @@
+//! Space that lies behind a file's lock.
+//!
+//! **A round of calling in space waits for no file's lock.** To give a lock up, a node writes its mapped pages back, and
+//! those may be waiting for that very round. So a round works only on the files whose locks it can have at once. It
+//! leaves each of the others to a task of its own, and reports how many rounds the oldest of those has lasted. No call
+//! is refused while a wait that it has seen begin may still bring space.
+//!
+//! The exception is a call that may itself be what those tasks wait for: its node has been trying to get a file back
+//! from the kernel for [`STUCK_ROUNDS`]. Its refusal lets that lock go.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use allmend_env as env;
+use allmend_format::FileId;
+use allmend_locks::{Guard, Key, Mode};
+use tokio::sync::Notify;
+
+use crate::{Fs, Lock};
+
+/// A recall that has outlasted this many rounds is taken to be waiting for space. That is a second at the least.
+pub(super) const STUCK_ROUNDS: u32 = 40;
+
+/// What a task will free once it has a file's lock.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Prize {
+    Orphan,
+    /// What the buffer has reserved for the worst case.
+    Buffer,
+}
+
+/// This node's waits for files' locks, and its recalls from the kernel. Each is dated by the round in which it began.
+#[derive(Default)]
+pub(crate) struct LockWaits {
+    /// How many rounds this node has reported to.
+    round: Cell<u64>,
+    waits: RefCell<BTreeMap<(FileId, Prize), u64>>,
+    /// With each, whether a page of the file has been refused since.
+    recalls: RefCell<BTreeMap<FileId, (u64, bool)>>,
+    ended: Notify,
+}
+
+impl LockWaits {
+    pub(super) fn begin_round(&self) {
+        self.round.update(|round| round + 1);
+    }
+
+    /// How many rounds have begun since the oldest wait did.
+    pub(super) fn oldest_wait_rounds(&self) -> Option<u32> {
+        self.waits.borrow().values().min().map(|began| self.rounds_since(*began))
+    }
+
+    pub(super) fn has_stuck_recall(&self) -> bool {
+        self.recalls.borrow().values().any(|(began, _)| self.rounds_since(*began) >= STUCK_ROUNDS)
+    }
+
+    fn rounds_since(&self, round: u64) -> u32 {
+        (self.round.get() - round).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn is_awaited(&self, file: FileId, prize: Prize) -> bool {
+        self.waits.borrow().contains_key(&(file, prize))
+    }
+
+    /// Returns once the waits that are under way now have ended.
+    pub(super) async fn outlast_current(&self) {
+        let current: Vec<_> = self.waits.borrow().clone().into_iter().collect();
+        for (wait, began) in current {
+            while self.waits.borrow().get(&wait) == Some(&began) {
+                self.ended.notified().await;
+            }
+        }
+    }
+
+    /// Returns in a turn of the event loop in which there is no wait.
+    pub async fn outlast_all(&self) {
+        while !self.waits.borrow().is_empty() {
+            self.ended.notified().await;
+        }
+    }
+
+    /// Runs `recall`, which takes `file` back from the kernel.
+    pub async fn recalling(&self, file: FileId, recall: impl Future<Output = ()>) {
+        self.recalls.borrow_mut().insert(file, (self.round.get(), false));
+        recall.await;
+        self.recalls.borrow_mut().remove(&file);
+    }
+
+    /// Notes that the volume had no room for a mapped page of `file`.
+    pub fn note_refused_page(&self, file: FileId) {
+        self.recalls.borrow_mut().entry(file).and_modify(|(_, was_refused)| {
+            env::reached("a full volume refused a page of a file that was being recalled");
+            *was_refused = true;
+        });
+    }
+
+    /// Whether `file` is being recalled, and has already had a page refused in that.
+    pub fn has_refused_page(&self, file: FileId) -> bool {
+        self.recalls.borrow().get(&file).is_some_and(|(_, was_refused)| *was_refused)
+    }
+}
+
+/// Runs `work`, which a round waits for. The node stops if that ever waits for a file's lock.
+pub(super) async fn without_file_locks<T>(work: impl Future<Output = T>) -> T {
+    let is_file = |key: Key| matches!(Lock::from_key(key), Some(Lock::File(_)));
+    allmend_locks::never_waiting_for(is_file, work).await
+}
+
+impl Fs {
+    /// The exclusive lock of `file`, if neither taking it nor resolving a prepared link means a wait.
+    pub(crate) fn lock_at_once(&self, file: FileId) -> Option<Guard> {
+        let is_ready = self.inodes.borrow().get(&file).is_some_and(|inode| !inode.is_prepared());
+        is_ready.then(|| self.locks.lock_cached(Lock::File(file).key(), Mode::Exclusive))?
+    }
+
+    /// Has a task do `work`, which waits for the lock of `file`, unless one is already out for that `prize`.
+    pub(crate) fn leave_to_task(&self, file: FileId, prize: Prize, work: impl AsyncFnOnce(&Fs) + 'static) {
+        let waits = &self.lock_waits;
+        if waits.is_awaited(file, prize) || !self.is_trading() {
+            return;
+        }
+        waits.waits.borrow_mut().insert((file, prize), waits.round.get());
+        let fs = self.strong();
+        env::spawn(async move {
+            work(&fs).await;
+            fs.lock_waits.waits.borrow_mut().remove(&(file, prize));
+            fs.lock_waits.ended.notify_waiters();
+        });
+    }
+}
