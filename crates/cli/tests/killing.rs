@@ -264,6 +264,51 @@ fn a_killed_job_neither_keeps_a_lock_nor_gets_one_late() {
     farm.finish();
 }
 
+#[test]
+fn a_killed_jobs_flock_ends_though_its_call_runs_on() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    let lock = "import fcntl; fd = os.open('file', os.O_CREAT | os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)";
+    let job = start(&farm, lock, "os.posix_fallocate(fd, 0, 9)");
+    node.set_failpoints("fuse.allocate.begin hold");
+    job.resume();
+    node.wait_for_failpoint("fuse.allocate.begin");
+    kill(&job, Signal::KILL);
+    wait_until("the release", || node.counter("/fuse/open") == 0);
+    let file = fs::File::open(node.path("file")).unwrap();
+    let locked = rustix::fs::flock(file, rustix::fs::FlockOperation::NonBlockingLockExclusive);
+    node.set_failpoints("");
+    assert_eq!(locked, Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_killed_chmod_of_a_directory_does_its_node_no_harm() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    let job = start(&farm, "os.mkdir('dir', 0o755); fd = os.open('dir', 0)", "os.fchmod(fd, 0o711)");
+    let dir = fs::File::open(node.path("dir")).unwrap();
+    node.set_failpoints("fuse.setattr.begin hold");
+    job.resume();
+    node.wait_for_failpoint("fuse.setattr.begin");
+    kill(&job, Signal::KILL);
+    node.set_failpoints("");
+    wait_until("the call to be undone", || node.counter("/fuse/unanswered") == 0);
+    assert_eq!(rustix::fs::fstat(dir).unwrap().st_mode & 0o777, 0o755);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    Control::new(farm.dir().join("disk")).stall(OUTAGE).unwrap();
+    node.signal(Signal::TERM);
+    node.wait_for_log("A second SIGTERM");
+    assert!(!node.terminate().success());
+    assert!(allmend_fuse::is_dead(node.root()));
+}
+
 /// Looks up a name, and is killed if that takes a second.
 fn lookup(farm: &Farm) -> Command {
     let mut command = Command::new("timeout");

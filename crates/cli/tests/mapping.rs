@@ -6,8 +6,10 @@ use std::fs::{self, File};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
-use common::{Farm, Mapping, Setup, wait_until};
+use common::{Farm, Mapping, Process, Setup, Signal, wait_until};
+use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 const PAGE: usize = 4096;
@@ -99,5 +101,93 @@ fn a_page_on_its_way_does_not_undo_another_nodes_truncate() {
     assert_eq!(fs::metadata(farm.path(1, "file")).unwrap().len(), 3);
     assert_eq!(fs::read(farm.path(1, "file")).unwrap(), [7, 0, 0]);
     drop(mapping);
+    farm.finish();
+}
+
+/// Runs some Python, with `fd` open on `path` and all of that mapped at `memory`.
+fn start_mapper(farm: &Farm, path: &Path, script: &str) -> Process {
+    let prelude = "import ctypes, fcntl, os, signal, sys
+fd = os.open(sys.argv[1], os.O_RDWR); size = os.fstat(fd).st_size
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+memory = libc.mmap(None, size, 3, 1, fd, 0)";
+    let mut command = Command::new("prlimit");
+    command.args(["--core=0", "python3", "-c", &format!("{prelude}\n{script}")]).arg(path);
+    farm.start(command)
+}
+
+#[test]
+fn a_store_whose_fault_is_answered_as_the_node_leaves_is_kept_or_fails() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    let root = File::open(node.root()).unwrap();
+    node.set_failpoints("fuse.read.begin hold");
+    let store = "ctypes.memset(memory, ord('n'), 1); print('stored', flush=True); signal.pause()";
+    let job = start_mapper(&farm, &node.path("file"), store);
+    node.wait_for_failpoint("fuse.read.begin");
+    node.signal(Signal::TERM);
+    wait_until("the node to refuse calls", || rustix::fs::fstatfs(&root).is_err());
+    node.set_failpoints("");
+    node.leave();
+    wait_until("the store to end", || job.exit_status().is_some() || job.log().contains("stored"));
+    let expected = if job.log().contains("stored") { "nld" } else { "old" };
+    assert_eq!(fs::read_to_string(farm.path(1, "file")).unwrap(), expected);
+    farm.finish();
+}
+
+#[test]
+fn a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
+    mapping.set(0, b'n');
+    assert_eq!(rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE), Err(Errno::BUSY));
+    assert_eq!(node.wait().code(), Some(1));
+    node.wait_for_log("stores to mapped files");
+    farm.finish();
+}
+
+/// Two nodes, a sparse file of a mebibyte that is called `sparse`, and no space.
+fn full_farm() -> Farm {
+    let farm = Farm::with(2, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
+    File::create(farm.path(0, "sparse")).unwrap().set_len(1 << 20).unwrap();
+    let (ballast, mut end) = (File::create(farm.path(0, "ballast")).unwrap(), 0);
+    for piece in [vec![1; 256 * PAGE], vec![1; PAGE]] {
+        while let Ok(written) = ballast.write_at(&piece, end) {
+            end += written as u64;
+        }
+        ballast.sync_all().unwrap();
+    }
+    farm
+}
+
+#[test]
+fn stores_that_find_no_space_fail_an_fsync_on_any_node_and_are_shown_by_none() {
+    let farm = full_farm();
+    let pages = || (0..1 << 20).step_by(PAGE);
+    let other = read_write(&farm.path(1, "sparse"));
+    let mapping = Mapping::new(&read_write(&farm.path(0, "sparse")), 1 << 20, true);
+    pages().for_each(|at| mapping.set(at, 7));
+    assert_eq!(mapping.try_sync(), Err(Errno::NOSPC));
+    wait_until("the lost stores to vanish", || pages().any(|at| mapping.get(at) == 0));
+    assert_eq!(rustix::fs::fsync(&other), Err(Errno::IO));
+    let kept = fs::read(farm.path(1, "sparse")).unwrap();
+    assert!(pages().all(|at| mapping.get(at) == kept[at]));
+    drop((mapping, other));
+    farm.finish();
+}
+
+#[test]
+fn a_job_whose_stores_find_no_space_takes_its_lock_along() {
+    let farm = full_farm();
+    // The parent shares the descriptor, so no release ends the child's lock.
+    let script = "if os.fork(): os.wait(); print('reaped', flush=True); signal.pause()
+fcntl.lockf(fd, fcntl.LOCK_EX); ctypes.memset(memory, 7, size); os._exit(0)";
+    let job = start_mapper(&farm, &farm.path(0, "sparse"), script);
+    job.wait_for_log("reaped");
+    fcntl_lock(read_write(&farm.path(1, "sparse")), FlockOperation::NonBlockingLockExclusive).unwrap();
+    drop(job);
+    wait_until("its files to be closed", || farm.node(0).counter("/fuse/open") == 0);
     farm.finish();
 }

@@ -32,6 +32,15 @@ impl Mapping {
         unsafe { self.start.add(offset).write_volatile(byte) }
     }
 
+    /// Whether the kernel has the page at `offset`, and so would show it without asking the node.
+    pub fn is_cached(&self, offset: usize) -> bool {
+        assert!(offset < self.len);
+        let mut state = 0;
+        // SAFETY: one page of the mapping, for which one byte is written.
+        assert_eq!(unsafe { libc::mincore(self.start.add(offset).cast(), 1, &mut state) }, 0);
+        state & 1 != 0
+    }
+
     pub fn sync(&self) {
         self.try_sync().unwrap();
     }

@@ -1,7 +1,7 @@
 //! What the kernel decides without asking, and so differently from a local file system. `docs/semantics.md` lists
 //! these, and each test here fails if its exception grows or goes.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 
 use rustix::fs::{self as sys, Access, CWD, FileType, OFlags, XattrFlags, inotify};
@@ -85,17 +85,5 @@ fn a_new_owner_sets_an_acl_through_an_old_descriptor_only_after_an_fstat() {
     file.metadata().unwrap();
     assert_eq!(as_user(USER, &[], set), Ok(()));
     drop(file);
-    farm.finish();
-}
-
-#[test]
-fn on_a_dead_mount_sendfile_finds_the_old_end_where_read_fails() {
-    let farm = Farm::new(2);
-    let file = File::create_new(farm.path(0, "file")).and_then(|_| File::open(farm.path(0, "file"))).unwrap();
-    farm.node(0).kill();
-    fs::write(farm.path(1, "file"), "pixels").unwrap();
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    assert_eq!(sys::sendfile(&inlet, &file, Some(&mut 0), 6), Ok(0));
-    assert_eq!(rustix::io::read(&file, &mut [0; 6]), Err(Errno::NOTCONN));
     farm.finish();
 }

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
 
+use allmend_env::known_race;
+
 use crate::common::Farm;
 
 /// `fuse_sync_fs` tells only a server that has been offered that, which Linux 7.3 does for no plain FUSE mount.
@@ -21,6 +23,18 @@ fn what_was_done_before_syncfs_survives_its_node_if_the_kernel_passes_the_call_o
         assert!(farm.path(1, "dir").is_dir());
     }
     farm.finish();
+}
+
+#[test]
+fn what_was_done_before_syncfs_survives_its_node() {
+    known_race("bug-syncfs-makes-nothing-durable", "the pixels are gone", || {
+        let farm = Farm::new(2);
+        let mut file = File::create(farm.path(0, "file")).unwrap();
+        file.write_all(b"pixels").unwrap();
+        rustix::fs::syncfs(&file).unwrap();
+        farm.node(0).kill();
+        assert!(fs::read(farm.path(1, "file")).is_ok_and(|read| read == b"pixels"), "the pixels are gone");
+    });
 }
 
 #[test]

@@ -61,11 +61,24 @@ pub(crate) struct Locking {
     ticket: Ticket,
 }
 
-impl Drop for Locking {
-    fn drop(&mut self) {
+impl Locking {
+    fn end(&self) {
         if let Some(fs) = self.fs.upgrade() {
             fs.advisory.change(self.file, |table, quota| table.close(self.ticket, quota));
         }
+    }
+}
+
+impl Drop for Locking {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+impl Handle {
+    /// Ends the locks that were taken through it, as dropping it would.
+    pub fn end_locks(&self) {
+        self.locking.get().inspect(|locking| locking.end());
     }
 }
 

@@ -1,4 +1,4 @@
-//! Writes that had returned, and that the disk then refused.
+//! Writes that had returned and that the disk then refused, and stores to a mapping that found no space.
 //!
 //! They are dropped, so that one bad sector holds up neither the file's lock nor the node. The inode counts
 //! the loss before the lock can go, which makes an `fsync` on any node fail: once through each handle that was
@@ -13,9 +13,7 @@ impl Fs {
     /// Records that the file's buffer could not be written back.
     pub(super) async fn record_loss(&self, locked: &Exclusive, error: &Error) {
         tracing::error!("buffered writes to inode {} are lost: {error}", locked.id);
-        if let Some(open) = self.open_file(locked.id) {
-            open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
-        }
+        self.tell_handles(locked, error);
         if matches!(error, Error::Stopped | Error::Disk(allmend_device::Error::Fenced)) {
             return self.buffered.met_fence.set(true);
         }
@@ -27,6 +25,23 @@ impl Fs {
         // Only a journal that has failed refuses this, and then the lock waits for the replay.
         if self.commit([edit]).await.is_err() {
             self.buffered.met_fence.set(true);
+        }
+    }
+
+    /// Records that a page which was dirtied through a mapping of the file could not be written.
+    pub async fn record_lost_stores(&self, handle: &Handle, error: &Error) -> Result<()> {
+        let locked = self.exclusive(handle.file()).await?;
+        match locked.fields().losses == locked.fields().reported_losses {
+            true => self.record_loss(&locked, error).await,
+            // Every `fsync` is going to fail as it is, and thousands of pages may follow.
+            false => self.tell_handles(&locked, error),
+        }
+        Ok(())
+    }
+
+    fn tell_handles(&self, locked: &Exclusive, error: &Error) {
+        if let Some(open) = self.open_file(locked.id) {
+            open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
         }
     }
 

@@ -60,10 +60,6 @@ pub struct Pages {
     last_unasked: Cell<Option<Instant>>,
     /// The drops under way, each of which asks for write-backs and waits for them.
     drops: Cell<u32>,
-    /// How many write-backs have failed, and the last one's reason.
-    failures: Cell<(u64, Option<Errno>)>,
-    /// How many of those some descriptor has heard of.
-    failures_reported: Cell<u64>,
     change: Notify,
     arrival: Notify,
 }
@@ -174,11 +170,6 @@ impl File {
             pages.until(|| pages.phase.get() == Phase::Open).await;
         }
     }
-
-    /// See [`Pages::report_failure`]: the number that a descriptor starts from.
-    pub fn failures_reported(&self) -> u64 {
-        self.pages.get().map_or(0, |pages| pages.failures_reported.get())
-    }
 }
 
 impl Pages {
@@ -190,22 +181,13 @@ impl Pages {
     pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
         self.write_backs.update(|count| count + 1);
         let was_asked = self.drops.get() > 0;
-        let outcome =
-            write.await.inspect_err(|&errno| self.failures.update(|(count, _)| (count + 1, Some(errno))));
+        let outcome = write.await;
         self.write_backs.update(|count| count - 1);
         if !was_asked || self.drops.get() == 0 {
             self.last_unasked.set(Some(now()));
         }
         self.change.notify_waiters();
         outcome
-    }
-
-    /// The error for a descriptor that has `seen` so many write-backs fail, and how many have by now. The kernel
-    /// would tell only the first to close, and does not say whose store a page holds.
-    pub fn report_failure(&self, seen: u64) -> Option<(Errno, u64)> {
-        let (count, reason) = self.failures.get();
-        self.failures_reported.set(count);
-        reason.filter(|_| count > seen).map(|errno| (errno, count))
     }
 
     /// Notes that the kernel has been told that this `READ` failed, and so has unlocked its pages.

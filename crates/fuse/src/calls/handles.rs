@@ -14,6 +14,7 @@ use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::{self, FlushIn, OpenIn, OpenOut, ReleaseIn, opened};
+use crate::kernel::board::Posted;
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
@@ -32,8 +33,7 @@ pub enum Open {
 pub struct OpenFile {
     pub handle: Handle,
     counted: Counted,
-    /// The failures of mapped pages that a sync through it has reported, or that are not its to report.
-    failures_seen: Cell<u64>,
+    _posted: Option<Posted>,
 }
 
 pub struct OpenDirectory {
@@ -98,10 +98,10 @@ impl Handles {
         }
     }
 
-    /// The inodes that may have dirty pages. A mapping keeps its descriptor open.
-    pub fn mapped_inodes(&self) -> Vec<Rc<Inode>> {
+    /// The descriptors through which pages may have been dirtied. A mapping keeps its descriptor open.
+    pub fn mappers(&self) -> Vec<(Rc<Inode>, Rc<OpenFile>)> {
         let mapped = |open: &Open| match open {
-            Open::File(file) if file.counted.is_mapper => Some(file.counted.inode.clone()),
+            Open::File(file) if file.counted.is_mapper => Some((file.counted.inode.clone(), file.clone())),
             _ => None,
         };
         self.open.borrow().values().filter_map(mapped).collect()
@@ -110,6 +110,10 @@ impl Handles {
     /// False if nothing is open under that number.
     pub fn close(&self, handle: u64) -> bool {
         let closed = self.open.borrow_mut().remove(&handle);
+        // An abandoned call may keep the handle for as long as the disk is away.
+        if let Some(Open::File(file)) = &closed {
+            file.handle.end_locks();
+        }
         closed.is_some()
     }
 
@@ -174,7 +178,7 @@ impl Adapter {
         inode.reads_pages.update(|reads| reads || !is_direct);
         // Without `FOPEN_NOFLUSH` even for a reader, since any close ends its process's `fcntl` locks.
         let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };
-        let file = OpenFile { handle, counted, failures_seen: inode.file.failures_reported().into() };
+        let file = OpenFile { handle, counted, _posted: self.cache.kernel.post(inode.id) };
         self.handles.add(Open::File(Rc::new(file)), flags)
     }
 
@@ -203,7 +207,7 @@ impl Adapter {
         let answer = match open.counted.rights & WRITE {
             0 => Ok(Reply::Empty),
             // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
-            _ => self.confirm(&open, self.fs.flush(&open.handle), |_| {}).await,
+            _ => self.confirm(&open, self.fs.flush(&open.handle)).await,
         };
         if !self.interrupts.is_abandoned(request) {
             self.end_locks(&flush);
@@ -219,28 +223,16 @@ impl Adapter {
 
     pub(super) async fn fsync(&self, request: &mut Request) -> Answer {
         let open = self.handle(request.take()?)?;
-        self.confirm(&open, self.fs.fsync(&open.handle), |count| open.failures_seen.set(count)).await
+        self.confirm(&open, self.fs.fsync(&open.handle)).await
     }
 
-    /// Runs `commit` once the kernel's pages are written back, and reports what failed of either.
-    /// If that is pages, `reported` gets the count of their failures.
-    async fn confirm(
-        &self,
-        open: &OpenFile,
-        commit: impl Future<Output = allmend_fs::Result<()>>,
-        reported: impl FnOnce(u64),
-    ) -> Answer {
+    /// Runs `commit` once the kernel's pages are written back.
+    async fn confirm(&self, open: &OpenFile, commit: impl Future<Output = allmend_fs::Result<()>>) -> Answer {
         let inode = &open.counted.inode;
         // The kernel has seen to those of the inode that the call has come through.
         if inode.file.is_mapped() {
             self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id != inode.id).await;
         }
-        commit.await.map_err(errno)?;
-        let is_writable = open.counted.rights & WRITE != 0;
-        let failure =
-            is_writable.then(|| inode.file.pages().report_failure(open.failures_seen.get())).flatten();
-        let Some((errno, count)) = failure else { return Ok(Reply::Empty) };
-        reported(count);
-        Err(errno)
+        commit.await.map(|()| Reply::Empty).map_err(errno)
     }
 }

@@ -155,6 +155,10 @@ impl Adapter {
             // The file may have changed before the caller was killed, while the kernel's size and pages have not.
             (Opcode::Write | Opcode::Fallocate | Opcode::Setattr, _) => {
                 let Ok(inode) = self.inode(inode) else { return };
+                // Nothing else has a size for us to raise, and the kernel refuses that of a directory.
+                if inode.attributes.told().mode & libc::S_IFMT != libc::S_IFREG {
+                    return self.cache.expire_attributes(&inode.file).await;
+                }
                 inode.size.lowered_to(0);
                 self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
                 self.cache.expire_attributes(&inode.file).await;

@@ -154,7 +154,14 @@ impl Adapter {
         failpoint("fuse.write_mapped.before_write").await;
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
-        self.fs.write(&open.handle, at, data).await.map_err(errno)?;
+        if let Err(error) = self.fs.write(&open.handle, at, data).await {
+            // The kernel is not told. It would report the error to one caller only, and in place of sending that
+            // caller's `FLUSH`, which ends its `fcntl` locks.
+            self.fs.record_lost_stores(&open.handle, &error).await.map_err(errno)?;
+            // The page is clean once we have answered, and must not go on showing what the file does not have.
+            let (cache, file, end) = (self.cache.clone(), inode.file.clone(), offset + data.len() as u64);
+            allmend_env::spawn(async move { cache.drop_pages(&file, offset..end, |_| true).await });
+        }
         self.cache.expire_attributes(&inode.file).await;
         Ok(())
     }

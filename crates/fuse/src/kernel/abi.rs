@@ -97,6 +97,7 @@ pub const LOCK_FLOCK: u32 = 1 << 0;
 
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
 pub const NOTIFY_STORE: i32 = 4;
+pub const NOTIFY_RESEND: i32 = 7;
 pub const NOTIFY_PRUNE: i32 = 9;
 
 macro_rules! layouts {

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -17,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
+use super::board::{Board, Posted};
 use super::notification::Notification;
 use super::notifier::Notifier;
 use super::procfs::{self, Procfs};
@@ -33,6 +35,7 @@ pub struct Device {
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
+    pub board: Rc<Board>,
 }
 
 impl Device {
@@ -43,7 +46,7 @@ impl Device {
         let notifier = Notifier::new(fd.clone());
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
-        Ok(Self { fd, timeouts: Timeouts::new()?, notifier, procfs })
+        Ok(Self { fd, timeouts: Timeouts::new()?, notifier, procfs, board: Board::new()? })
     }
 
     /// The next request, or `None` once the file system is unmounted.
@@ -58,6 +61,12 @@ impl Device {
                 Err(errno) => return Err(errno.into()),
             }
         }
+    }
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.fd.get_ref().as_fd()
     }
 }
 
@@ -97,6 +106,10 @@ impl Kernel for Device {
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         procfs::killed(thread, may_be_gone).boxed_local()
+    }
+
+    fn post(&self, inode: NodeId) -> Option<Posted> {
+        self.board.post(inode)
     }
 
     fn page_bytes(&self) -> u64 {

@@ -2,6 +2,7 @@
 //! the file system behind it. All of this crate's `unsafe` is here.
 
 pub mod abi;
+pub mod board;
 pub mod device;
 pub mod handshake;
 pub mod mountpoint;
@@ -20,6 +21,7 @@ use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
 
 use self::abi::NodeId;
+use self::board::Posted;
 use self::notification::Notification;
 use self::reply::Reply;
 
@@ -51,6 +53,11 @@ pub trait Kernel {
     /// The sender of a read-ahead does not wait, and may also be gone.
     fn killed(&self, _thread: u32, _may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         Box::pin(std::future::pending())
+    }
+
+    /// Has the pages of an open file dropped if the node falls silent or ends, for as long as the result lives.
+    fn post(&self, _inode: NodeId) -> Option<Posted> {
+        None
     }
 
     /// The size of a page.

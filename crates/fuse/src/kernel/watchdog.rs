@@ -1,38 +1,77 @@
-//! Makes sure that a killed node really exits.
+//! A second process, which does for the kernel what a dead or paused node cannot.
 //!
-//! The kernel ends a connection when its device is closed, which is when the last thread has
-//! exited. But a thread in the middle of an invalidation may be waiting, unkillably, for a lock
-//! that an unanswered request holds; and that request waits for the connection to end. So a
-//! second process, which does nothing else, aborts the connection when the event loop's thread dies.
+//! **It drops the pages of open files,** when the node has fallen silent and again when it has ended. A mapping or a
+//! `splice` checks no timeout, and would show them for ever. After the end it also raises those files' sizes, so that
+//! a `splice` fails where it would find an end that other nodes have since moved.
+//!
+//! **It fails every request** from the node's end on, as the kernel would if the device had been closed.
+//!
+//! **It then ends the connection.** The kernel does that when the device is closed, which is when the last thread has
+//! exited. But a thread in the middle of an invalidation may be waiting, unkillably, for a lock that an unanswered
+//! request holds; and that request waits for the connection to end.
+//!
+//! It is forked from a process with threads, so it makes only plain system calls, and allocates nothing.
 
 #![allow(unsafe_code)]
 
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::{io, mem, ptr};
+use std::io::IoSlice;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use std::{io, mem, ptr, thread};
 
+use allmend_env::now;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
-use rustix::process::{Pid, Signal, WaitOptions};
+use rustix::process::{Pid, WaitOptions};
+use zerocopy::{FromBytes, IntoBytes};
 
-/// The second process. Dropping it aborts the connection too.
+use super::abi::{self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, StoreOut};
+use super::board::{Board, Notices, SharedMemory};
+use super::device::REQUEST_BYTES_MAX;
+
+/// The descriptors that the watchdog keeps.
+const ABORT: libc::c_int = 0;
+const DEVICE: libc::c_int = 1;
+
+/// The size that a file is left with. No program reads that far.
+const LAST_SIZE: u64 = 1 << 62;
+
+/// A sweeper that has not moved on to another file for this long is taken to be blocked.
+const BLOCKED_AFTER: Duration = Duration::from_millis(5);
+const SWEEPERS_MAX: u32 = 256;
+/// How long the last sweepers are waited for. One that is blocked goes on once the connection has ended.
+const SWEEP_END_MAX: Duration = Duration::from_millis(200);
+
+/// How often the board is looked at while the node is silent.
+const SILENT_POLL: Duration = Duration::from_millis(100);
+
+/// How long requests are failed after a kill. To end the connection fails those under way with another error than
+/// `ENOTCONN`, and whoever has just reaped the node should not get that.
+const LINGER: Duration = Duration::from_millis(1500);
+
+/// The second process. Dropping it has it do what it does when the node dies, and waits for that.
 pub struct Watchdog {
     abort: OwnedFd,
     process: Pid,
 }
 
 impl Watchdog {
-    /// Watches the calling thread, on behalf of the connection with this number.
-    pub fn start(connection: u32) -> io::Result<Self> {
+    /// Watches the calling thread, on behalf of the connection with this number and this `device`.
+    pub fn start(connection: u32, device: BorrowedFd<'_>, board: &Board) -> io::Result<Self> {
         let abort = open_abort_file(connection)?;
         let parent = rustix::process::getpid().as_raw_nonzero().get();
         let (mut heard, ready) = io::pipe()?;
         // SAFETY: the child makes only async-signal-safe calls and never returns.
         let watchdog = match unsafe { libc::fork() } {
-            0 => watch(parent, abort.as_raw_fd(), ready.as_raw_fd()),
+            0 => watch(parent, [abort.as_raw_fd(), device.as_raw_fd(), ready.as_raw_fd()], board.notices()),
             -1 => return Err(io::Error::last_os_error()),
             child => Self { abort, process: Pid::from_raw(child).expect("a child's pid is positive") },
         };
-        // Until it has closed its copies, the device and the sockets would outlive a kill of this process.
+        // Until it has closed its copies, the sockets would outlive a kill of this process.
         drop(ready);
         io::copy(&mut heard, &mut io::sink())?;
         Ok(watchdog)
@@ -41,9 +80,14 @@ impl Watchdog {
 
 impl Drop for Watchdog {
     fn drop(&mut self) {
+        // SAFETY: plain system calls, on a child that has not been reaped.
+        unsafe {
+            libc::kill(self.process.as_raw_pid(), libc::SIGRTMAX());
+            libc::kill(self.process.as_raw_pid(), libc::SIGCONT);
+        }
+        while rustix::process::waitpid(Some(self.process), WaitOptions::empty()).err() == Some(Errno::INTR) {}
+        // It may have been killed.
         let _ = rustix::io::write(&self.abort, b"1");
-        let _ = rustix::process::kill_process(self.process, Signal::KILL);
-        let _ = rustix::process::waitpid(Some(self.process), WaitOptions::empty());
     }
 }
 
@@ -60,25 +104,128 @@ fn open_abort_file(connection: u32) -> io::Result<OwnedFd> {
     Ok(rustix::fs::openat(root, path, flags, Mode::empty())?)
 }
 
-/// The watchdog's whole life. It closes every descriptor but `abort`, with `ready` last, waits for its
-/// parent to die, and aborts the connection.
-fn watch(parent: libc::pid_t, abort: libc::c_int, ready: libc::c_int) -> ! {
+/// The watchdog's whole life. It closes every descriptor but `abort` and `device`, with `ready` last.
+fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices: &Notices) -> ! {
     // SAFETY: plain system calls on memory of this frame, in a process that owns its descriptors.
     unsafe {
+        let (has_ended, died) = (libc::SIGRTMAX(), libc::SIGRTMAX() - 1);
         let (mut all, mut awaited): (libc::sigset_t, libc::sigset_t) = mem::zeroed();
         libc::sigfillset(&mut all);
         libc::sigprocmask(libc::SIG_SETMASK, &all, ptr::null_mut());
         // A signal for the node's whole process group must not take us along.
         libc::setsid();
         libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
-        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGRTMAX());
-        libc::dup2(abort, 0);
-        libc::dup2(ready, 1);
-        libc::syscall(libc::SYS_close_range, 2, libc::c_uint::MAX, 0);
-        libc::close(1);
-        libc::sigaddset(&mut awaited, libc::SIGRTMAX());
-        while libc::getppid() == parent && libc::sigwaitinfo(&awaited, ptr::null_mut()) < 0 {}
-        libc::write(0, b"1".as_ptr().cast(), 1);
+        libc::prctl(libc::PR_SET_PDEATHSIG, died);
+        libc::dup2(abort, ABORT);
+        libc::dup2(device, DEVICE);
+        libc::dup2(ready, 2);
+        libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0);
+        libc::close(2);
+        libc::sigaddset(&mut awaited, has_ended);
+        libc::sigaddset(&mut awaited, died);
+        let (mut swept_for, mut signal) = (None, -1);
+        while signal < 0 && libc::getppid() == parent {
+            let silent_from = notices.silent_from();
+            let left = silent_from.saturating_duration_since(now());
+            if left.is_zero() && swept_for.replace(silent_from) != Some(silent_from) {
+                sweep(notices, drop_pages, thread::sleep);
+            }
+            let pause = if left.is_zero() { SILENT_POLL } else { left };
+            let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
+            signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
+        }
+        // From Linux 6.9 the requests that the node had read can be put back in the queue.
+        let has_all_requests = send(abi::NOTIFY_RESEND, 0, &[]);
+        // In this order, or the last page would show zeros past the true end.
+        let retire = |inode| {
+            drop_pages(inode);
+            raise_size(inode);
+        };
+        sweep(notices, retire, refuse_requests);
+        if has_all_requests && signal != has_ended {
+            refuse_requests(LINGER);
+        }
+        libc::write(ABORT, b"1".as_ptr().cast(), 1);
         libc::_exit(0)
     }
+}
+
+/// Does `work` on every open file.
+///
+/// A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
+/// connection ends. So children do the work, and one that stands still gets a successor, who starts at the next file.
+fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration)) {
+    // SAFETY: zeros are valid counters.
+    let Ok(counters) = (unsafe { SharedMemory::<[AtomicU64; 2]>::zeroed() }) else { return };
+    let ([taken, done], places) = (&*counters, notices.places_used());
+    let (mut sweepers, mut seen, mut moved) = (0, 0, now());
+    while done.load(SeqCst) < places && moved.elapsed() < SWEEP_END_MAX {
+        let next = taken.load(SeqCst);
+        if mem::replace(&mut seen, next) != next {
+            moved = now();
+        } else if next < places && sweepers < SWEEPERS_MAX {
+            (sweepers, moved) = (sweepers + 1, now());
+            // SAFETY: this process has one thread.
+            if unsafe { libc::fork() } == 0 {
+                while let Some(place) = Some(taken.fetch_add(1, SeqCst)).filter(|place| *place < places) {
+                    notices.inode_at(place).into_iter().for_each(work);
+                    done.fetch_add(1, SeqCst);
+                }
+                // SAFETY: it ends the process.
+                unsafe { libc::_exit(0) }
+            }
+        }
+        pause(BLOCKED_AFTER);
+    }
+    while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {}
+}
+
+/// See [`Notification::DropPages`](super::notification::Notification::DropPages).
+fn drop_pages(inode: NodeId) {
+    let body = InvalidateInodeOut { node: inode.0, offset: 0, len: 0 };
+    send(abi::NOTIFY_INVALIDATE_INODE, 0, body.as_bytes());
+}
+
+/// See [`Notification::RaiseSize`](super::notification::Notification::RaiseSize).
+fn raise_size(inode: NodeId) {
+    let body = StoreOut { node: inode.0, offset: LAST_SIZE - 1, size: 1, ..Default::default() };
+    let header = OutHeader::before(size_of_val(&body) + 1, abi::NOTIFY_STORE, 0);
+    let part =
+        |bytes: &[u8]| libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+    let unreadable = libc::iovec { iov_base: ptr::null_mut(), iov_len: 1 };
+    let parts = [part(header.as_bytes()), part(body.as_bytes()), unreadable];
+    // SAFETY: the kernel only reads the parts, and turns a bad address into `EFAULT`.
+    unsafe { libc::writev(DEVICE, parts.as_ptr(), parts.len() as _) };
+}
+
+/// Fails the requests that come for so long, or until the connection has ended.
+fn refuse_requests(length: Duration) {
+    // SAFETY: it consists of bytes.
+    let Ok(mut buffer) = (unsafe { SharedMemory::<[u8; REQUEST_BYTES_MAX]>::zeroed() }) else { return };
+    let began = now();
+    while let Some(left) = length.checked_sub(began.elapsed()) {
+        match rustix::io::read(device(), &mut buffer[..]) {
+            Ok(_) => match InHeader::read_from_prefix(&buffer[..]) {
+                // The kernel would answer every later call with an error of its own.
+                Ok((header, _)) if header.opcode == Opcode::Init as u32 => return,
+                Ok((header, _)) => _ = send(-libc::ENOTCONN, header.unique, &[]),
+                Err(_) => return,
+            },
+            Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => {
+                let _ = poll(&mut [PollFd::new(&device(), PollFlags::IN)], left.try_into().ok().as_ref());
+            }
+            Err(_) => return,
+        }
+    }
+}
+
+/// Writes a reply or a notification. False if the kernel has refused it.
+fn send(code: i32, unique: u64, body: &[u8]) -> bool {
+    let header = OutHeader::before(body.len(), code, unique);
+    rustix::io::writev(device(), &[header.as_bytes(), body].map(IoSlice::new)).is_ok()
+}
+
+fn device() -> BorrowedFd<'static> {
+    // SAFETY: the watchdog never closes it.
+    unsafe { BorrowedFd::borrow_raw(DEVICE) }
 }

@@ -1,0 +1,93 @@
+//! A mapping and a `splice` heed no timeout, so a node that others may pass over must leave its kernel no pages.
+
+mod common;
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use allmend_disk::control::Control;
+use allmend_env::known_race;
+use common::{Farm, Mapping, wait_until};
+use rustix::fs::{Advice, fadvise, sendfile};
+use rustix::io::Errno;
+
+/// Maps a file on node 0 for reading and another for writing, and has `fate` strike. Both must lose their pages.
+fn expect_pages_to_go(farm: &Farm, fate: impl FnOnce(), sequel: impl FnOnce([&Mapping; 2])) {
+    let mappings = [false, true].map(|writes| {
+        let path = farm.path(0, format!("file-{writes}"));
+        fs::write(&path, "old").unwrap();
+        let mapping = Mapping::new(&File::options().read(true).write(writes).open(path).unwrap(), 3, writes);
+        assert_eq!(mapping.get(0), b'o');
+        mapping
+    });
+    fate();
+    wait_until("the pages to go", || !mappings.iter().any(|mapping| mapping.is_cached(0)));
+    sequel(mappings.each_ref());
+}
+
+#[test]
+fn a_killed_node_leaves_no_pages() {
+    let farm = Farm::new(2);
+    expect_pages_to_go(&farm, || farm.node(0).kill(), |_| {});
+}
+
+#[test]
+fn a_node_that_has_left_leaves_no_pages() {
+    let farm = Farm::new(1);
+    expect_pages_to_go(&farm, || farm.node(0).leave(), |_| {});
+    farm.finish();
+}
+
+#[test]
+fn a_paused_node_loses_its_pages_and_fills_them_again() {
+    let farm = Farm::new(1);
+    let resume = |mappings: [&Mapping; 2]| {
+        farm.node(0).resume();
+        assert_eq!(mappings.map(|mapping| mapping.get(0)), [b'o'; 2]);
+    };
+    expect_pages_to_go(&farm, || farm.node(0).pause(), resume);
+    farm.finish();
+}
+
+#[test]
+fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
+    let farm = Farm::new(1);
+    let disk = Control::new(farm.dir().join("disk"));
+    let resume = |mappings: [&Mapping; 2]| {
+        disk.stall(Duration::ZERO).unwrap();
+        assert_eq!(mappings.map(|mapping| mapping.get(0)), [b'o'; 2]);
+    };
+    expect_pages_to_go(&farm, || disk.stall(Duration::from_secs(600)).map(drop).unwrap(), resume);
+    farm.finish();
+}
+
+#[test]
+fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
+    let farm = Farm::new(2);
+    let file = File::create_new(farm.path(0, "file")).and_then(|_| File::open(farm.path(0, "file"))).unwrap();
+    farm.node(0).kill();
+    fs::write(farm.path(1, "file"), "pixels").unwrap();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(Errno::NOTCONN));
+    assert_eq!(rustix::io::read(&file, &mut [0; 6]), Err(Errno::NOTCONN));
+    farm.finish();
+}
+
+#[test]
+fn a_paused_node_loses_the_pages_that_lie_behind_an_unanswered_read() {
+    known_race("bug-pages-stay-behind-a-busy-one", "the page is still there", || {
+        const FAR: usize = 30 << 20;
+        let farm = Farm::new(1);
+        let node = farm.node(0);
+        File::create(node.path("file")).unwrap().set_len(2 * FAR as u64).unwrap();
+        let file = File::open(node.path("file")).unwrap();
+        let mapping = Mapping::new(&file, 2 * FAR, false);
+        mapping.get(FAR);
+        node.pause();
+        fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
+        std::thread::sleep(Duration::from_secs(3));
+        let is_cached = mapping.is_cached(FAR);
+        node.resume();
+        assert!(!is_cached, "the page is still there");
+    });
+}

@@ -1,0 +1,120 @@
+//! What a node tells its [`watchdog`](super::watchdog), in memory that both see: which files are open, and that it lives.
+//!
+//! Only open files matter. A mapping keeps its descriptor open, and no other file can be opened without the node.
+
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::{io, ptr};
+
+use allmend_env::Instant;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
+use super::abi::NodeId;
+
+/// One for each descriptor. The node itself would need gigabytes for more.
+const PLACES: usize = 1 << 22;
+
+/// The node's side.
+pub struct Board {
+    notices: SharedMemory<Notices>,
+    vacant: RefCell<Vec<usize>>,
+}
+
+/// What the watchdog reads.
+pub struct Notices {
+    silent_from_nanos: AtomicU64,
+    places_used: AtomicU64,
+    /// Zero where a place is vacant.
+    inodes: [AtomicU64; PLACES],
+}
+
+/// Keeps an open file on the board.
+pub struct Posted(Rc<Board>, usize);
+
+impl Board {
+    pub fn new() -> io::Result<Rc<Self>> {
+        // SAFETY: it consists of integers.
+        Ok(Rc::new(Self { notices: unsafe { SharedMemory::zeroed() }?, vacant: RefCell::default() }))
+    }
+
+    pub fn notices(&self) -> &Notices {
+        &self.notices
+    }
+
+    /// Says that the node counts as silent from `moment` on, unless it has named a later one by then.
+    pub fn set_silent_from(&self, moment: Instant) {
+        self.notices.silent_from_nanos.store(moment.as_nanos(), SeqCst);
+    }
+
+    /// `None` if the board is full.
+    pub fn post(self: &Rc<Self>, inode: NodeId) -> Option<Posted> {
+        let place = self.vacant.borrow_mut().pop().unwrap_or(self.notices.places_used() as usize);
+        self.notices.inodes.get(place)?.store(inode.0, SeqCst);
+        self.notices.places_used.fetch_max(place as u64 + 1, SeqCst);
+        Some(Posted(self.clone(), place))
+    }
+}
+
+impl Drop for Posted {
+    fn drop(&mut self) {
+        let Self(board, place) = self;
+        board.notices.inodes[*place].store(0, SeqCst);
+        board.vacant.borrow_mut().push(*place);
+    }
+}
+
+impl Notices {
+    pub fn silent_from(&self) -> Instant {
+        Instant::ZERO + std::time::Duration::from_nanos(self.silent_from_nanos.load(SeqCst))
+    }
+
+    pub fn places_used(&self) -> u64 {
+        self.places_used.load(SeqCst)
+    }
+
+    pub fn inode_at(&self, place: u64) -> Option<NodeId> {
+        Some(self.inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
+    }
+}
+
+/// A `T` that is shared with the processes that are forked from now on.
+pub struct SharedMemory<T>(*mut T);
+
+impl<T: Sync> SharedMemory<T> {
+    /// # Safety
+    ///
+    /// Zeros must be a valid `T`.
+    pub unsafe fn zeroed() -> io::Result<Self> {
+        let (rights, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
+        // SAFETY: the kernel chooses the address, so nothing is overlaid.
+        Ok(Self(unsafe { mmap_anonymous(ptr::null_mut(), size_of::<T>(), rights, flags) }?.cast()))
+    }
+}
+
+impl<T> Deref for SharedMemory<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        // SAFETY: it is mapped until this is dropped, and has been valid from the start.
+        unsafe { &*self.0 }
+    }
+}
+
+impl<T> DerefMut for SharedMemory<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: as above. What is changed in this way is used by one process only.
+        unsafe { &mut *self.0 }
+    }
+}
+
+impl<T> Drop for SharedMemory<T> {
+    fn drop(&mut self) {
+        // SAFETY: exactly the mapping, to which no reference is left.
+        let _ = unsafe { munmap(self.0.cast(), size_of::<T>()) };
+    }
+}
