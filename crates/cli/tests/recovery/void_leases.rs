@@ -6,6 +6,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
@@ -209,11 +210,23 @@ fn a_node_that_pauses_again_and_again_keeps_its_mount_and_gives_no_old_answer() 
     rig.finish();
 }
 
+/// The workers begin by making their homes, all at once, which can leave any node as the owner of the root directory.
+/// An owner has not merely read. So this waits until no other node turns to `sleeper` for a name there.
+fn wait_until_it_owns_no_root(sleeper: &Life, others: &[Arc<Life>]) {
+    let (questions, mut names) = (|| sleeper.counter("/fs/questions_answered"), 0..);
+    wait_until("the sleeper to give up the root directory", || {
+        let (before, name) = (questions(), format!("absent-{}", names.next().unwrap()));
+        others.iter().for_each(|life| assert!(!fs::exists(life.path(&name)).unwrap()));
+        questions() == before
+    });
+}
+
 #[test]
 fn only_a_change_of_contents_waits_for_a_stopped_node_that_had_merely_read() {
     let rig = Rig::unshared(4, Setup { mount_options: vec!["--fence-after", "10m"], ..setup() });
     let (sleeper, others) = rig.victim_and_survivors();
     let scene = Scene::new("scene", &others[0], &sleeper, &others[1]);
+    wait_until_it_owns_no_root(&sleeper, &others);
     scene.expect_all(false);
     sleeper.pause();
     OF_METADATA.iter().for_each(|change| (change.make)(&scene.elsewhere).unwrap());
@@ -226,6 +239,7 @@ fn only_a_change_of_contents_waits_for_a_stopped_node_that_had_merely_read() {
             .for_each(|life| assert!(whole(&File::open(life.path("scene/written")).unwrap()).is_ok()));
         let has_waited = !write.is_finished();
         sleeper.resume();
+        assert_eq!(sleeper.exit_status(), None, "something has ended the sleeper");
         assert!(has_waited, "the contents changed under a mapping");
     });
     scene.finish();
