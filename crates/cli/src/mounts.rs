@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use allmend_iscsi::Url;
+use rustix::process::Pid;
 
 /// The directory and the disk of each mount, the latest first.
 pub fn all() -> Vec<(PathBuf, Url)> {
@@ -28,4 +29,18 @@ pub fn url_or_mount_point(text: &str) -> Result<Url, String> {
             }
         }
     })
+}
+
+/// The running `allmend mount` processes that were given this `url`.
+pub fn nodes_of(url: &Url) -> Vec<Pid> {
+    let node = |entry: std::fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        // The name comes first: reading a command line can wait for a process that is stuck in a mount.
+        std::fs::read(entry.path().join("comm")).ok().filter(|name| name == b"allmend\n")?;
+        let line = String::from_utf8_lossy(&std::fs::read(entry.path().join("cmdline")).ok()?).into_owned();
+        let mut arguments = line.split('\0').skip(1);
+        (arguments.next()? == "mount" && arguments.any(|it| it.parse().is_ok_and(|it: Url| it == *url)))
+            .then_some(pid)
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(node).collect()
 }

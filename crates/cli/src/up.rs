@@ -16,22 +16,26 @@ use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
 use anyhow::{Context, Result, bail, ensure};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::connect::read_chap;
 use crate::process::{LOG_FILTER, quit_signal};
-use crate::{mkfs, size};
+use crate::{mkfs, mounts, size};
 
 const EXAMPLES: &str = "\
 Examples:
   allmend up --nodes 4 --dir /tmp/farm
   allmend up --nodes 64 --dir /dev/shm/farm --size 200T
 
-Ctrl-C unmounts everything. Run again with the same directory, it finds the same data.";
+Ctrl-C unmounts everything, also what you have mounted of its disk by hand. Run again with the same
+directory, it finds the same data.";
 
 const DEFAULT_SIZE_BYTES: u64 = 200 << 40;
 const POLL: Duration = Duration::from_millis(10);
 const WATCH_POLL: Duration = Duration::from_millis(250);
+/// How long the nodes of a run that was killed may take to be gone.
+const DYING_MAX: Duration = Duration::from_secs(5);
 const STOP_MAX: Duration = Duration::from_secs(30);
 
 /// Start a disk, a volume and several nodes on this machine.
@@ -74,8 +78,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let dir = fs::canonicalize(&args.dir)?;
     let lock = File::open(&dir)?;
     ensure!(lock.try_lock().is_ok(), "`allmend up` is running in {} already; stop it first", dir.display());
-    let mut farm = Farm { args, dir, disk: None, nodes: Vec::new() };
+    let mut farm = Farm { args, dir, url: None, disk: None, nodes: Vec::new() };
     allmend_env::block_on(async {
+        refuse_leftovers(&farm.dir).await?;
         let quit = quit_signal()?;
         let result = tokio::select! {
             result = farm.run() => result,
@@ -86,10 +91,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
+/// Fails if a node of an earlier run's disk still serves one of the mounts. Any call there would wait for that disk.
+async fn refuse_leftovers(dir: &Path) -> Result<()> {
+    let deadline = now() + DYING_MAX;
+    for (mount, url) in mounts::all().into_iter().filter(|(mount, _)| mount.starts_with(dir.join("mnt"))) {
+        while let Some(pid) = mounts::nodes_of(&url).first() {
+            let (mount, pid) = (mount.display(), pid.as_raw_nonzero());
+            ensure!(
+                now() < deadline,
+                "{mount} is left from an earlier run, whose disk has gone; end its node with `kill -9 {pid}`"
+            );
+            sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
+
 /// The disk and the nodes that this command has started.
 struct Farm {
     args: Args,
     dir: PathBuf,
+    url: Option<Url>,
     disk: Option<Process>,
     nodes: Vec<Process>,
 }
@@ -98,6 +120,7 @@ impl Farm {
     async fn run(&mut self) -> Result<()> {
         let began = now();
         let url = self.start_disk().await?;
+        self.url = Some(url.clone());
         self.format_if_blank(&url).await?;
         for index in 0..self.args.nodes {
             let mount = self.mount(index);
@@ -189,12 +212,36 @@ impl Farm {
         println!("\nCtrl-C stops everything and keeps the data.");
     }
 
+    /// Has the nodes leave that were mounted by hand, while they still have their disk.
+    async fn stop_guests(&self) {
+        let Some(url) = &self.url else { return };
+        let mut guests = mounts::nodes_of(url);
+        guests.retain(|&pid| {
+            let asked = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+            if asked == Err(Errno::PERM) {
+                eprintln!(
+                    "another user's node is losing its disk; end it with `sudo kill -9 {}`",
+                    pid.as_raw_nonzero()
+                );
+            }
+            asked.is_ok()
+        });
+        let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
+        while let Some(pid) = mounts::nodes_of(url).into_iter().find(|pid| guests.contains(pid)) {
+            if now() > deadline {
+                let _ = kill_process(pid, Signal::KILL);
+            }
+            sleep(POLL).await;
+        }
+    }
+
     async fn stop(&mut self) {
         self.nodes.iter().for_each(Process::ask_to_stop);
         let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
         for node in self.nodes.drain(..) {
             node.reap(deadline).await;
         }
+        self.stop_guests().await;
         for index in 0..self.args.nodes {
             if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
                 eprintln!("cannot unmount {}: {error}; try `umount -l`", self.mount(index).display());

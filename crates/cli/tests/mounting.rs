@@ -83,7 +83,7 @@ fn no_call_finds_the_bare_directory_while_a_node_is_killed_and_mounted_again() {
     File::create(&file).unwrap().sync_all().unwrap();
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     if release.split(['.', '-']).take(2).map(|number| number.parse::<u32>().unwrap()).lt([6, 5]) {
-        eprintln!("skipped: Linux {release} cannot mount beneath another mount");
+        allmend_env::skipped(&format!("Linux {release} cannot mount beneath another mount"));
         return farm.finish();
     }
     std::thread::scope(|scope| {
@@ -252,6 +252,42 @@ fn up_cleans_up_after_itself_and_finds_the_same_data_again() {
     assert!(third.terminate().success());
 }
 
+/// Starts `allmend up`, kills its first node, and mounts that again by hand, as its welcome suggests.
+fn up_with_a_guest(farm: &Farm) -> [Process; 2] {
+    let up = farm.start(allmend(["up", "--nodes", "2", "--dir", farm.dir().to_str().unwrap()]));
+    up.wait_for_log("Ctrl-C");
+    farm.shell("kill -9 $(cat ../pid/node0)");
+    up.wait_for_log("node0 has ended");
+    let guest = farm.start(allmend(up.wait_for_log("allmend mount").split_whitespace().skip(1)));
+    guest.wait_for_log(" mounted ");
+    [up, guest]
+}
+
+#[test]
+fn up_has_a_node_that_was_mounted_by_hand_leave_before_its_disk_goes() {
+    let farm = Farm::empty(Setup::default());
+    let [up, guest] = up_with_a_guest(&farm);
+    fs::create_dir(farm.path(0, "late")).unwrap();
+    up.signal(Signal::INT);
+    assert!(up.wait().success());
+    assert!(guest.wait().success(), "{}", guest.log());
+    assert!(!is_mounted(&farm.dir().join("mnt/0")));
+
+    let again = farm.start(allmend(["up", "--dir", farm.dir().to_str().unwrap()]));
+    again.wait_for_log("Ctrl-C");
+    assert!(farm.path(1, "late").is_dir());
+    assert!(again.terminate().success());
+}
+
+#[test]
+fn up_names_a_node_that_has_outlived_its_disk_and_does_not_wait_for_it() {
+    let farm = Farm::empty(Setup::default());
+    let [up, guest] = up_with_a_guest(&farm);
+    up.kill();
+    farm.run(["up", "--dir", farm.dir().to_str().unwrap()])
+        .expect_refusal(&format!("kill -9 {}`", guest.pid()));
+}
+
 #[test]
 fn up_starts_even_if_only_warnings_are_logged() {
     let farm = Farm::empty(Setup::default());
@@ -267,7 +303,7 @@ fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let version: Vec<u32> = release.split(['.', '-']).take(2).filter_map(|part| part.parse().ok()).collect();
     if version < vec![6, 18] {
-        return eprintln!("skipped: Linux {} cannot be asked to drop inodes", release.trim());
+        return allmend_env::skipped(&format!("Linux {} cannot be asked to drop inodes", release.trim()));
     }
     let farm = Farm::with(1, Setup { mount_options: vec!["--cache-size", "16M"], ..Setup::default() });
     farm.shell(&format!("cd {} && seq 50000 | xargs mkdir", farm.node(0).root().display()));
