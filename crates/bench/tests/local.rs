@@ -141,6 +141,8 @@ fn under_root_jobs_are_ordinary_users_who_do_not_own_the_assets() {
         let librarian = top_asset(&dir).metadata().unwrap().uid();
         assert!(librarian != 0 && !owners.contains(&0) && !owners.contains(&librarian));
         assert!(owners.iter().any(|&owner| owner != owners[0]));
+    } else {
+        allmend_env::skipped("it takes root to be other users");
     }
 }
 
@@ -352,7 +354,7 @@ fn no_machine_audits_while_another_still_writes() {
 #[test]
 fn a_machine_that_sees_only_its_own_changes_is_caught() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: it takes root to mount");
+        return allmend_env::skipped("it takes root to mount");
     }
     let (dir, second) = (scratch(), scratch());
     let shell = |script: &str| {

@@ -32,7 +32,7 @@ fn link(file: &File, path: &Path) -> Result<(), Errno> {
 #[test]
 fn a_file_without_a_name_can_be_given_one_and_is_otherwise_freed() {
     if !has_linux([6, 1]) {
-        return;
+        return allmend_env::skipped("`O_TMPFILE` takes Linux 6.1");
     }
     let farm = Farm::new(3);
     let bytes = contents(1, 100_000);
@@ -66,7 +66,7 @@ fn a_file_without_a_name_can_be_given_one_and_is_otherwise_freed() {
 #[test]
 fn a_files_time_of_birth_is_the_same_on_every_node_and_outlasts_its_changes() {
     if !has_linux([6, 6]) {
-        return;
+        return allmend_env::skipped("times of birth take Linux 6.6");
     }
     let farm = Farm::with(2, Setup { mount_options: vec!["--birth-times"], ..Setup::default() });
     let before = SystemTime::now();

@@ -196,7 +196,7 @@ fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
 fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
     const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
     if fs::read_link("/proc/self/ns/pid").unwrap().as_os_str() != FIRST_PID_NAMESPACE {
-        return println!("a node in this PID namespace refuses a shared mount");
+        return allmend_env::skipped("a node in this PID namespace refuses a shared mount");
     }
     with_remounts(
         r#"trap 'kill $node $service || true; umount -l /mnt/own' EXIT; mount --make-shared /mnt; start $mount own

@@ -31,6 +31,19 @@ pub fn known_race(bug: &str, symptom: &str, test: impl FnOnce() + Send + 'static
     report(bug, &run(symptom, PATIENCE, test));
 }
 
+/// Says that this test cannot be made on this machine, and why. The test should then return.
+///
+/// The harness can only count it as passed, so it is also added to the file that `$ALLMEND_TEST_SKIPS` names, which
+/// `scripts/test` prints last.
+pub fn skipped(reason: &str) {
+    let line = format!("SKIPPED {}: {reason}\n", std::thread::current().name().unwrap_or("a test"));
+    std::io::stderr().write_all(line.as_bytes()).ok();
+    if let Some(path) = std::env::var_os("ALLMEND_TEST_SKIPS") {
+        let list = std::fs::File::options().append(true).open(path);
+        list.and_then(|mut list| list.write_all(line.as_bytes())).expect("$ALLMEND_TEST_SKIPS names a file");
+    }
+}
+
 fn run(symptom: &str, patience: Duration, test: impl FnOnce() + Send + 'static) -> Outcome {
     let (passed, ending) = channel();
     let name = std::thread::current().name().unwrap_or("known bug").to_owned();

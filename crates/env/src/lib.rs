@@ -20,7 +20,7 @@ mod turns;
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use faults::{Bug, failpoint, planted, reached};
 #[cfg(feature = "faults")]
-pub use known_bugs::{known_bug, known_race};
+pub use known_bugs::{known_bug, known_race, skipped};
 pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};

@@ -61,9 +61,10 @@ fn the_same_rename_on_several_nodes_has_one_winner() {
 
 #[test]
 fn the_same_rename_through_io_uring_has_one_winner() {
-    if has_io_uring() {
-        claim_frames(|from, to| rename_by_io_uring(CWD, from, to));
+    if !has_io_uring() {
+        return allmend_env::skipped("this machine does not allow io_uring");
     }
+    claim_frames(|from, to| rename_by_io_uring(CWD, from, to));
 }
 
 #[test]

@@ -21,8 +21,11 @@ const CHECKED: &[Release] = &[Release(7, 3)];
 #[test]
 fn the_model_sends_the_requests_and_gives_the_results_that_the_kernel_does() {
     let (release, chosen) = (real::release(), std::env::var("ALLMEND_PROGRAMS").ok());
-    if real::hide_mounts().is_err() || (chosen.is_none() && !CHECKED.contains(&release)) {
-        return eprintln!("skipped: this needs the right to mount, and one of {CHECKED:?}");
+    if let Err(error) = real::hide_mounts() {
+        return allmend_env::skipped(&format!("it takes the right to mount: {error}"));
+    }
+    if chosen.is_none() && !CHECKED.contains(&release) {
+        return allmend_env::skipped(&format!("the model follows {CHECKED:?}, and this is {release:?}"));
     }
     let (first, end) = chosen.as_deref().and_then(|seeds| seeds.split_once("..")).unwrap_or(("0", "150"));
     let (mut steps, mut lines, mut blocked, mut differences) = (0, 0, 0, Vec::new());
