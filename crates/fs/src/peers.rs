@@ -53,8 +53,14 @@ pub const EXTENDED: Channel = Channel(29);
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 
-/// Answer once none is.
+/// Answer once none is. Only for a node that has no lines.
 pub const OBSTACLE_GONE: Channel = Channel(31);
+
+/// Answer once none is and it is this waiter's turn. It has waited so long.
+pub const JOIN_LINE: Channel = Channel(46);
+
+/// That waiter has had its try, or has given up.
+pub const LEAVE_LINE: Channel = Channel(47);
 
 /// Read the superblock again.
 pub const GROWN: Channel = Channel(40);

@@ -11,37 +11,37 @@
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
 
 mod intervals;
-mod queue;
+mod line;
 mod quota;
 mod table;
+mod waits;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
-use allmend_env::{failpoint, reached, timeout};
+use allmend_env::{failpoint, reached};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
-use self::queue::Queue;
+use self::line::Line;
 pub use self::quota::LOCKS_PER_USER_MAX;
 use self::quota::Quota;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
-use crate::peers::{OBSTACLE, OBSTACLE_GONE};
+use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
-
-/// How long a node waits for a lock to clear on behalf of another node. The caller there may have given up,
-/// so the node answers after this long, and is asked again if the lock is still wanted.
-const WATCH_MAX: Duration = Duration::from_secs(5);
 
 /// The files on which this node holds locks.
 #[derive(Default)]
 pub(crate) struct Advisory {
     files: RefCell<FxHashMap<FileId, Locked>>,
+    lines: RefCell<FxHashMap<FileId, Rc<Line>>>,
+    /// Other nodes' waiters in those lines. Removing one takes it out of its line.
+    guests: RefCell<FxHashMap<(NodeId, Ticket), oneshot::Sender<()>>>,
     quota: RefCell<Quota>,
     last_ticket: Cell<Ticket>,
 }
@@ -49,7 +49,6 @@ pub(crate) struct Advisory {
 /// One file on which this node holds locks.
 struct Locked {
     table: Table,
-    waiters: Rc<Queue>,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
 }
@@ -92,7 +91,7 @@ impl Advisory {
         let mut files = self.files.borrow_mut();
         let locked = files.get_mut(&file)?;
         let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
-        locked.waiters.note_change();
+        self.lines.borrow().get(&file).inspect(|line| line.note_change());
         if locked.table.is_empty() {
             files.remove(&file);
         }
@@ -107,12 +106,9 @@ impl Advisory {
         self.files.borrow().get(&file)?.table.obstacle(wanted, origin).cloned()
     }
 
-    /// Waits until nothing on this node is in the way of `wanted`.
-    async fn cleared(&self, file: FileId, wanted: &Claim, origin: Origin) {
-        while self.obstacle(file, wanted, origin).is_some() {
-            let waiters = self.files.borrow()[&file].waiters.clone();
-            waiters.next_change().await;
-        }
+    fn next_ticket(&self) -> Ticket {
+        self.last_ticket.update(|ticket| ticket + 1);
+        self.last_ticket.get()
     }
 }
 
@@ -125,16 +121,7 @@ impl Fs {
 
     /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
     pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
-        let wait = async {
-            while let Some(Obstacle(_, node)) = self.attempt(handle, claim).await? {
-                match node {
-                    Some(node) => _ = self.ask::<()>(node, OBSTACLE_GONE, &(handle.file(), claim)).await,
-                    None => self.advisory.cleared(handle.file(), claim, Origin::Here).await,
-                }
-            }
-            Ok(())
-        };
-        self.unless_stopped(wait).await
+        self.unless_stopped(self.wait_for_lock(handle, claim)).await
     }
 
     /// A lock that is in the way of `claim`, if any is.
@@ -152,32 +139,39 @@ impl Fs {
     /// Takes the lock and returns `None`, or returns what is in its way.
     async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
         let file = handle.file();
-        if claim.bytes.is_empty() {
-            return Err(Error::Invalid);
-        }
         self.cluster.lease().await?;
         // A caller that was killed during a wait has closed its files, so nothing would end its lock.
         interrupt::check()?;
-        if !self.advisory.covers(file, claim) {
-            if let Locker::Flock(_) = claim.locker {
-                // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
-                self.unlock(handle, claim.locker, Claim::WHOLE_FILE)?;
-            }
+        if self.needs_turn(handle, claim)? {
             let turn = match self.survey(file, claim).await? {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let new = || Locked { table: Table::default(), waiters: Rc::default(), _turn: turn.pin() };
+            let new = || Locked { table: Table::default(), _turn: turn.pin() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         }
-        let locking = handle.locking.get_or_init(|| {
-            self.advisory.last_ticket.update(|ticket| ticket + 1);
-            Locking { fs: self.this.clone(), file, ticket: self.advisory.last_ticket.get() }
+        let locking = handle.locking.get_or_init(|| Locking {
+            fs: self.this.clone(),
+            file,
+            ticket: self.advisory.next_ticket(),
         });
         let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket, quota);
         self.advisory.change(file, add).expect("nothing has been awaited since the table was seen")?;
         Ok(None)
+    }
+
+    /// Whether `claim` is for more than its locker has. An `flock` then gives up what it has.
+    fn needs_turn(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
+        if claim.bytes.is_empty() {
+            return Err(Error::Invalid);
+        }
+        let is_more = !self.advisory.covers(handle.file(), claim);
+        if is_more && matches!(claim.locker, Locker::Flock(_)) {
+            // As on Linux, the old lock goes first, so two readers that both upgrade do not deadlock.
+            self.unlock(handle, claim.locker, Claim::WHOLE_FILE)?;
+        }
+        Ok(is_more)
     }
 
     /// Asks every node that has locks on `file` whether one is in the way of `claim`. If none is, returns
@@ -222,8 +216,6 @@ impl Fs {
             }
             fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
         });
-        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, Claim)| {
-            _ = timeout(WATCH_MAX, fs.advisory.cleared(file, &claim, Origin::Elsewhere)).await;
-        });
+        self.serve_lines();
     }
 }

@@ -106,6 +106,73 @@ fn a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere() {
 }
 
 #[test]
+fn a_waiter_is_not_overtaken_by_programs_that_take_turns_on_other_nodes() {
+    const PROGRAMS: u64 = 4;
+    for seed in 0..24 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (one, other, file) = two_nodes(rig).await;
+            let (nodes, busy) = ([one, other, rig.mount().await], 1 + seed % 2);
+            let claim = move |owner| match seed % 4 {
+                0 | 1 => flock(owner, Mode::Exclusive),
+                _ => range(owner, Mode::Exclusive, owner..100),
+            };
+            let (turns, done) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+            let programs = (0..PROGRAMS * busy).map(|owner| {
+                let (turns, done) = (turns.clone(), done.clone());
+                nodes[(owner % busy) as usize].run(async move |fs| {
+                    let (handle, claim) = (fs.open(file).await.unwrap().0, claim(owner));
+                    while !done.get() {
+                        fs.lock(&handle, &claim).await.unwrap();
+                        turns.update(|turns| turns + 1);
+                        sleep(100 * MILLISECOND).await;
+                        fs.unlock(&handle, claim.locker, Claim::WHOLE_FILE).unwrap();
+                        sleep(10 * MILLISECOND).await;
+                    }
+                })
+            });
+            let programs: Vec<_> = programs.collect();
+            for _ in 0..5 {
+                sleep(1030 * MILLISECOND).await;
+                let before = turns.get();
+                let handle = timeout(Duration::from_secs(30), hold(&nodes[2], file, claim(99))).await;
+                let others = turns.get() - before;
+                assert!(
+                    others <= PROGRAMS * busy,
+                    "seed {seed}: {others} turns were taken before the waiter's"
+                );
+                nodes[2].run(async move |_| drop(handle)).await;
+            }
+            done.set(true);
+            futures::future::join_all(programs).await;
+        });
+    }
+}
+
+#[test]
+fn a_waiter_holds_back_neither_the_holder_that_it_waits_for_nor_anybody_once_it_has_given_up() {
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let handle = hold(&one, file, range(1, Mode::Exclusive, 0..1)).await;
+        let waiter = other.run(async move |fs| {
+            let (handle, _) = fs.open(file).await.unwrap();
+            timeout(1000 * MILLISECOND, fs.lock(&handle, &range(1, Mode::Exclusive, 0..2)))
+                .await
+                .unwrap_err();
+        });
+        let holder = one.run(async move |fs| {
+            for (pause_ms, bytes) in [(500, 1..2), (1000, 0..2)] {
+                sleep(pause_ms * MILLISECOND).await;
+                let (began, claim) = (now(), range(1, Mode::Exclusive, bytes));
+                fs.unlock(&handle, claim.locker, claim.bytes.clone()).unwrap();
+                fs.lock(&handle, &claim).await.unwrap();
+                assert!(began.elapsed() < 100 * MILLISECOND);
+            }
+        });
+        tokio::join!(waiter, holder);
+    });
+}
+
+#[test]
 fn a_dead_node_holds_up_no_lock_on_a_file_that_it_never_locked() {
     on_volume(256 * MIB, async |rig| {
         let (dead, other, _) = two_nodes(rig).await;

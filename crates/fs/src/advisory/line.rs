@@ -1,0 +1,134 @@
+//! Those who wait for one file's locks on this node, wherever their programs run.
+//!
+//! They stand in the order in which their waits began. One that nothing is in the way of any more is *called*, and
+//! until it has had its try, its claim holds back those who would conflict with it. So a waiter on another node,
+//! whose try takes messages, is not overtaken by the ones here.
+//!
+//! A waiter that is not called holds back nobody, as on Linux. If it did, a holder that wanted a second lock could
+//! deadlock with it. And a try waits for no lock, so a call always ends.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::rc::Rc;
+
+use allmend_env::{Instant, Pace};
+use tokio::sync::{Notify, oneshot};
+
+use super::quota::Quota;
+use super::table::{Claim, Locker, Origin, Table, Ticket};
+
+/// When a wait began, and a number that tells it from the others.
+type Rank = (Instant, Ticket);
+
+#[derive(Default)]
+pub(super) struct Line {
+    waiters: RefCell<BTreeMap<Rank, Waiter>>,
+    /// The claims of those who have been called, each under a locker of its own.
+    called: RefCell<(Table, Quota)>,
+    /// Whether something has changed since the last pass over the waiters began, and whether one is under way.
+    is_stale: Cell<bool>,
+    is_passing: Cell<bool>,
+    changed: Notify,
+}
+
+struct Waiter {
+    claim: Claim,
+    origin: Origin,
+    call: oneshot::Sender<()>,
+}
+
+/// One waiter's place. Dropping it ends the wait, or the call.
+pub(super) struct Place {
+    line: Rc<Line>,
+    rank: Rank,
+    call: oneshot::Receiver<()>,
+}
+
+/// Whether a lock that is held is in the way of a claim.
+pub(super) trait IsBlocked: Fn(&Claim, Origin) -> bool {}
+impl<F: Fn(&Claim, Origin) -> bool> IsBlocked for F {}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.waiters.borrow().is_empty() && self.called.borrow().0.is_empty()
+    }
+
+    pub fn note_change(&self) {
+        self.is_stale.set(true);
+        self.changed.notify_one();
+    }
+
+    pub fn join(
+        self: &Rc<Self>,
+        rank: Rank,
+        claim: Claim,
+        origin: Origin,
+        is_blocked: &impl IsBlocked,
+    ) -> Place {
+        let (call, called) = oneshot::channel();
+        self.waiters.borrow_mut().insert(rank, Waiter { claim, origin, call });
+        // Unless everybody else has been found blocked, older waiters must be looked at first.
+        match self.is_stale.get() || self.is_passing.get() {
+            true => self.note_change(),
+            false => self.call_if_clear(rank, is_blocked),
+        }
+        Place { line: self.clone(), rank, call: called }
+    }
+
+    /// Calls the waiters as their ways clear, until the line is empty. One task does it all, so that however many
+    /// wait, a change makes one task ready.
+    pub async fn serve(&self, is_blocked: impl IsBlocked) {
+        let pace = Pace::default();
+        while !self.is_empty() {
+            if !self.is_stale.take() {
+                self.changed.notified().await;
+                continue;
+            }
+            self.is_passing.set(true);
+            let mut after = Bound::Unbounded;
+            let next = |after| self.waiters.borrow().range((after, Bound::Unbounded)).next().map(|it| *it.0);
+            while let Some(rank) = next(after) {
+                self.call_if_clear(rank, &is_blocked);
+                after = Bound::Excluded(rank);
+                pace.step().await;
+            }
+            self.is_passing.set(false);
+        }
+    }
+
+    fn call_if_clear(&self, rank: Rank, is_blocked: &impl IsBlocked) {
+        let (mut waiters, (called, quota)) = (self.waiters.borrow_mut(), &mut *self.called.borrow_mut());
+        let Waiter { claim, origin, .. } = &waiters[&rank];
+        if is_blocked(claim, *origin) || called.obstacle(claim, Origin::Elsewhere).is_some() {
+            return;
+        }
+        let Waiter { claim, call, .. } = waiters.remove(&rank).expect("it has just been seen");
+        let locker = match claim.locker {
+            Locker::Flock(_) => Locker::Flock(rank.1),
+            Locker::Fcntl(_) => Locker::Fcntl(rank.1),
+        };
+        // A user with too many waiters has the rest race for their locks.
+        _ = called.add(Claim { locker, ..claim }, rank.1, quota);
+        _ = call.send(());
+    }
+}
+
+impl Place {
+    /// Waits to be called. It returns once.
+    pub async fn called(&mut self) {
+        _ = (&mut self.call).await;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        if self.line.waiters.borrow_mut().remove(&self.rank).is_some() {
+            // It held back nobody, but may have been the last.
+            return self.line.changed.notify_one();
+        }
+        let (called, quota) = &mut *self.line.called.borrow_mut();
+        called.close(self.rank.1, quota);
+        self.line.note_change();
+    }
+}

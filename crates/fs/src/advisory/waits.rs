@@ -1,0 +1,113 @@
+//! Waiting for a lock: in the `line` of whichever node has one that is in the way.
+//!
+//! A waiter brings along how long it has waited. So it keeps its rank as the lock moves from node to node.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, spawn, timeout};
+use allmend_format::{FileId, NodeId, Protocols};
+use tokio::sync::oneshot;
+
+use super::Obstacle;
+use super::line::{Line, Place};
+use super::table::{Claim, Origin, Ticket};
+use crate::peers::{JOIN_LINE, LEAVE_LINE, OBSTACLE_GONE};
+use crate::{Fs, Handle, Result};
+
+/// How long a node waits for a lock to clear on behalf of another node. That node may have died, so this one
+/// answers after this long, and is asked again if the lock is still wanted.
+const WATCH_MAX: Duration = Duration::from_secs(5);
+
+/// How long a waiter on another node that has been called holds back the others, unless it says that it has had its try.
+const CALL_MAX: Duration = Duration::from_millis(250);
+
+impl Fs {
+    /// Takes the lock, after those who have waited longer and can have theirs.
+    pub(super) async fn wait_for_lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
+        let (file, since) = (handle.file(), now());
+        let is_behind = self.advisory.lines.borrow().contains_key(&file) && self.needs_turn(handle, claim)?;
+        let mut obstacle = match is_behind {
+            true => Some(None),
+            false => self.attempt(handle, claim).await?.map(|Obstacle(_, node)| node),
+        };
+        while let Some(node) = obstacle {
+            let _place = match node {
+                Some(node) => (None, self.wait_there(node, file, claim, since).await),
+                None => (Some(self.wait_here(file, claim, Origin::Here, since).await), None),
+            };
+            obstacle = self.attempt(handle, claim).await?.map(|Obstacle(_, node)| node);
+        }
+        Ok(())
+    }
+
+    /// Waits to be called in this node's line.
+    async fn wait_here(&self, file: FileId, claim: &Claim, origin: Origin, since: Instant) -> Place {
+        let fs = self.this.clone();
+        let is_blocked = move |claim: &Claim, origin| {
+            fs.upgrade().is_some_and(|fs| fs.advisory.obstacle(file, claim, origin).is_some())
+        };
+        let known = self.advisory.lines.borrow().get(&file).cloned();
+        let line = known.clone().unwrap_or_else(Rc::<Line>::default);
+        let mut place = line.join((since, self.advisory.next_ticket()), claim.clone(), origin, &is_blocked);
+        if known.is_none() {
+            self.advisory.lines.borrow_mut().insert(file, line.clone());
+            let fs = self.this.clone();
+            spawn(async move {
+                line.serve(is_blocked).await;
+                fs.upgrade().inspect(|fs| drop(fs.advisory.lines.borrow_mut().remove(&file)));
+            });
+        }
+        place.called().await;
+        place
+    }
+
+    /// Waits to be called in the line of `node`, or for as long as that watches. Dropping the result leaves the line,
+    /// and so does giving up the wait.
+    async fn wait_there(
+        &self,
+        node: NodeId,
+        file: FileId,
+        claim: &Claim,
+        since: Instant,
+    ) -> Option<oneshot::Sender<()>> {
+        if self.cluster.protocol_with(node).is_some_and(|version| version < Protocols::LINES) {
+            self.ask::<()>(node, OBSTACLE_GONE, &(file, claim)).await;
+            return None;
+        }
+        let (fs, ticket) = (self.strong(), self.advisory.next_ticket());
+        let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
+        spawn(async move {
+            _ = left.await;
+            fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
+        });
+        self.ask::<()>(node, JOIN_LINE, &question).await;
+        Some(place)
+    }
+
+    /// Keeps places in this node's lines for waiters on other nodes.
+    pub(super) fn serve_lines(&self) {
+        type Question = (FileId, Claim, Duration, Ticket);
+        self.serve(JOIN_LINE, async |fs, node, (file, claim, waited, ticket): Question| {
+            let (guest, mut left) = oneshot::channel();
+            fs.advisory.guests.borrow_mut().insert((node, ticket), guest);
+            let place = tokio::select! {
+                biased;
+                _ = &mut left => None,
+                place = timeout(WATCH_MAX, fs.wait_here(file, &claim, Origin::Elsewhere, now() - waited)) => place.ok(),
+            };
+            spawn(async move {
+                if let Some(_place) = place {
+                    _ = timeout(CALL_MAX, left).await;
+                }
+                fs.advisory.guests.borrow_mut().remove(&(node, ticket));
+            });
+        });
+        self.serve(LEAVE_LINE, async |fs, node, ticket: Ticket| {
+            fs.advisory.guests.borrow_mut().remove(&(node, ticket));
+        });
+        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, Claim)| {
+            _ = timeout(WATCH_MAX, fs.wait_here(file, &claim, Origin::Elsewhere, now())).await;
+        });
+    }
+}
