@@ -75,8 +75,8 @@ pub enum Lack {
     Cells,
     /// One more orphan.
     Orphan {
-        /// Whether some node has the file open, so that it would stay listed.
-        is_open: bool,
+        /// If some node has the file open, so that it would stay listed: the user whose share it would take.
+        open_for: Option<u32>,
     },
 }
 

@@ -40,6 +40,8 @@ pub(crate) struct Edit<'a> {
     pub tree: Tree<'a>,
     pub space: &'a Reservation,
     pub fate: Fate,
+    /// The user against whose share the file counts, if this lists it.
+    pub remover: Option<u32>,
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
     is_owed: bool,
@@ -77,6 +79,7 @@ impl<'a> Edit<'a> {
             tree: Tree::new(fs, root),
             space,
             fate: Fate::Unchanged,
+            remover: None,
             entry_keys: Vec::new(),
             is_owed: false,
             ledger_pages: fs.ledger.borrow().pages(),
@@ -159,7 +162,10 @@ impl<'a> Edit<'a> {
         self.freed.iter().for_each(|extent| ledger.regain(*extent));
         match self.fate {
             Fate::Unchanged => {}
-            Fate::Listed => ledger.list(file),
+            Fate::Listed => {
+                ledger.list(file);
+                self.remover.inspect(|uid| ledger.charge(file, *uid));
+            }
             Fate::Unlisted | Fate::Deleted => ledger.unlist(file),
         }
         if self.fate == Fate::Deleted {

@@ -88,11 +88,12 @@ impl Fs {
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
-        self.before_losing_name(child).await?;
+        self.before_losing_name(child, caller).await?;
         let time = now();
         let mut edits = vec![Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
+        edits[1].remover = Some(caller.uid());
         failpoint("fs.unlink.before_commit").await;
         self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
         self.directories.hints.note(dir, name, None);
@@ -101,9 +102,9 @@ impl Fs {
     }
 
     /// What must be seen to before a transaction takes a name of `file`, or prepares to.
-    pub(super) async fn before_losing_name(&self, file: &Exclusive) -> Result<()> {
+    pub(super) async fn before_losing_name(&self, file: &Exclusive, caller: &dyn Caller) -> Result<()> {
         if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
-            return self.expect_room_for_orphan(file).await;
+            return self.expect_room_for_orphan(file, caller.uid()).await;
         }
         // A later write-back would stamp its own, older time over that of this change.
         self.write_back(file).await

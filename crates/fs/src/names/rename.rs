@@ -146,7 +146,7 @@ impl Fs {
         }
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
             expect_removable(scope.inode(replaced.file), moved.is_directory(), caller)?;
-            self.before_losing_name(scope.inode(replaced.file)).await?;
+            self.before_losing_name(scope.inode(replaced.file), caller).await?;
         }
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
@@ -171,6 +171,7 @@ impl Fs {
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
             let mut edit = edit(replaced.file);
             edit.lose_name(time)?;
+            edit.remover = Some(caller.uid());
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;

@@ -21,10 +21,10 @@ impl Fs {
                 parent.expect_directory()?;
                 Description::of(self, &parent).await?
             };
-            self.expect_room_for_open_orphan()?;
+            self.expect_room_for_open_orphan(caller.uid())?;
             let mut edit = self.new_inode(dir, &description, new, caller, space).await?;
             let file = edit.file();
-            (edit.fields().links, edit.fate) = (0.into(), Fate::Listed);
+            (edit.fields().links, edit.fate, edit.remover) = (0.into(), Fate::Listed, Some(caller.uid()));
             self.commit([edit]).await?;
             let locked = self.newborn(file);
             let handle = self.handle(&locked);

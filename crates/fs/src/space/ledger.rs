@@ -18,6 +18,9 @@ use crate::{Error, Fs, Result};
 pub(crate) struct Ledger {
     space: ExtentSet,
     cells: Cells,
+    /// The user who took each orphan's last name, and how many each user has. The disk does not record that.
+    removers: FxHashMap<FileId, u32>,
+    orphans_by_user: FxHashMap<u32, usize>,
 }
 
 /// The pages, and which cell says what.
@@ -43,7 +46,12 @@ impl Ledger {
             filled: FxHashMap::default(),
             vacant: BTreeSet::new(),
         };
-        Self { space: ExtentSet::default(), cells }
+        Self {
+            space: ExtentSet::default(),
+            cells,
+            removers: FxHashMap::default(),
+            orphans_by_user: FxHashMap::default(),
+        }
     }
 
     /// Reads the ledger of `slot`, whose lock the caller holds.
@@ -120,6 +128,11 @@ impl Ledger {
         self.len() - self.extents()
     }
 
+    /// How many of the orphans count against the share of user `uid`.
+    pub fn orphans_of(&self, uid: u32) -> usize {
+        self.orphans_by_user.get(&uid).copied().unwrap_or(0)
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         self.cells.pages.iter().flat_map(|page| page.ledger().cells.iter().filter_map(|cell| cell.get()))
     }
@@ -167,8 +180,24 @@ impl Ledger {
         }
     }
 
+    /// Counts the orphan `file` against the share of user `uid`, until it is unlisted.
+    pub fn charge(&mut self, file: FileId, uid: u32) {
+        self.refund(file);
+        self.removers.insert(file, uid);
+        *self.orphans_by_user.entry(uid).or_default() += 1;
+    }
+
     pub fn unlist(&mut self, file: FileId) {
         self.cells.vacate(Entry::Orphan(file));
+        self.refund(file);
+    }
+
+    fn refund(&mut self, file: FileId) {
+        let Some(uid) = self.removers.remove(&file) else { return };
+        match self.orphans_of(uid) {
+            1 => self.orphans_by_user.remove(&uid),
+            count => self.orphans_by_user.insert(uid, count - 1),
+        };
     }
 
     /// How many pages [`Ledger::drain_changes`] would add.

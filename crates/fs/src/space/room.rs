@@ -20,8 +20,9 @@ use crate::{Error, Fs, Lack, Result};
 
 // Each limit is in 32nds of the ledger's cells.
 
-/// Unlinked files that are still open. Only their users can lower this count.
+/// Unlinked files that are still open: one user's, and everybody's. Only their users can lower these counts.
 const OPEN_ORPHANS_MAX: usize = 8;
+const ALL_OPEN_ORPHANS_MAX: usize = 18;
 /// What other orphans have for themselves, however many are open.
 const PASSING_ORPHANS_MIN: usize = 1;
 /// All orphans. Adoption can bring in more open ones than a node would list itself.
@@ -49,10 +50,17 @@ impl Ledger {
     }
 
     /// How many orphans it takes to turn back a call that would list another.
-    fn orphans_max(&self, orphans: &Orphans, is_open: bool) -> usize {
-        let open_max = self.share(OPEN_ORPHANS_MAX);
+    fn orphans_max(&self, orphans: &Orphans) -> usize {
         let beside_the_rest = orphans.left_by_last_sweep() + self.share(PASSING_ORPHANS_MIN);
-        if is_open { open_max } else { beside_the_rest.clamp(open_max, self.share(ORPHANS_MAX)) }
+        beside_the_rest.clamp(self.share(OPEN_ORPHANS_MAX), self.share(ORPHANS_MAX))
+    }
+
+    /// Whether a call is to be turned back, if so many `orphans` are listed. A user never gets more open ones than he
+    /// leaves room for. So however many he takes, others can have some.
+    fn is_full_with(&self, orphans: usize, sweeps: &Orphans, open_for: Option<u32>) -> bool {
+        let Some(uid) = open_for else { return orphans >= self.orphans_max(sweeps) };
+        let room = self.share(ALL_OPEN_ORPHANS_MAX).saturating_sub(orphans);
+        self.orphans_of(uid).min(orphans) >= room.min(self.share(OPEN_ORPHANS_MAX))
     }
 }
 
@@ -61,38 +69,39 @@ impl Fs {
     /// room to spare.
     pub(crate) fn expect_room(&self, lists: bool) -> Result<()> {
         let ledger = self.ledger.borrow();
-        if lists && ledger.orphans() >= ledger.orphans_max(&self.orphans, false) {
-            return Err(Error::Crowded(Lack::Orphan { is_open: false }));
+        if lists && ledger.is_full_with(ledger.orphans(), &self.orphans, None) {
+            return Err(Error::Crowded(Lack::Orphan { open_for: None }));
         }
         if ledger.len() > ledger.share(ENTRIES_MAX) { Err(Error::Crowded(Lack::Cells)) } else { Ok(()) }
     }
 
-    /// Turns back a call that would take the last name of `file`, if that is open and there may be too many
-    /// such orphans.
-    pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive) -> Result<()> {
-        let room = self.expect_room_for_open_orphan();
+    /// Turns back a call of user `uid` that would take the last name of `file`, if that is open and he may have
+    /// too many such orphans.
+    pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive, uid: u32) -> Result<()> {
+        let room = self.expect_room_for_open_orphan(uid);
         if room.is_err() && Box::pin(self.is_open_anywhere(file)).await? { room } else { Ok(()) }
     }
 
     /// The same for a call that would make a file that is open and has no name.
-    pub(crate) fn expect_room_for_open_orphan(&self) -> Result<()> {
+    pub(crate) fn expect_room_for_open_orphan(&self, uid: u32) -> Result<()> {
         let ledger = self.ledger.borrow();
-        match ledger.orphans() >= ledger.orphans_max(&self.orphans, true) {
-            true => Err(Error::Crowded(Lack::Orphan { is_open: true })),
+        match ledger.is_full_with(ledger.orphans(), &self.orphans, Some(uid)) {
+            true => Err(Error::Crowded(Lack::Orphan { open_for: Some(uid) })),
             false => Ok(()),
         }
     }
 
     /// Makes room for a call that was turned back. It holds no lock and no reservation.
     pub(super) async fn make_room(&self, lack: Lack) -> Result<()> {
-        if let Lack::Orphan { is_open } = lack {
+        if let Lack::Orphan { open_for } = lack {
             env::reached("the ledger was full of orphans");
-            let limit = || self.ledger.borrow().orphans_max(&self.orphans, is_open);
-            let is_full = || self.ledger.borrow().orphans() >= limit();
+            let is_full_with = |orphans| self.ledger.borrow().is_full_with(orphans, &self.orphans, open_for);
+            let is_full = || is_full_with(self.ledger.borrow().orphans());
             self.sweep_all(Busy::Skip).await;
-            if is_full() && self.sweep_all(Busy::Wait).await >= limit() {
+            if is_full() && is_full_with(self.sweep_all(Busy::Wait).await) {
                 self.cluster.lease().await?;
                 tracing::warn!(
+                    uid = open_for,
                     "too many deleted files are still open; close some, or delete from another node"
                 );
                 return Err(Error::NoSpace);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_fs::{Allocate, Error, Fs, Handle, Plan, Rename, SetAttr};
+use allmend_fs::{Allocate, Error, FileId, FileKind, Fs, Handle, NewFile, Plan, Rename, SetAttr, User};
 use futures::future::join_all;
 
+use crate::owners::owned_directory;
 use crate::rig::*;
 
 const OPEN_ORPHANS_MAX: usize = 3000;
@@ -190,5 +191,67 @@ fn a_full_volume_says_so_while_some_open_orphans_cannot_be_adopted_and_frees_tho
             drop(open);
         });
         allmend_env::timeout(Duration::from_secs(60), fill).await.expect("both calls are answered");
+    });
+}
+
+/// Makes files without a name for user `uid`, until one is refused.
+async fn hoard_as(fs: &Fs, dir: FileId, uid: u32) -> Vec<Handle> {
+    let (new, mut hoard) = (NewFile { uid, ..NewFile::of(FileKind::Regular, 0o600) }, Vec::new());
+    loop {
+        match fs.create_unnamed(dir, new, &User { uid, gid: uid }).await {
+            Ok((_, handle)) => hoard.push(handle),
+            Err(Error::NoSpace) => return hoard,
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+async fn open_to_all(fs: &Fs, dir: FileId) {
+    fs.setattr(dir, SetAttr { permissions: Some(0o777), ..SetAttr::default() }).await.unwrap();
+}
+
+#[test]
+fn users_who_hoard_deleted_files_leave_room_for_those_of_the_next() {
+    on_volume(256 * MIB, async |rig| {
+        let work = rig.mount().await.run(async |fs| {
+            let (root, victim, mut hoards) = (fs.root(), User { uid: 8000, gid: 8000 }, Vec::new());
+            open_to_all(fs, root).await;
+            for uid in 7000..7006 {
+                hoards.push(hoard_as(fs, root, uid).await);
+                let _open = (create(fs, root, "a").await.unwrap(), create(fs, root, "b").await.unwrap());
+                fs.rename_for([(root, b"a"), (root, b"b")], Rename::Replace, &victim).await.unwrap();
+                fs.remove_for(root, b"b", false, &victim).await.unwrap();
+            }
+            assert_eq!(hoards[0].len(), OPEN_ORPHANS_MAX);
+            delete_in_every_way(fs).await;
+            hoards.clear();
+            assert_eq!(hoard_as(fs, root, 7005).await.len(), OPEN_ORPHANS_MAX);
+        });
+        work.await;
+    });
+}
+
+#[test]
+fn deleting_open_files_through_an_owner_takes_only_the_callers_share_there() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        owner.run(async move |fs| open_to_all(fs, dir).await).await;
+        let mut open = Vec::new();
+        // They take turns, or the asker would be given the directory.
+        for name in (0..OPEN_ORPHANS_MAX).map(|number| number.to_string()) {
+            let made = name.clone();
+            open.push(owner.run(async move |fs| create(fs, dir, &made).await.unwrap()).await);
+            let unlink = asker.run(async move |fs| {
+                find(fs, dir, &name).await;
+                fs.remove_for(dir, name.as_bytes(), false, &User { uid: 7000, gid: 7000 }).await.unwrap();
+            });
+            unlink.await;
+        }
+        assert!(sim::reached_counts()["a call was forwarded"] > OPEN_ORPHANS_MAX as u64 / 2);
+        let other_user = owner.run(async move |fs| {
+            assert!(hoard_as(fs, dir, 7001).await.len() > OPEN_ORPHANS_MAX / 2);
+            drop(open);
+        });
+        other_user.await;
     });
 }

@@ -294,7 +294,7 @@ impl<'a> Asker<'a> {
     async fn check_replacement(&self, file: &Exclusive, as_directory: bool) -> Result<()> {
         self.check_removal(file).await?;
         expect_removable(file, as_directory, self.caller)?;
-        self.fs.before_losing_name(file).await
+        self.fs.before_losing_name(file, self.caller).await
     }
 
     /// Prepares the link of `name`, which `file` is about to lose.
@@ -303,6 +303,7 @@ impl<'a> Asker<'a> {
         self.fs.directories.routes.note_removal(self.dir, file.id);
         let mut edit = Edit::new(self.fs, file, self.space);
         edit.prepare_link(self.dir, name);
+        edit.remover = Some(self.caller.uid());
         edit
     }
 

@@ -19,7 +19,7 @@ const BEFORE: &str = "a=a b=b";
 const AFTER: [&str; 4] = ["a=a b=b c=", "b=b", "b=b c=a", "b=a"];
 
 /// Two nodes, and a directory with the files `a` and `b` that the first of them holds.
-async fn owned_directory(rig: &Rig) -> (Node, Node, FileId) {
+pub async fn owned_directory(rig: &Rig) -> (Node, Node, FileId) {
     let (owner, asker) = (rig.mount().await, rig.mount().await);
     let dir = asker.run(async |fs| {
         let dir = mkdir(fs, fs.root(), "hot").await;
