@@ -17,7 +17,7 @@ use crate::{Error, Fs, Lock, Result};
 const CONTENDED: Duration = Duration::from_secs(3);
 
 impl Fs {
-    /// Locks `file` for reading. A prepared link is resolved first.
+    /// Locks `file` for reading. A prepared link is resolved first, but a directory may still hold a fallback.
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
         loop {
             let guard = self.locks.lock(Lock::File(file).key(), Mode::Shared).await?;
@@ -25,7 +25,7 @@ impl Fs {
                 Err(Error::LeaseVoid) => continue,
                 locked => locked?,
             };
-            if !locked.is_prepared() {
+            if !locked.has_prepared_link() {
                 return Ok(locked);
             }
             drop(locked);

@@ -147,6 +147,11 @@ impl Inode {
         block.inode().has(Flag::PreparedLink) || block.inode().has(Flag::Moving)
     }
 
+    /// Whether its own link is prepared. A directory can also be part of a change by holding a moving file's fallback.
+    pub fn has_prepared_link(&self) -> bool {
+        self.block.borrow().inode().has(Flag::PreparedLink)
+    }
+
     fn is_half_deleted(&self) -> bool {
         self.block.borrow().inode().has(Flag::Deleting)
     }
@@ -237,7 +242,7 @@ impl Fs {
 
     /// How long an answer that rests on the lock of `inode` may be repeated.
     pub(crate) fn valid_until(&self, inode: &Inode) -> Instant {
-        let is_provisional = !self.journal.is_durable(inode.rests_on.get());
+        let is_provisional = !self.journal.is_durable(inode.rests_on.get()) || inode.is_prepared();
         let is_gone =
             inode.is_recalled.get() || inode.evicted.get() || self.expect_not_void(inode.id).is_err();
         if is_gone || is_provisional || inode.tenure.is_serving() {

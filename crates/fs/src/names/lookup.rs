@@ -70,6 +70,10 @@ impl Question for Find<'_> {
         Ok(Some(Found { target, fields, is_for_owner }))
     }
 
+    async fn is_in_doubt(&self, fs: &Fs, dir: &Shared) -> Result<bool> {
+        dir.is_name_in_doubt(fs, &self.name).await
+    }
+
     fn last_change(&self, fs: &Fs, dir: &Inode) -> Lsn {
         let of_name =
             |log: &ChangeLog| log.last_of_entries(DirEntry::keys(&self.name, &fs.superblock), &fs.journal);

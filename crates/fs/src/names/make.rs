@@ -93,7 +93,7 @@ impl Fs {
                 }
                 tries += 1;
             }
-            let (child, parent) = self.lock_pair(file, dir).await?;
+            let (child, parent) = self.lock_pair(file, dir, name).await?;
             self.expect_vacant(&parent, name).await?;
             self.before_linking(&child, &parent.permissions(self).await?, caller).await?;
             child.names.changed();
@@ -125,18 +125,19 @@ impl Fs {
         }
     }
 
-    /// Locks `file` and `dir` in their order, with nothing prepared in either.
-    async fn lock_pair(&self, file: FileId, dir: FileId) -> Result<(Exclusive, Exclusive)> {
+    /// Locks `file` and `dir` in their order, with nothing prepared in the file, and `name` in no doubt.
+    async fn lock_pair(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<(Exclusive, Exclusive)> {
         loop {
             let keys = [file, dir].map(|id| (Lock::File(id).key(), Mode::Exclusive));
             let [child, parent] =
                 <[_; 2]>::try_from(self.lock_inodes(&keys).await?).expect("one for each key");
             let child = self.load_exclusive(file, child).await?;
             let parent = self.load_exclusive(dir, parent).await?;
-            let Some(prepared) = [&child, &parent].into_iter().find(|inode| inode.is_prepared()) else {
-                return Ok((child, parent));
+            let prepared = match child.is_prepared() {
+                true => file,
+                false if parent.is_name_in_doubt(self, name).await? => dir,
+                false => return Ok((child, parent)),
             };
-            let prepared = prepared.id;
             drop((child, parent));
             self.resolve_prepared(prepared).await?;
         }
@@ -160,7 +161,7 @@ impl Fs {
             let parent = loop {
                 match self.reach(dir, Mode::Exclusive, tries).await? {
                     Reach::Here(guard) => match provisional.load_exclusive(dir, guard).await? {
-                        parent if !parent.is_prepared() => break parent,
+                        parent if !parent.is_name_in_doubt(self, name).await? => break parent,
                         parent => {
                             drop(parent);
                             self.resolve_prepared(dir).await?;

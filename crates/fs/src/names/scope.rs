@@ -105,7 +105,13 @@ impl Fs {
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
             let is_complete = self.complete(provisional, &mut scope).await?;
-            let prepared = scope.inodes.iter().find(|inode| inode.is_prepared()).map(|inode| inode.id);
+            // If a name is a fallback, its file is among the targets, and is prepared.
+            let is_in_doubt =
+                |inode: &&Exclusive| match scope.targets.iter().flatten().any(|it| it.file == inode.id) {
+                    true => inode.is_removal_in_doubt(),
+                    false => inode.has_prepared_link(),
+                };
+            let prepared = scope.inodes.iter().find(is_in_doubt).map(|inode| inode.id);
             if is_complete
                 && prepared.is_none()
                 && self.add_accesses(&mut scope, &mut described)

@@ -100,6 +100,10 @@ impl Question for List {
     const CHANNEL: Channel = peers::LIST;
     type Answer = Names;
 
+    async fn is_in_doubt(&self, _: &Fs, dir: &Shared) -> Result<bool> {
+        Ok(dir.is_prepared())
+    }
+
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Names> {
         dir.expect_directory()?;
         let (mut names, version, entries) = (Vec::new(), dir.block().version(), dir.fields().size.get());

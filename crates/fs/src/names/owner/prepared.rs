@@ -13,8 +13,9 @@
 //!
 //! A file that *moves* between an owned directory and one that the asker has to itself gets both names for a while.
 //! The one at the owner is prepared. The other is its *fallback*, and stays only if the prepared name does not exist.
-//! That is the same whichever way the file moves. The fallback's directory is marked, and whoever locks it resolves the
-//! file first, so nobody sees two names or none.
+//! That is the same whichever way the file moves. The fallback's directory is marked, and whoever would see or change
+//! that one entry resolves the file first, so nobody sees two names or none. So does whoever changes who may use the
+//! directory, since the move has been judged by that. Nothing else there waits: the owner may be silent.
 
 use std::ops::ControlFlow;
 
@@ -42,9 +43,12 @@ pub(super) struct IsNamed {
 
 impl Question for IsNamed {
     const CHANNEL: Channel = peers::IS_NAMED;
-    // Whoever asks holds a file, and may not wait for another. What is prepared here concerns other files.
-    const NEEDS_RESOLVED: bool = false;
     type Answer = bool;
+
+    // Whoever asks holds a file, and may not wait for another. What is prepared here concerns other files.
+    async fn is_in_doubt(&self, _: &Fs, _: &Shared) -> Result<bool> {
+        Ok(false)
+    }
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<bool> {
         dir.expect_directory()?;
@@ -53,6 +57,23 @@ impl Question for IsNamed {
             false => Ok(ControlFlow::Continue(())),
         };
         Ok(Tree::of(fs, dir).scan(DirEntry::keys_around(self.key), visit).await?.is_some())
+    }
+}
+
+impl Shared {
+    /// Whether what `name` stands for in this directory could change when a prepared link is resolved.
+    pub(crate) async fn is_name_in_doubt(&self, fs: &Fs, name: &[u8]) -> Result<bool> {
+        if self.has_prepared_link() || !self.is_prepared() {
+            return Ok(self.has_prepared_link());
+        }
+        let found = Box::pin(Tree::of(fs, self).find(name)).await?;
+        Ok(found.is_some_and(|target| target.file == self.fields().partner))
+    }
+
+    /// Whether a call that may take a name of this file must have it resolved first. A
+    /// directory whose only entry is a fallback may be about to be empty.
+    pub(crate) fn is_removal_in_doubt(&self) -> bool {
+        self.has_prepared_link() || self.is_prepared() && self.fields().size == 1
     }
 }
 
@@ -72,6 +93,8 @@ impl Edit<'_> {
         self.fields().fallback_key = key.into();
         self.fields().set(Flag::Moving, true);
         dir.fields().set(Flag::Moving, true);
+        // Nobody who has seen the file under its new name may find these times as they were.
+        dir.touch(now());
     }
 }
 

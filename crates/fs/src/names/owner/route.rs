@@ -32,6 +32,9 @@ pub const TRIES_MAX: u32 = 8;
 /// An owner that answered this long ago is taken to be there still.
 const JUST_NOW: Duration = Duration::from_millis(20);
 
+/// After waiting this long for an owner, a node checks that it is the owner still.
+const PATIENCE: Duration = Duration::from_millis(250);
+
 /// After removing this many files in a row that it had just fetched, a node fetches the next one exclusively.
 const REMOVALS_IN_A_ROW: u32 = 3;
 
@@ -45,6 +48,8 @@ pub(super) struct Route {
     uses: u64,
     /// When it last answered a question.
     heard_at: Instant,
+    /// When it was last asked only in order to see that it is the owner still.
+    checked_at: Instant,
     /// Whether no change has been sent to it since.
     is_fresh: bool,
     /// The last name that it called absent, and when it was asked.
@@ -87,6 +92,7 @@ impl Routes {
                 owner,
                 uses: 0,
                 heard_at: env::now(),
+                checked_at: Instant::ZERO,
                 is_fresh: false,
                 last_absent: None,
                 fetched: None,
@@ -125,12 +131,16 @@ pub enum Reach {
 /// Something to read from a directory, on whichever node has its lock.
 pub(crate) trait Question: Serialize {
     const CHANNEL: Channel;
-    /// Whether the answer could change when a prepared change of the directory is resolved.
-    const NEEDS_RESOLVED: bool = true;
     type Answer: Serialize + DeserializeOwned;
 
     /// Reads the answer from `dir`, on the node that has it locked.
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
+
+    /// Whether the answer could change when what is prepared in `dir` is resolved. Unless a question reads entries,
+    /// a fallback among them is nothing to it.
+    async fn is_in_doubt(&self, _: &Fs, dir: &Shared) -> Result<bool> {
+        Ok(dir.has_prepared_link())
+    }
 
     /// The last transaction that can have changed the answer.
     fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
@@ -184,9 +194,9 @@ impl Fs {
     /// knows all the names that it uses would otherwise never find out, nor let its kernel cache them.
     pub(super) fn check_route(&self, dir: FileId) {
         let is_due = |route: &mut Route| {
-            let is_due = route.heard_at.elapsed() > LULL;
+            let is_due = route.heard_at.max(route.checked_at).elapsed() > LULL;
             if is_due {
-                (route.heard_at, route.is_fresh) = (env::now(), false);
+                route.checked_at = env::now();
             }
             is_due.then_some(route.owner)
         };
@@ -252,26 +262,42 @@ impl Fs {
         for tries in 0.. {
             match self.reach(dir, Mode::Shared, tries).await? {
                 Reach::Here(guard) => {
-                    let mut locked = match provisional
+                    let locked = match provisional
                         .load_part(dir, guard, |dir| question.last_change(self, dir))
                         .await
                     {
                         Err(crate::Error::LeaseVoid) => continue,
                         locked => locked?,
                     };
-                    if Q::NEEDS_RESOLVED && locked.is_prepared() {
-                        drop(locked);
-                        locked = Box::pin(self.shared(dir)).await?;
+                    if !question.is_in_doubt(self, &locked).await? {
+                        return Ok(Consulted::Here(locked));
                     }
-                    return Ok(Consulted::Here(locked));
+                    drop(locked);
+                    Box::pin(self.exclusive(dir)).await?;
                 }
-                Reach::There(owner) => match self.ask_owner(owner, dir, question).await {
-                    Some(answer) => return Ok(Consulted::There(answer)),
-                    None => continue,
-                },
+                Reach::There(owner) => {
+                    let answer = tokio::select! {
+                        biased;
+                        answer = self.ask_owner(owner, dir, question) => answer,
+                        () = self.disowned_by(owner, dir) => None,
+                    };
+                    if let Some(answer) = answer {
+                        return Ok(Consulted::There(answer));
+                    }
+                }
             }
         }
         unreachable!("a node that insists gets the lock")
+    }
+
+    /// Returns once the lock manager says that `owner`, which is slow to answer, does not own `dir` any more.
+    async fn disowned_by(&self, owner: NodeId, dir: FileId) {
+        env::sleep(PATIENCE).await;
+        let ask = || Box::pin(self.locks.lock_or_holder(Lock::File(dir).key(), Mode::Shared));
+        while matches!(ask().await, Ok(Err(holder)) if holder == owner) {
+            env::sleep(PATIENCE).await;
+        }
+        self.directories.routes.forget(dir);
     }
 
     /// Puts `question` to `owner`. `None` if that is the owner of `dir` no longer.
@@ -326,7 +352,7 @@ impl Fs {
             let answer = fs.provisionally(async |provisional| {
                 let locked = provisional.load_part(dir, guard, |dir| question.last_change(&fs, dir)).await?;
                 provisional.rest_on(question.last_change(&fs, &locked));
-                let is_clear = !(Q::NEEDS_RESOLVED && locked.is_prepared());
+                let is_clear = matches!(question.is_in_doubt(&fs, &locked).await, Ok(false));
                 let answer = question.answer(&fs, &locked).await.ok().filter(|_| is_clear);
                 if answer.is_none() || !locked.tenure.is_worth_a_question() {
                     locked.disown();

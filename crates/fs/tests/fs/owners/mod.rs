@@ -1,5 +1,6 @@
 //! Hot directories, whose lock stays with an owner that makes the other nodes' changes for them.
 
+mod bystanders;
 mod costs;
 mod deaths;
 mod durability;
