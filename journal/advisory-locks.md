@@ -21,6 +21,7 @@ The price is that shared locks take the turn exclusively too, and ask every node
 
 We planned to make a holder stand back after waking a waiter. It needs no code: the waiter asked last, so it has the turn cached, and
 the holder that locks again at once has to fetch it first. `a_holder_that_locks_again_at_once_does_not_starve_a_waiter_elsewhere` shows it.
+That was wrong once the holder's node had other waiters: see [bug-lock-waiter-starves.md](bug-lock-waiter-starves.md).
 
 ## Closes
 
