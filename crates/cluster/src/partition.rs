@@ -73,27 +73,31 @@ async fn report(node: &Node, survey: u64) {
     loop {
         let roster = me.views.roster();
         let mut answered = SlotSet::default();
-        let (mut heard, mut unheard) = (1, 0);
+        let (mut heard, mut unheard) = (1, Vec::new());
         for other in candidates(&roster).into_iter().filter(|other| other != id) {
             if peers.has_answered(other, *probes.entry(other).or_insert_with(|| peers.challenge(other))) {
                 answered.insert(other.slot);
                 heard += 1;
             } else if !roster.state(other).is_some_and(State::is_suspected) {
-                unheard += 1;
+                unheard.push(other);
             }
         }
         if answered != reach.answered {
             (reach.answered, last_answer) = (answered, me.clock.now());
         }
-        let length = survey_time(node, heard + unheard);
+        let length = survey_time(node, heard + unheard.len());
         reach.is_final = me.clock.since(began) >= length;
         me.reach.replace(Some(reach.clone()));
 
         // One that is plainly on the smaller side stops keeping locks long before the verdict.
         // But a suspect watches nobody, so if the verdict is overdue the larger side may have died.
         let is_overdue = me.clock.since(began) >= length * (JUDGE_PATIENCE + 1);
-        let is_outnumbered = heard < unheard && me.clock.since(last_answer) >= me.timing.suspect_after;
-        node.is_isolated.set(is_outnumbered && !is_overdue);
+        let is_losing = me.clock.since(last_answer) >= me.timing.suspect_after
+            && match unheard[..] {
+                [other] if heard > 1 => loses_lone_cut(node, other, &reach).await,
+                _ => heard < unheard.len(),
+            };
+        node.is_isolated.set(is_losing && !is_overdue);
         if node.is_isolated.get() && roster.state(*id) == Some(State::Active) {
             reached("a node that was cut off stepped back");
             let step_back = |roster: &mut Roster| {
@@ -105,6 +109,17 @@ async fn report(node: &Node, survey: u64) {
         }
         me.next_tick().await;
     }
+}
+
+/// Whether `other` reaches all that this node does, but not this node, and would be the one to stay. Until one of
+/// the two steps back, no grant arrives that must pass between them, whoever it is for.
+async fn loses_lone_cut(node: &Node, other: NodeId, own: &Reach) -> bool {
+    if (node.id.generation, node.id.slot) < (other.generation, other.slot) {
+        return false;
+    }
+    let Ok(pulses) = node.me.pulses(&[other]).await else { return false };
+    let reach = pulses[&other.slot].as_ref().and_then(|heartbeat| heartbeat.reach.as_ref());
+    reach.is_some_and(|reach| reach.survey == own.survey && reach.answered == own.answered)
 }
 
 struct Judge<'a> {

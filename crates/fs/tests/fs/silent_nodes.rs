@@ -157,3 +157,39 @@ fn a_lookup_that_was_reading_a_directory_when_its_lease_became_void_starts_again
         assert_eq!(lookup.await, None);
     });
 }
+
+/// A grant passes through three keepers, and two of them may be the ones that are cut off from each other.
+#[test]
+fn a_cut_between_two_other_nodes_holds_up_a_nodes_own_files_only_until_it_is_noticed() {
+    for seed in 0..8 {
+        crate::rig::on_volume_with_slots(seed, 6, 256 * MIB, async |rig| {
+            let mut nodes = Vec::new();
+            for _ in 0..3 + seed % 3 {
+                nodes.push(rig.mount().await);
+            }
+            nodes.rotate_left(seed as usize % 2);
+            let fill = async |fs: &Fs| {
+                let dir = mkdir(fs, fs.root(), "own").await;
+                for number in 0..1280 {
+                    put(fs, dir, &number.to_string(), b"").await.unwrap();
+                }
+                dir
+            };
+            let dir = nodes[0].run(fill).await;
+            // By now its locks are shared, and it must ask for them again.
+            sleep(Duration::from_secs(10)).await;
+            sim::cut(nodes[1].host, nodes[2].host);
+            let began = sim::elapsed();
+            let unlinks = async move |fs: &Fs| {
+                for number in (0..1280).step_by(32) {
+                    fs.unlink(dir, number.to_string().as_bytes()).await.unwrap();
+                }
+            };
+            nodes[0].run(unlinks).await;
+            let waited = sim::elapsed() - began;
+            assert!(waited < Duration::from_millis(1500), "seed {seed}: it waited {waited:?}");
+            nodes[1..3].iter().for_each(|node| rig.kill(node));
+            sleep(Duration::from_secs(10)).await;
+        });
+    }
+}
