@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::fs;
+use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
 use common::{Farm, Node, Setup, contents, wait_until};
@@ -47,12 +47,16 @@ impl Cost {
 }
 
 #[test]
-fn a_cached_stat_open_or_read_costs_no_message_and_no_disk_command() {
+fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     let farm = Farm::new(3);
     fs::create_dir_all(farm.path(0, "assets/trees")).unwrap();
     fs::write(farm.path(0, "assets/trees/oak"), contents(1, 200_000)).unwrap();
     let node = farm.node(1);
-    let read = || assert!(fs::read(node.path("assets/trees/oak")).unwrap() == contents(1, 200_000));
+    let read = || {
+        let (file, copy) = (File::open(node.path("assets/trees/oak")).unwrap(), farm.dir().join("copy"));
+        rustix::fs::sendfile(File::create(&copy).unwrap(), file, None, 1 << 20).unwrap();
+        assert!(fs::read(copy).unwrap() == contents(1, 200_000));
+    };
     let first = Cost::so_far(&node);
     wait_until("the file to be cached", || {
         let reads = node.counter("/fuse/calls/read");
@@ -67,6 +71,11 @@ fn a_cached_stat_open_or_read_costs_no_message_and_no_disk_command() {
         read();
     });
     assert_eq!(cost, Cost::default());
+    // A `read` bypasses the kernel's pages, and goes to the disk.
+    let cost = Cost::of(&node, |_| {
+        assert!(fs::read(node.path("assets/trees/oak")).unwrap() == contents(1, 200_000))
+    });
+    assert_eq!(cost.lock_messages, 0);
 
     let asked = || node.counter("/fuse/calls/lookup") + node.counter("/fuse/calls/getattr");
     wait_until("a hundred stats that ask once for each name", || {

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
+use allmend_torture::calls::Way;
 use common::{Farm, Mapping, Process, Setup, Signal, wait_until};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
@@ -67,16 +68,27 @@ fn a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_fi
 #[test]
 fn a_node_that_is_told_to_leave_first_writes_back_dirty_pages() {
     const PAGES: usize = 300;
-    for mount_options in [vec![], vec!["--oldest-kernel"]] {
-        let farm = Farm::with(2, Setup { mount_options, ..Setup::default() });
-        fs::write(farm.path(0, "file"), vec![0; PAGES * PAGE]).unwrap();
-        let mapping = Mapping::new(&read_write(&farm.path(0, "file")), PAGES * PAGE, true);
-        (0..PAGES).for_each(|page| mapping.set(page * PAGE, 7));
-        farm.node(0).leave();
-        let stored = fs::read(farm.path(1, "file")).unwrap();
-        assert_eq!(stored.chunks(PAGE).filter(|page| page[0] == 7).count(), PAGES);
-        farm.finish();
-    }
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), vec![0; PAGES * PAGE]).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, "file")), PAGES * PAGE, true);
+    (0..PAGES).for_each(|page| mapping.set(page * PAGE, 7));
+    farm.node(0).leave();
+    let stored = fs::read(farm.path(1, "file")).unwrap();
+    assert_eq!(stored.chunks(PAGE).filter(|page| page[0] == 7).count(), PAGES);
+    farm.finish();
+}
+
+#[test]
+fn a_kernel_that_cannot_keep_a_shared_mapping_true_refuses_it_and_the_node_says_why() {
+    let farm = Farm::with(1, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
+    farm.node(0).wait_for_log("cannot be mapped shared");
+    fs::write(farm.path(0, "file"), [0; PAGE]).unwrap();
+    let file = read_write(&farm.path(0, "file"));
+    assert_eq!(Way::Mapping.read_page(&file, 0, &file), Err(Errno::NODEV));
+    // A program is mapped privately.
+    farm.shell("cp /bin/true 0/true; 0/true");
+    drop(file);
+    farm.finish();
 }
 
 #[test]

@@ -114,16 +114,17 @@ fn a_fenced_node_fails_every_call_and_exits() {
 /// A recall waits to drop a page that a read has locked, and the read is never answered.
 #[test]
 fn a_node_killed_in_the_middle_of_an_invalidation_really_exits() {
-    // With only the oldest kernel's features, a reader uses the page cache however busy the file is.
-    let farm = Farm::with(2, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
+    let farm = Farm::new(2);
     let node = farm.node(1);
     fs::write(farm.path(0, "file"), contents(1, 32 << 20)).unwrap();
     let reader = File::open(node.path("file")).unwrap();
-    reader.read_at(&mut [0], 0).unwrap();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    let read_cached = |mut offset| rustix::fs::sendfile(&inlet, &reader, Some(&mut offset), 1);
+    read_cached(0).unwrap();
 
     node.set_failpoints("fuse.read.begin hold");
     std::thread::scope(|scope| {
-        scope.spawn(|| assert!(reader.read_at(&mut [0], 30 << 20).is_err()));
+        scope.spawn(|| assert!(read_cached(30 << 20).is_err()));
         node.wait_for_failpoint("fuse.read.begin");
         scope.spawn(|| fs::write(farm.path(0, "file"), "new").unwrap());
         wait_until("an invalidation to block", || has_blocked_thread(&node));

@@ -72,12 +72,20 @@ fn fsx_finds_nothing_wrong_even_while_another_node_keeps_taking_the_file() {
     let shapes = [(6000, 1500), (256 << 10, 64 << 10), (6 << 20, 2 << 20)];
     for (shape, (file_bytes, call_bytes)) in shapes.into_iter().enumerate() {
         let settings = format!("flen = {file_bytes}\nopsize.max = {call_bytes}\n{SETTINGS}");
-        fs::write(farm.dir().join("fsx.toml"), settings).unwrap();
+        fs::write(farm.dir().join("fsx0.toml"), &settings).unwrap();
+        // The old kernel refuses shared mappings.
+        fs::write(
+            farm.dir().join("fsx1.toml"),
+            settings.replace("invalidate = 1", "mapread = 0\nmapwrite = 0"),
+        )
+        .unwrap();
         let calls = [3000, 3000, 300][shape];
         in_parallel(4, |run| {
             let (node, name) = (run % 2, format!("fsx-{shape}-{run}"));
-            let fsx =
-                format!("{} -f ../fsx.toml -P .. -S {shape}{run} -N {calls} {node}/{name}", tool("fsx"));
+            let fsx = format!(
+                "{} -f ../fsx{node}.toml -P .. -S {shape}{run} -N {calls} {node}/{name}",
+                tool("fsx")
+            );
             let reader = format!("while kill -0 $!; do cat {}/{name} || true; done &>/dev/null", 1 - node);
             let meanwhile = if run < 2 { "true" } else { &reader };
             farm.shell(&format!("{fsx} & {meanwhile}; wait $!; cmp 0/{name} 1/{name}"));
@@ -110,7 +118,7 @@ fn what_fio_writes_on_one_node_it_verifies_there_and_on_another() {
         direct=1
         bsrange=512-128k
         [mapped]
-        ioengine=mmap
+        ioengine=${MAPPED}
         bs=16k
         end_fsync=1
         [synced]
@@ -121,9 +129,12 @@ fn what_fio_writes_on_one_node_it_verifies_there_and_on_another() {
     let farm = new_and_old_kernel();
     fs::write(farm.dir().join("jobs.fio"), JOBS).unwrap();
     in_parallel(2, |node| {
-        let other = 1 - node;
+        // The old kernel refuses shared mappings.
+        let fio = |on: usize| format!("MAPPED={} MOUNT={on}/{node} fio", ["mmap", "psync"][on]);
         farm.shell(&format!(
-            "mkdir {node}/{node}; MOUNT={node}/{node} fio ../jobs.fio; MOUNT={other}/{node} fio --verify_only ../jobs.fio"
+            "mkdir {node}/{node}; {} ../jobs.fio; {} --verify_only ../jobs.fio",
+            fio(node),
+            fio(1 - node)
         ))
     });
     farm.finish();

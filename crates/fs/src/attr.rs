@@ -31,6 +31,14 @@ impl Fs {
         self.stat(file).await.map(|(attr, _)| attr)
     }
 
+    /// [`Fs::getattr`], after which this node has the lock.
+    pub async fn getattr_locked(&self, file: FileId, exclusively: bool) -> Result<Attr> {
+        Ok(match exclusively {
+            true => self.attr(&*self.exclusive(file).await?),
+            false => self.attr(&*self.shared(file).await?),
+        })
+    }
+
     /// The attributes of `file`, and its lock unless they came from a directory's owner.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
         if let Some(locked) = self.shared_at_once(file) {

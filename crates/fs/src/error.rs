@@ -55,8 +55,8 @@ pub enum Error {
     /// The file was deleted since its id was learned. Looking its name up again settles it.
     #[error("the file no longer exists")]
     Stale,
-    /// See [`Caller::may_remove`](crate::Caller::may_remove).
-    #[error("the name stands for another directory by now")]
+    /// See [`Caller::may_remove`](crate::Caller::may_remove) and [`WriteAt::EndAt`](crate::WriteAt::EndAt).
+    #[error("what the caller found is elsewhere by now")]
     Displaced,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,

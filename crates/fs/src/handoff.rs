@@ -41,7 +41,7 @@ impl Holder for Fs {
                 inode.is_recalled.set(keep.is_none());
                 // First, because the kernel may have dirty pages to write.
                 if let Some(kernel) = self.kernel_cache() {
-                    let recall = kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep));
+                    let recall = kernel.recall(inode.id, Recall::of(&self.locks, key, held, keep, inode));
                     self.lock_waits.recalling(inode.id, recall).await;
                 }
             }

@@ -1,8 +1,12 @@
 //! What the file system needs of the cache above it, which is the kernel's.
 
+use std::rc::Rc;
+
 use allmend_format::FileId;
 use allmend_locks::{Key, Locks, Mode};
 use futures::future::LocalBoxFuture;
+
+use crate::inode::Inode;
 
 /// A cache above the file system, which must forget what a lock covers before the lock goes.
 pub trait KernelCache {
@@ -37,12 +41,12 @@ pub struct Recall {
     pub held: Mode,
     /// What it keeps.
     pub keep: Option<Mode>,
-    lock: Option<(Locks, Key)>,
+    lock: Option<(Locks, Key, Rc<Inode>)>,
 }
 
 impl Recall {
-    pub(crate) fn of(locks: &Locks, key: Key, held: Mode, keep: Option<Mode>) -> Self {
-        Self { held, keep, lock: Some((locks.clone(), key)) }
+    pub(crate) fn of(locks: &Locks, key: Key, held: Mode, keep: Option<Mode>, inode: &Rc<Inode>) -> Self {
+        Self { held, keep, lock: Some((locks.clone(), key, inode.clone())) }
     }
 
     /// For a file whose attributes or names change without its lock leaving this node.
@@ -55,11 +59,16 @@ impl Recall {
         self.lock.is_none()
     }
 
+    /// The size of the file, which the calls that are served meanwhile can change.
+    pub fn size(&self) -> u64 {
+        self.lock.as_ref().map_or(0, |(.., inode)| inode.size())
+    }
+
     /// Runs `work`, which may have to wait for calls on the file, and lets those calls have the lock meanwhile.
     /// Returns when they have let go of it. Their answers carry no validity unless the node keeps the lock shared.
     pub async fn serving(&self, work: impl Future<Output = ()>) {
         match &self.lock {
-            Some((locks, key)) => locks.lend(*key, work).await,
+            Some((locks, key, _)) => locks.lend(*key, work).await,
             None => work.await,
         }
     }

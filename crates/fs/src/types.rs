@@ -150,12 +150,14 @@ pub struct SetAttr {
 }
 
 /// Where a write goes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteAt {
     /// At this offset.
     Offset(u64),
     /// At the end of the file, wherever that is by then.
     End,
+    /// At this offset, if the file ends there. Otherwise the write fails with [`Error::Displaced`](crate::Error::Displaced).
+    EndAt(u64),
     /// At this offset, leaving out whatever lies past the end of the file by then.
     Within(u64),
 }

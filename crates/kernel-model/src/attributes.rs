@@ -40,14 +40,19 @@ impl Process {
         self.stat_inode(&file.0.inode).await
     }
 
+    /// `open_by_handle_at` and `statx`, with `AT_STATX_FORCE_SYNC` or else `AT_STATX_DONT_SYNC`. It gives the size.
+    pub async fn stat_by_handle(&self, nodeid: u64, forces: bool) -> Result<u64> {
+        let inode = self.find_by_handle(nodeid).await?.positive();
+        let size = if forces { self.getattr(&inode, None).await?.size } else { inode.size() };
+        self.kernel.preempt().await;
+        Ok(size)
+    }
+
     /// `lseek` to the end.
     pub async fn seek_end(&self, file: &File) -> Result<u64> {
         let _exclusive = file.0.inode.lock.write().await;
-        let told = self.update_attributes(file, stale::SIZE).await?;
-        let size = file.0.inode.size();
-        let end = if file.0.inode.size_is_a_bound.get() { Some(0) } else { told.map(|attr| attr.size) };
-        self.trail.borrow_mut().phantom_from = end.filter(|end| *end < size);
-        Ok(size)
+        self.update_attributes(file, stale::SIZE).await?;
+        Ok(file.0.inode.size())
     }
 
     /// `chmod`, `chown`, `truncate` or `utimensat`.

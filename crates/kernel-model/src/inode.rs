@@ -84,7 +84,6 @@ impl Inodes {
             is_dead: Cell::new(false),
             size_is_unstable: Cell::new(false),
             is_growing: Cell::new(false),
-            size_is_a_bound: Cell::new(false),
             changes: Cell::new(0),
             cached: Cell::new(Cached { attr, expiry: Expiry::default(), stale: stale::ALL }),
             half_stored: Cell::new(None),
@@ -119,8 +118,6 @@ pub struct Inode {
     pub size_is_unstable: Cell<bool>,
     /// A `truncate` or `fallocate` is growing it.
     pub is_growing: Cell<bool>,
-    /// `i_size` is where a `READ` began that found nothing, so the file may be shorter still.
-    pub size_is_a_bound: Cell<bool>,
     /// `i_version`.
     pub changes: Cell<u64>,
     cached: Cell<Cached>,
@@ -153,7 +150,6 @@ impl Inode {
         let mut cached = self.cached.get();
         change(&mut cached);
         if cached.attr.size != self.cached.get().attr.size {
-            self.size_is_a_bound.set(false);
             tracing::debug!("node {} has the size {}", self.nodeid, cached.attr.size);
         }
         self.cached.set(cached);
@@ -190,7 +186,6 @@ impl Inode {
         self.bump_version();
         self.update(|cached| *cached = Cached { attr, expiry, stale: 0 });
         self.has_no_privileges.set(false);
-        self.size_is_a_bound.set(false);
     }
 }
 

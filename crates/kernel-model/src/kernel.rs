@@ -160,6 +160,16 @@ impl Kernel {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())
     }
 
+    /// Whether a process is asleep or off the processor in a call. See [`Process::run`].
+    pub fn is_in_call(&self, pid: u32) -> bool {
+        self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_in_call.get())
+    }
+
+    /// Whether a process is in a call and waits for something else than a processor.
+    pub fn is_asleep(&self, pid: u32) -> bool {
+        self.threads.borrow().get(&pid).is_some_and(|it| it.is_asleep.get() && !it.is_runnable.get())
+    }
+
     /// Memory is short: drops one in `one_in` of the unused dentries and of the clean, idle pages.
     pub fn reclaim(&self, one_in: u64) {
         let is_chosen = || random().is_multiple_of(one_in);

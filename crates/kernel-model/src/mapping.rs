@@ -76,7 +76,6 @@ impl Process {
     pub async fn load(&self, mapping: &Mapping, offset: u64, length: u64) -> Result<Vec<u8>, BusError> {
         loop {
             if let Some(page) = mapping.page(offset) {
-                self.note_phantoms(&page, page.start() + 1);
                 return Ok(page.bytes.borrow()[page.part_of(&(offset..offset + length))].to_vec());
             }
             self.map_around(mapping, offset / PAGE);
@@ -93,7 +92,6 @@ impl Process {
         loop {
             let page = match mapping.page(offset) {
                 Some(page) if page.writers.borrow().contains(&mapping.number) => {
-                    self.note_phantoms(&page, page.start() + 1);
                     page.bytes.borrow_mut()[page.part_of(&(offset..offset + data.len() as u64))]
                         .copy_from_slice(data);
                     return Ok(());

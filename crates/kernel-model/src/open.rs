@@ -112,6 +112,13 @@ impl Process {
         .await
     }
 
+    /// An `open` of the root, and `open_by_handle_at` with `O_PATH`.
+    pub(crate) async fn find_by_handle(&self, nodeid: u64) -> Result<Rc<Dentry>> {
+        let _root = self.open_existing(self.kernel.root.clone(), O_DIRECTORY).await?;
+        let inode = self.kernel.inodes.get(nodeid).ok_or(Errno::STALE)?;
+        Ok(self.kernel.dcache.root(inode))
+    }
+
     /// `open_last_lookups` and `lookup_open`.
     async fn lookup_for_open(
         &self,
@@ -180,7 +187,7 @@ impl Process {
     }
 
     /// `do_open` and `fuse_open`.
-    async fn open_existing(&self, dentry: Rc<Dentry>, flags: i32) -> Result<File> {
+    pub(crate) async fn open_existing(&self, dentry: Rc<Dentry>, flags: i32) -> Result<File> {
         let inode = dentry.inode().ok_or(Errno::NOENT)?;
         let reads = if flags & O_ACCMODE != O_WRONLY { MAY_READ } else { 0 };
         let writes = if flags & (O_ACCMODE | O_TRUNC) != O_RDONLY { MAY_WRITE } else { 0 };

@@ -20,9 +20,6 @@ pub struct Page {
     /// The mappings that can load from it without a fault, and those that can also store.
     pub readers: RefCell<BTreeSet<u64>>,
     pub writers: RefCell<BTreeSet<u64>>,
-    /// Where a short `READ` ended that the kernel did not take for the end of the file. The zeros from there on are
-    /// *phantoms*: they lie below `i_size`, but were never in the file.
-    pub phantom_from: Cell<Option<u64>>,
     is_cached: Cell<bool>,
     is_locked: Cell<bool>,
     unlocked: WaitQueue,
@@ -99,7 +96,6 @@ impl Pages {
                 is_dirty: Cell::new(false),
                 readers: RefCell::default(),
                 writers: RefCell::default(),
-                phantom_from: Cell::new(None),
                 is_cached: Cell::new(true),
                 is_locked: Cell::new(true),
                 unlocked: WaitQueue::default(),

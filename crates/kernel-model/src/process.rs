@@ -12,7 +12,6 @@ use zerocopy::FromBytes;
 use crate::Result;
 use crate::device::Request;
 use crate::kernel::Kernel;
-use crate::pages::Page;
 use crate::wire::Opcode;
 
 /// Who a process is. User 0 has every capability, and the others have none.
@@ -38,9 +37,6 @@ pub struct Trail {
     pub paths: [Vec<Step>; 2],
     /// Whether the request that makes the call's change was sent.
     pub sent_change: bool,
-    /// Where a reply had said that the file ends, if the kernel discarded that and the call went by a larger size:
-    /// after a short `READ` (`fuse_read_update_size`), or after the `GETATTR` of a seek.
-    pub phantom_from: Option<u64>,
 }
 
 /// The lookup of one name.
@@ -76,6 +72,8 @@ pub struct Process {
 pub(crate) struct Thread {
     pub credentials: Cell<Credentials>,
     pub is_runnable: Cell<bool>,
+    pub is_in_call: Cell<bool>,
+    pub is_asleep: Cell<bool>,
 }
 
 impl Process {
@@ -89,6 +87,8 @@ impl Process {
         poll_fn(|context| {
             self.kernel.is_preempted.set(false);
             let poll = call.as_mut().poll(context);
+            self.thread.is_in_call.set(poll.is_pending());
+            self.thread.is_asleep.set(poll.is_pending() && !self.kernel.is_preempted.get());
             self.thread.is_runnable.update(|was| was && self.kernel.is_preempted.get());
             poll
         })
@@ -113,13 +113,6 @@ impl Process {
     /// The trail of its last call.
     pub fn take_trail(&self) -> Trail {
         self.trail.take()
-    }
-
-    /// Notes that the call is using `page` up to the offset `end`.
-    pub(crate) fn note_phantoms(&self, page: &Page, end: u64) {
-        let mut trail = self.trail.borrow_mut();
-        let found = page.phantom_from.get().map(|from| from.max(page.start())).filter(|from| *from < end);
-        trail.phantom_from = trail.phantom_from.or(found);
     }
 
     pub(crate) fn lock_owner(&self) -> u64 {

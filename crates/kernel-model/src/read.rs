@@ -32,6 +32,12 @@ impl Process {
         self.read_cached(file, bytes).await
     }
 
+    /// `open_by_handle_at`, and a `pread` of `bytes`.
+    pub async fn read_by_handle(&self, nodeid: u64, bytes: Range<u64>) -> Result<Vec<u8>> {
+        let file = self.open_existing(self.find_by_handle(nodeid).await?, libc::O_RDONLY).await?;
+        self.read(&file, bytes.start, bytes.end.saturating_sub(bytes.start)).await
+    }
+
     /// A read through `io_uring` or AIO. `fuse_direct_IO` sends nothing for one that starts past `i_size`.
     pub async fn read_async(&self, file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
         if !file.is_direct() || !self.kernel.since(Release(6, 18)) {
@@ -101,7 +107,6 @@ impl Process {
             for page in pages {
                 let part = page.part_of(&(bytes.start..bytes.end.min(size).max(bytes.start)));
                 bytes.start += part.len() as u64;
-                self.note_phantoms(&page, bytes.start);
                 read.extend_from_slice(&page.bytes.borrow()[part]);
             }
             if bytes.start >= size {
@@ -155,8 +160,7 @@ impl Process {
         let head = transfer(file, bytes.clone());
         let end = move |reply: Result<Vec<u8>>| {
             if let Ok(read) = reply {
-                let phantom_from = note_read(&inode, &bytes, read.len(), asked);
-                locked.iter().for_each(|page| page.0.phantom_from.set(phantom_from));
+                note_read(&inode, &bytes, read.len(), asked);
                 let parts = read.chunks(PAGE as usize).chain(std::iter::repeat(&[][..]));
                 locked.iter().zip(parts).for_each(|(page, part)| page.0.fill(part));
             }
@@ -184,7 +188,7 @@ impl Process {
         let read = self.send(Opcode::Read, inode.nodeid, &[transfer(file, bytes.clone()).as_bytes()]).await;
         note_accessed(inode);
         let read = read?;
-        page.phantom_from.set(note_read(inode, &bytes, read.len(), asked));
+        note_read(inode, &bytes, read.len(), asked);
         page.fill(&read);
         Ok(())
     }
@@ -197,8 +201,7 @@ pub(crate) fn transfer(file: &File, bytes: Range<u64>) -> IoIn {
 }
 
 /// `fuse_short_read`: a short read lowers the size, unless anything has touched the inode since it was sent.
-/// Returns where it ended if the size stays above that.
-fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) -> Option<u64> {
+fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) {
     let end = asked_for.start + count as u64;
     assert!(end <= asked_for.end, "the server sent more than was asked for");
     if end < asked_for.end.min(inode.size())
@@ -207,9 +210,7 @@ fn note_read(inode: &Inode, asked_for: &Range<u64>, count: usize, asked: Asked) 
     {
         inode.bump_version();
         inode.update(|cached| cached.attr.size = end);
-        inode.size_is_a_bound.set(count == 0);
     }
-    (end < asked_for.end.min(inode.size())).then_some(end)
 }
 
 /// `fuse_invalidate_atime`, after which a `stat` has to ask.

@@ -60,6 +60,10 @@ fn main() -> ExitCode {
         Campaign::run(args.from..args.from + args.seeds, threads, &options, |seed, run, so_far| {
             if let Some(failure) = &run.failure {
                 println!("seed {seed} ({} nodes): {}", run.nodes, failure.lines().next().unwrap_or_default());
+                failure
+                    .lines()
+                    .filter(|line| line.starts_with(['>', '*']))
+                    .for_each(|line| println!("    {line}"));
             }
             if so_far.seeds % 10_000 == 0 {
                 eprintln!("{} seeds in {:.0?}", so_far.seeds, start.elapsed());

@@ -89,7 +89,8 @@ impl Scenario {
     /// The races at the kernel's edge need few nodes, few names and room on the volume. Half of the seeds have mild
     /// weather, since a node that is recovering races nobody.
     pub fn draw_for_syscalls(seed: u64) -> Self {
-        let (is_about_names, is_mild) = (one_in(2), one_in(2));
+        let is_hot = crate::syscalls::is_asked("hot");
+        let (is_about_names, is_mild) = (one_in(2) && !is_hot, one_in(2) || is_hot);
         let suits = |it: &Self| {
             it.nodes <= 4 && it.free_blocks.is_none() && (!is_mild || it.weather == Weather::Outages)
         };

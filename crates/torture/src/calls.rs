@@ -113,6 +113,29 @@ unsafe fn submit(entry: &squeue::Entry) -> Result<usize> {
 }
 
 fn read_by_aio(file: &File, buffer: &mut [u8], offset: u64) -> Result<usize> {
+    // SAFETY: the buffer outlives the call.
+    unsafe { aio(0, file, buffer.as_mut_ptr(), buffer.len(), offset) }
+}
+
+/// Writes `bytes` by AIO, or a page from an address that cannot be read.
+pub fn write_by_aio(file: &File, bytes: Option<&[u8]>, offset: u64) -> Result<usize> {
+    let (address, len) = bytes.map_or((std::ptr::null(), PAGE), |bytes| (bytes.as_ptr(), bytes.len()));
+    // SAFETY: the kernel only reads.
+    unsafe { aio(1, file, address.cast_mut(), len, offset) }
+}
+
+/// Writes `bytes` by `io_uring`.
+pub fn write_by_io_uring(file: &File, bytes: &[u8], offset: u64) -> Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    // SAFETY: the bytes outlive the call.
+    unsafe { submit(&write.offset(offset).build()) }
+}
+
+/// Runs `IOCB_CMD_PREAD`, which is 0, or `IOCB_CMD_PWRITE`, to its end.
+///
+/// # Safety
+/// The kernel may store to the memory of a read.
+unsafe fn aio(command: u64, file: &File, address: *mut u8, len: usize, offset: u64) -> Result<usize> {
     // Destroying a context takes tens of milliseconds, so each thread keeps one.
     thread_local!(static CONTEXT: usize = {
         let mut context = 0;
@@ -121,9 +144,8 @@ fn read_by_aio(file: &File, buffer: &mut [u8], offset: u64) -> Result<usize> {
         context
     });
     let context = CONTEXT.with(|context| *context);
-    // A `struct iocb` for `IOCB_CMD_PREAD` on a little-endian machine, and a `struct io_event`.
-    let (address, len) = (buffer.as_mut_ptr() as u64, buffer.len() as u64);
-    let block = [0, 0, (file.as_raw_fd() as u64) << 32, address, len, offset, 0, 0];
+    // A `struct iocb` on a little-endian machine, and a `struct io_event`.
+    let block = [0, 0, (file.as_raw_fd() as u64) << 32 | command, address as u64, len as u64, offset, 0, 0];
     let mut event = [0i64; 4];
     // SAFETY: the buffer, the block and the event outlive the wait.
     unsafe {

@@ -191,8 +191,6 @@ pub enum Answer {
     /// Something that no history could explain, such as bytes that nobody wrote.
     Wrong(String),
     Denied,
-    /// A script has met an exception that `docs/semantics.md` states, and nothing else was wrong.
-    Excused,
 }
 
 /// One call and its answer.

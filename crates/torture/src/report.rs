@@ -38,8 +38,6 @@ pub struct Report {
     pub(crate) split_histories: u64,
     /// The walks that found no leaf in a tree that was exchanged and emptied meanwhile.
     pub(crate) walks_into_felled_trees: u64,
-    /// The scripts in which a cached read that overlapped a save ended in zeros.
-    pub(crate) excused_scripts: u64,
     pub(crate) longest_wait: Micros,
     pub(crate) longest_bystander_wait: Micros,
     pub(crate) longest_recovery: Micros,
@@ -85,7 +83,6 @@ impl Report {
     pub(crate) fn merge(&mut self, other: Report) {
         other.promises.into_iter().for_each(|(promise, tally)| self.add(promise, tally));
         self.calls += other.calls;
-        self.excused_scripts += other.excused_scripts;
         self.split_histories += other.split_histories;
         self.walks_into_felled_trees += other.walks_into_felled_trees;
         self.undecided.extend(other.undecided);
@@ -184,10 +181,6 @@ impl fmt::Display for Report {
         if self.split_histories > 0 {
             let rule = "in which a RENAME_NOREPLACE that lost its source to another node could say EEXIST";
             writeln!(f, "counted apart: {} histories {rule}", self.split_histories)?;
-        }
-        if self.excused_scripts > 0 {
-            let rule = "in which a cached read that overlapped a save ended in zeros";
-            writeln!(f, "counted apart: {} scripts {rule}", self.excused_scripts)?;
         }
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;

@@ -5,7 +5,7 @@ use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crate::common::{Farm, contents, wait_until};
+use crate::common::{Farm, contents};
 use crate::{ROUNDS, open_cached, read_at, read_write};
 
 #[test]
@@ -21,18 +21,12 @@ fn sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting() {
         let seen = [9000, 20_000, 5000].map(|len| {
             writer.set_len(len).unwrap();
             let stats = [reader.metadata().unwrap().len(), reader.metadata().unwrap().len()];
-            let asked = farm.node(1).counter("/fuse/calls/getattr");
-            let read = scope.spawn(|| read_at(&reader, 0, 1 << 16).len() as u64);
-            // A read that the kernel would take too far has to wait for the truncate.
-            let is_waiting = || len == 5000 && farm.node(1).counter("/fuse/calls/getattr") > asked;
-            wait_until("the read to end or wait", || read.is_finished() || is_waiting());
-            (stats, read)
+            (stats, read_at(&reader, 0, 1 << 16).len() as u64)
         });
         farm.node(1).set_failpoints("");
-        seen.map(|(stats, read)| (stats, read.join().unwrap()))
+        seen
     });
-    assert_eq!(seen[..2], [([9000; 2], 9000), ([20_000; 2], 20_000)]);
-    assert!(matches!(seen[2], ([5000, 5000], 5000 | 1)), "{seen:?}");
+    assert_eq!(seen, [([9000; 2], 9000), ([20_000; 2], 20_000), ([5000; 2], 5000)]);
     assert_eq!(reader.metadata().unwrap().len(), 1);
 }
 

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use crate::common::{Farm, Mapping, Setup, contents};
-use crate::{ROUNDS, open_cached, put_back_times, race, read_at, read_write};
+use crate::{ROUNDS, open_cached, put_back_times, race, read_at, read_cached, read_write};
 
 /// Runs `test` with all of this kernel's help, and with only what Linux 5.14 offers.
 fn on_every_kernel(nodes: usize, test: impl Fn(&Farm)) {
@@ -26,14 +26,15 @@ fn an_open_descriptor_a_fresh_open_and_stat_see_every_write() {
             let data = contents(round as u64, [100, 9000, 70_000, 5000][round % 4] + round);
             writer.write_all_at(&data, 0).unwrap();
             writer.set_len(data.len() as u64).unwrap();
-            let checks: [&dyn Fn(); 4] = [
+            let checks: [&dyn Fn(); 5] = [
+                &|| assert!(read_cached(&reader, 0, 1 << 17) == data, "round {round}"),
                 &|| assert!(read_at(&reader, 0, 1 << 17) == data, "round {round}"),
                 &|| assert!(fs::read(farm.path(1, "file")).unwrap() == data, "round {round}"),
                 &|| assert_eq!(fs::metadata(farm.path(1, "file")).unwrap().len(), data.len() as u64),
                 &|| assert_eq!(reader.metadata().unwrap().len(), data.len() as u64),
             ];
             // Whichever comes first gets no help from the others.
-            (0..4).for_each(|check| checks[(round / 4 + check) % 4]());
+            (0..5).for_each(|check| checks[(round / 4 + check) % 5]());
         }
     });
 }
@@ -49,6 +50,7 @@ fn new_contents_show_even_with_the_same_size_and_times() {
             let (path, data) = (farm.path(round % 2, "file"), contents(round as u64, 20_000));
             File::options().write(true).open(&path).unwrap().write_all(&data).unwrap();
             put_back_times(&path);
+            assert!(read_cached(&reader, 0, 20_000) == data, "round {round}");
             assert!(read_at(&reader, 0, 20_000) == data, "round {round}");
         }
     });
@@ -56,7 +58,8 @@ fn new_contents_show_even_with_the_same_size_and_times() {
 
 #[test]
 fn a_mapping_sees_writes_without_any_call() {
-    on_every_kernel(2, |farm| {
+    let farm = Farm::new(2);
+    {
         fs::write(farm.path(0, "file"), [0; 3 * 4096]).unwrap();
         let mapping = Mapping::new(&File::open(farm.path(1, "file")).unwrap(), 3 * 4096, false);
         let writer = read_write(&farm.path(0, "file"));
@@ -65,12 +68,14 @@ fn a_mapping_sees_writes_without_any_call() {
             writer.write_all_at(&[round], 5000).unwrap();
             assert_eq!(mapping.get(5000), round);
         }
-    });
+    }
+    farm.finish();
 }
 
 #[test]
 fn dirty_mapped_pages_survive_their_lock_being_taken() {
-    on_every_kernel(2, |farm| {
+    let farm = Farm::new(2);
+    {
         fs::write(farm.path(0, "file"), [0; 2 * 4096]).unwrap();
         let mapping = Mapping::new(&read_write(&farm.path(0, "file")), 2 * 4096, true);
         let other = read_write(&farm.path(1, "file"));
@@ -81,7 +86,8 @@ fn dirty_mapped_pages_survive_their_lock_being_taken() {
             mapping.sync();
             assert_eq!(read_at(&other, 0, 1), [round]);
         }
-    });
+    }
+    farm.finish();
 }
 
 #[test]
@@ -93,7 +99,10 @@ fn followers_of_a_growing_file_never_fall_behind_a_confirmed_append() {
         race(
             1500,
             |version| (&writer).write_all(&version.to_be_bytes()).unwrap(),
-            |version| assert_eq!(read_at(&reader, version as usize * 8, 8), version.to_be_bytes()),
+            |version| {
+                let read = [read_at, read_cached][version as usize % 2];
+                assert_eq!(read(&reader, version as usize * 8, 8), version.to_be_bytes());
+            },
         );
     });
 }
@@ -114,7 +123,7 @@ fn readers_with_pages_in_flight_neither_block_a_writer_nor_miss_its_writes() {
                     rival.write_all_at(b"part of a page", offset(version + 1) + 100).unwrap();
                 }
                 let seen =
-                    u64::from_be_bytes(read_at(&reader, offset(version) as usize, 8).try_into().unwrap());
+                    u64::from_be_bytes(read_cached(&reader, offset(version) as usize, 8).try_into().unwrap());
                 assert!(seen >= version, "read {seen} after {version} was confirmed");
             },
         );
@@ -130,5 +139,5 @@ fn without_invalidation_reads_would_be_stale() {
     let reader = open_cached(&farm, 1, "file");
     read_write(&farm.path(0, "file")).write_all(b"new").unwrap();
     put_back_times(&farm.path(0, "file"));
-    assert_eq!(read_at(&reader, 0, 3), b"old");
+    assert_eq!(read_cached(&reader, 0, 3), b"old");
 }

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
 use common::{Farm, cores, in_parallel, wait_until};
+use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 
 const ROUNDS: usize = 40;
 
@@ -25,17 +26,21 @@ fn read_write(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
-/// A descriptor that uses the page cache, which it would not if opened just after a change elsewhere.
+/// A descriptor of a file whose first page the kernel has.
 fn open_cached(farm: &Farm, node: usize, name: &str) -> File {
-    let mut found = None;
-    wait_until("the file to count as quiet", || {
-        let file = found.insert(File::open(farm.path(node, name)).unwrap());
-        file.read_at(&mut [0], 0).unwrap();
+    let file = File::open(farm.path(node, name)).unwrap();
+    wait_until("the page to be cached", || {
         let before = farm.node(node).counter("/fuse/calls/read");
-        file.read_at(&mut [0], 0).unwrap();
+        read_cached(&file, 0, 1);
         farm.node(node).counter("/fuse/calls/read") == before
     });
-    found.unwrap()
+    file
+}
+
+/// Reads through the page cache, as `sendfile` does and `read` does not.
+fn read_cached(file: &File, offset: usize, len: usize) -> Vec<u8> {
+    let copy = File::from(memfd_create("copy", MemfdFlags::CLOEXEC).unwrap());
+    read_at(&copy, 0, sendfile(&copy, file, Some(&mut (offset as u64)), len).unwrap())
 }
 
 fn read_at(file: &File, offset: usize, len: usize) -> Vec<u8> {

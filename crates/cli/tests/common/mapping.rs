@@ -1,6 +1,7 @@
 //! A shared mapping of a file.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 
@@ -39,6 +40,23 @@ impl Mapping {
         // SAFETY: one page of the mapping, for which one byte is written.
         assert_eq!(unsafe { libc::mincore(self.start.add(offset).cast(), 1, &mut state) }, 0);
         state & 1 != 0
+    }
+
+    /// Reads `source` from `offset` straight into all of it, by `pread` or in two parts by `preadv`.
+    pub fn read_from(&self, source: &File, offset: u64, is_scattered: bool) {
+        let part = |start: usize, end: usize| libc::iovec {
+            iov_base: self.start.wrapping_add(start).cast(),
+            iov_len: end - start,
+        };
+        let (fd, parts) = (source.as_raw_fd(), [part(0, 100), part(100, self.len)]);
+        // SAFETY: exactly the mapping, to which no reference was ever handed out.
+        let count = unsafe {
+            match is_scattered {
+                true => libc::preadv(fd, parts.as_ptr(), 2, offset as _),
+                false => libc::pread(fd, self.start.cast(), self.len, offset as _),
+            }
+        };
+        assert_eq!(count, self.len as isize, "{}", std::io::Error::last_os_error());
     }
 
     pub fn sync(&self) {

@@ -8,6 +8,7 @@
 mod common;
 
 mod access;
+mod appends;
 mod attributes;
 mod crashes;
 mod exceptions;

@@ -210,3 +210,31 @@ fn mappings_that_count_on_one_page_without_any_call_lose_no_step() {
         }
     });
 }
+
+/// The kernel pins the buffer's pages, and fills them even if another node's read has had them dropped meanwhile.
+#[test]
+fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file() {
+    // More than one request holds.
+    const LEN: usize = 300 * PAGE;
+    judge(2, |rig| {
+        fs::write(rig.path(0, "source"), Vec::from_iter((0..3 * LEN).map(|at| (at % 251) as u8))).unwrap();
+        File::create(rig.path(0, "target")).unwrap().set_len(LEN as u64).unwrap();
+        let (source, watched) =
+            (File::open(rig.path(0, "source")).unwrap(), File::open(rig.path(1, "target")).unwrap());
+        let mapping = Mapping::new(&read_write(&rig.path(0, "target")), LEN, true);
+        let step = |_| {
+            watched.read_at(&mut [0], 0).unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        };
+        beside(1, step, || {
+            for round in 0..tries(60, 6000) {
+                let offset = round % 3 * LEN;
+                mapping.read_from(&source, offset as u64, round % 2 == 1);
+                mapping.sync();
+                let found = fs::read(rig.path(0, "target")).unwrap();
+                let is_kept = found.iter().enumerate().all(|(at, byte)| *byte == ((offset + at) % 251) as u8);
+                rig.check(is_kept, || "the file lacked what had been read into it".into());
+            }
+        });
+    });
+}

@@ -30,12 +30,21 @@ pub enum Kind {
     Container,
     /// Without `CAP_SYS_PTRACE`.
     NoPtrace,
+    /// Without `CAP_DAC_READ_SEARCH`, so that it reaches its own inodes by name, as an ordinary user's does.
+    NoHandles,
     /// No nodes at all, but one local directory. This shows that a scenario asks for nothing impossible.
     Local,
 }
 
-const KINDS: [Kind; 6] =
-    [Kind::Ordinary, Kind::OldestKernel, Kind::PidNamespace, Kind::Container, Kind::NoPtrace, Kind::Local];
+const KINDS: [Kind; 7] = [
+    Kind::Ordinary,
+    Kind::OldestKernel,
+    Kind::PidNamespace,
+    Kind::Container,
+    Kind::NoPtrace,
+    Kind::NoHandles,
+    Kind::Local,
+];
 
 fn is_long() -> bool {
     std::env::var_os("ALLMEND_TEST_LONG").is_some()
@@ -98,7 +107,8 @@ pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
     judge_on(&[Kind::Ordinary, Kind::PidNamespace, Kind::Container, Kind::NoPtrace], nodes, scenario);
 }
 
-fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
+/// The same on these kinds.
+pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
         Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
         Err(_) => is_long() || usual.contains(kind),
@@ -175,6 +185,7 @@ fn confine(kind: Kind, command: &mut Command) {
         Kind::PidNamespace => &["unshare", "--pid", "--fork", "--kill-child"],
         Kind::Container => &["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=unchanged"],
         Kind::NoPtrace => &["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"],
+        Kind::NoHandles => &["--bounding-set", "-dac_read_search", "--inh-caps", "-dac_read_search"],
     };
     let mut confined = Command::new(command.get_program());
     confined.args(command.get_args().take(2)).args(before_program).args(command.get_args().skip(2));

@@ -1,7 +1,7 @@
 //! A descriptor that is already open goes by the file's true size, however it is read.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use allmend_torture::calls::Way;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::common::contents;
-use crate::rig::{PAGE, beside, judge, judge_confined, read_write, tries};
+use crate::common::{Farm, Mapping, contents, wait_until};
+use crate::rig::{Kind, PAGE, beside, judge, judge_confined, judge_on, read_write, stagger, tries};
 
 /// How the file comes to end one page later, or earlier.
 #[derive(Clone, Copy, Debug)]
@@ -98,15 +98,11 @@ fn every_way_to_read_follows_a_log_that_nobody_stats() {
     });
 }
 
-/// The kernel reads a cached page and the size at different moments, so a cached read that overlaps a save can end
-/// in zeros (`docs/semantics.md`). Those reads are counted apart. No other read has zeros, and none fails.
 #[test]
 fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_file() {
     const LENS: [usize; 5] = [20_000, 700, 9000, 100_000, 5000];
     const SAVES_OF_A_FILE: usize = 100;
     judge(2, |rig| {
-        // How many saves have begun, and how many have ended.
-        let [begun, ended, excused] = [0; 3].map(AtomicUsize::new);
         let saves = tries(600, 30_000);
         for number in 0..saves / SAVES_OF_A_FILE {
             let name = format!("scene{number}");
@@ -115,31 +111,117 @@ fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_fi
                 File::options().read(true).custom_flags(flags).open(rig.path(0, &name)).unwrap()
             });
             let step = |thread: usize| {
-                let (mut buffer, ended_before) = (vec![0; 128 << 10], ended.load(SeqCst));
-                let read = rustix::io::pread(&readers[thread], &mut buffer[..], 0).map(|len| &buffer[..len]);
-                let zeros =
-                    read.map(|bytes| bytes.iter().position(|byte| *byte == 0).map(|first| &bytes[first..]));
-                let is_exposed = thread < 2 && begun.load(SeqCst) > ended_before;
-                match zeros {
-                    Ok(Some(rest)) if is_exposed && rest.iter().all(|byte| *byte == 0) => {
-                        _ = excused.fetch_add(1, SeqCst)
-                    }
-                    _ => {
-                        rig.check_eq(zeros.map(|rest| rest.is_some()), Ok(false), "whether a read had zeros")
-                    }
-                }
+                let mut buffer = vec![0; 128 << 10];
+                let read = rustix::io::pread(&readers[thread], &mut buffer[..], 0);
+                rig.check_eq(
+                    read.map(|len| buffer[..len].contains(&0)),
+                    Ok(false),
+                    "whether a read had zeros",
+                );
             };
             beside(readers.len(), step, || {
                 for save in 0..SAVES_OF_A_FILE {
-                    begun.fetch_add(1, SeqCst);
                     fs::write(rig.path(1, &name), vec![1 + save as u8; LENS[save % LENS.len()]]).unwrap();
-                    ended.fetch_add(1, SeqCst);
                     std::thread::sleep(Duration::from_micros(save as u64 % 7 * 100));
                 }
             });
         }
-        let excused = excused.into_inner();
-        println!("counted apart: {excused} cached reads that ended in zeros, under {saves} saves");
-        rig.check(excused <= saves / 50, || format!("{excused} reads that ended in zeros are not rare"));
     });
+}
+
+/// Each save leaves node 0's kernel with too large a size, and its appends keep that kernel from taking a smaller one.
+#[test]
+fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
+    const LINE: &[u8] = b"appended";
+    judge_on(&[Kind::Ordinary, Kind::NoHandles], 2, |rig| {
+        fs::write(rig.path(0, "log"), [1; 8 * PAGE]).unwrap();
+        let open = |node| File::options().append(true).open(rig.path(node, "log")).unwrap();
+        let (appender, saver, reader) = (open(0), open(1), File::open(rig.path(0, "log")).unwrap());
+        let (scratch, appended) = (File::create_new(rig.path(0, "scratch")).unwrap(), AtomicUsize::new(0));
+        let step = |thread: usize| match thread {
+            0 => {
+                appended.fetch_add(LINE.len(), SeqCst);
+                (&appender).write_all(LINE).unwrap();
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            _ => {
+                let page = Way::Pread.read_page(&reader, 0, &scratch);
+                rig.check_eq(page.map(|page| page.contains(&0)), Ok(false), "whether a read had zeros");
+            }
+        };
+        beside(2, step, || {
+            for round in 0..tries(100, 10_000) {
+                (&saver).write_all(&[1; 8 * PAGE]).unwrap();
+                let before = appended.load(SeqCst);
+                saver.set_len(1).unwrap();
+                let most = || (1 + LINE.len() + appended.load(SeqCst) - before) as u64;
+                if round % 2 == 0 {
+                    let end = (&reader).seek(SeekFrom::End(0)).unwrap();
+                    rig.check(end <= most(), || "a seek found an end that had been cut off".into());
+                } else {
+                    let offset = 7 * PAGE as u64;
+                    let is_there = Way::Mapping.read_page(&reader, offset, &scratch) != Ok(Vec::new());
+                    rig.check(!is_there || offset < most(), || "a mapping had a page past the end".into());
+                }
+            }
+        });
+    });
+}
+
+/// Node 1 keeps storing to the page in which the file ends, while node 0 cuts it there and extends it again.
+#[test]
+fn a_synced_write_survives_stores_to_the_last_page_on_another_node() {
+    const CUT: usize = PAGE + PAGE / 2;
+    judge(2, |rig| {
+        fs::write(rig.path(0, "file"), [0; 4 * PAGE]).unwrap();
+        let (writer, file) = (read_write(&rig.path(0, "file")), read_write(&rig.path(1, "file")));
+        let mapping = Mapping::new(&file, 4 * PAGE, true);
+        let step = |thread: usize| {
+            match thread {
+                0 => mapping.set(PAGE + 1, 1),
+                1 => _ = fs::metadata(rig.path(1, "file")).unwrap(),
+                2 => _ = file.metadata().unwrap(),
+                _ => _ = (&file).seek(SeekFrom::End(0)).unwrap(),
+            }
+            std::thread::sleep(Duration::from_micros(100));
+        };
+        beside(4, step, || {
+            for round in 0..tries(150, 15_000) {
+                writer.set_len(CUT as u64).unwrap();
+                stagger(round, Duration::from_millis(1));
+                writer.write_all_at(&[7; 4 * PAGE - CUT], CUT as u64).unwrap();
+                writer.sync_data().unwrap();
+                [PAGE, 3 * PAGE].into_iter().for_each(|at| mapping.set(at, round as u8));
+                mapping.sync();
+                let found = fs::read(rig.path(0, "file")).unwrap();
+                rig.check_eq([found[PAGE], found[3 * PAGE]], [round as u8; 2], "the stores");
+                rig.check(!found[CUT..3 * PAGE].contains(&0), || "the write had zeros".into());
+            }
+        });
+    });
+}
+
+/// The create finds the name absent, and then, held up, finds the file. A write extends that through its first name.
+#[test]
+fn a_create_of_a_second_name_does_not_wait_for_a_write_that_waits_for_it() {
+    let farm = Farm::new(2);
+    let (node, writer) = (farm.node(0), File::create(farm.path(0, "file")).unwrap());
+    node.set_failpoints("fuse.create.begin hold\nfuse.create.before_pages hold");
+    std::thread::scope(|scope| {
+        let create = scope.spawn(|| {
+            let path = node.path("other");
+            File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+        });
+        node.wait_for_failpoint("fuse.create.begin");
+        fs::hard_link(farm.path(1, "file"), farm.path(1, "other")).unwrap();
+        node.set_failpoints("fuse.create.before_pages hold");
+        node.wait_for_failpoint("fuse.create.before_pages");
+        let write = scope.spawn(|| writer.write_all_at(&[1; PAGE], 0).unwrap());
+        wait_until("the write to end", || write.is_finished());
+        node.clear_failpoints();
+        let created = create.join().unwrap();
+        assert_eq!(Way::Splice.read_page(&created, 0, &created), Ok(vec![1; PAGE]));
+    });
+    drop(writer);
+    farm.finish();
 }

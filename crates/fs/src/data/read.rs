@@ -22,15 +22,26 @@ impl Fs {
             .await
     }
 
-    /// [`Fs::read`], for a cache that may change the bytes in place. It takes the lock exclusively. Such a change is a
-    /// write, so every node that has the file open first hears of its size.
-    pub async fn read_to_modify(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+    /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
+    /// change is a write, so every node that has the file open first hears of its size.
+    pub async fn read_for_cache(
+        &self,
+        handle: &Handle,
+        offset: u64,
+        length: usize,
+        to_modify: bool,
+    ) -> Result<(Bytes, u64)> {
+        let read =
+            async |locked: &Shared| Ok((self.read_locked(locked, offset, length).await?, locked.size()));
+        if !to_modify {
+            return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
+        }
         let mut announced = 0;
         loop {
             let locked = self.exclusive_contents(handle.file()).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
-                return self.read_locked(&locked, offset, length).await;
+                return read(&locked).await;
             }
             announced = locked.size();
             drop(locked);

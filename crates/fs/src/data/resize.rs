@@ -48,7 +48,7 @@ impl Fs {
                 let locked = self.growable(handle.file()).await?;
                 self.write_back(&locked).await?;
                 self.drop_privileges(&locked, caller, space).await?;
-                let growth = Growth::prepare(self, &locked, new_size).await?;
+                let growth = Growth::prepare(self, &locked, new_size.max(locked.size())).await?;
                 let next = match allocate {
                     Allocate::Reserve { keep_size } => {
                         self.reserve_step(&locked, start..end, keep_size, space).await

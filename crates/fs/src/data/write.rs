@@ -42,7 +42,8 @@ impl Fs {
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = self.growable(handle.file()).await?;
             let (offset, data) = match at {
-                WriteAt::Offset(offset) => (offset, data),
+                WriteAt::EndAt(offset) if offset != locked.size() => return Err(Error::Displaced),
+                WriteAt::Offset(offset) | WriteAt::EndAt(offset) => (offset, data),
                 WriteAt::End => (locked.size(), data),
                 WriteAt::Within(offset) => {
                     (offset, &data[..locked.size().saturating_sub(offset).min(data.len() as u64) as usize])

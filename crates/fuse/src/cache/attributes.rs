@@ -9,7 +9,7 @@
 //! 2. Then the new attributes are stored, without a timeout.
 //! 3. Once they have stood for a while they get one, in a reply that changes nothing.
 //!
-//! The kernel itself acts on the mode, the owner and a size that has shrunk. A reply that changes those must
+//! The kernel itself acts on the mode and the owner. A reply that changes those must
 //! be stored, so it waits out the earlier timeout instead of step 1. That is why timeouts are short. Nothing is
 //! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
 
@@ -61,7 +61,8 @@ impl Attributes {
     pub fn new(attr: abi::Attr) -> Self {
         Self {
             told: attr.into(),
-            settled_from: Some(Instant::ZERO).into(),
+            // Another thread can find the new inode before it has its mode and its owner.
+            settled_from: None.into(),
             must_be_stored: false.into(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
@@ -87,6 +88,13 @@ impl Attributes {
         self.settled_from.set(None);
     }
 
+    /// Waits until the last timeout has ended.
+    pub async fn outlast_timeout(&self) {
+        if now() < self.timeout_end.get() {
+            sleep_until(self.timeout_end.get()).await;
+        }
+    }
+
     fn timeout_may_be_running(&self) -> bool {
         self.timeout_end.get() != Instant::ZERO && now() < self.timeout_end.get() + LATE_MAX
     }
@@ -97,57 +105,89 @@ impl Cache {
     pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
         let (state, new) = (&inode.attributes, to_wire(attr));
         let old = state.told.replace(new);
-        let has_shrunk = attr.kind == FileKind::Regular && inode.size.tell(new.size);
         if new != old && !planted(Bug::TornAttributes) {
             state.unsettle();
         }
-        if has_shrunk || (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
+        if (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
             state.must_be_stored.set(true);
         }
-        if inode.reads_pages.get() && inode.opens.get() > 0 {
-            // If the kernel stored this reply after the lock had gone, that would cross a read.
-            state.needs_expiry.set(true);
-        }
-        let must_raise =
-            attr.kind == FileKind::Regular && inode.is_size_in_use() && inode.size.may_be_below(new.size);
-        if must_raise {
-            Box::pin(self.raise_size(inode, new.size)).await;
-        } else if state.settled_from.get().is_some_and(|settled| settled <= now()) {
+        let is_regular = attr.kind == FileKind::Regular;
+        let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
+        let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
+        if is_settled && !would_resize() {
             state.must_be_stored.set(false);
-            inode.size.settle(new.size);
+            inode.size.forget_others(new.size);
+            inode.size.may_become(new.size);
             return (new, self.grant(state, attr.valid_until));
         }
         if state.must_be_stored.get() {
-            if now() < state.timeout_end.get() {
-                Box::pin(sleep_until(state.timeout_end.get())).await;
-            }
-            if attr.kind == FileKind::Regular && !inode.size.may_be_below(new.size + 1) {
-                // The file has grown during the wait.
-                self.try_expire(inode);
-                return (new, Timeout::NONE);
-            }
-            // A notification would make the kernel discard this reply, or be undone by it.
-            self.await_receipt(inode, thread);
-        } else if state.timeout_may_be_running() {
-            self.try_expire(inode);
-            return (new, Timeout::NONE);
+            Box::pin(state.outlast_timeout()).await;
         }
-        if state.told() == new && !must_raise {
+        if would_resize() || !state.must_be_stored.get() && state.timeout_may_be_running() {
+            if state.must_be_stored.get() {
+                // Only the node's own call can bring an open inode the new mode together with another size.
+                Box::pin(self.stat_ourselves(inode, WAIT_MAX)).await;
+            }
+            return self.discard(inode, new, thread);
+        }
+        if state.must_be_stored.get() {
+            // A notification would make the kernel discard this reply, or be undone by it.
+            inode.file.receipts.add(self.receipts.expect(thread));
+        }
+        if state.told() == new {
             state.settled_from.update(|settled| settled.or(Some(now() + LATE_MAX)));
         }
+        self.offer(inode, new, thread);
         (new, Timeout::NONE)
+    }
+
+    /// For a reply that the kernel is to show to its caller, and not to store.
+    fn discard(&self, inode: &Inode, attr: abi::Attr, thread: u32) -> (abi::Attr, Timeout) {
+        // If the kernel has just dropped the inode, it makes a new one from these.
+        inode.size.mention(attr.size);
+        if !self.try_expire(inode) {
+            self.offer(inode, attr, thread);
+        }
+        (attr, Timeout::NONE)
+    }
+
+    fn offer(&self, inode: &Inode, attr: abi::Attr, thread: u32) {
+        if attr.mode & libc::S_IFMT == libc::S_IFREG {
+            self.offered_to(inode, attr.size, thread);
+        }
+    }
+
+    /// The attributes for the node's own `stat`, once no timeout runs.
+    pub fn tell_ourselves(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        inode.attributes.told.set(to_wire(attr));
+        inode.attributes.unsettle();
+        inode.size.mention(attr.size);
+        self.lowered_by(inode, attr.size, thread);
+        (to_wire(attr), Timeout::NONE)
+    }
+
+    /// The attributes of a directory that the node's own call passes through, which the kernel is made to discard.
+    pub fn tell_root_again(&self, inode: &Inode) -> (abi::Attr, Timeout) {
+        self.try_expire(inode);
+        let told = inode.attributes.told();
+        (abi::Attr { mode: told.mode | libc::S_IFDIR, ..told }, Timeout::NONE)
+    }
+
+    /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.
+    pub fn tell_first(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        inode.attributes.told.set(to_wire(attr));
+        self.set_by(inode, attr.size, thread);
+        (to_wire(attr), Timeout::NONE)
     }
 
     /// The attributes for the reply to a `LOOKUP` that has none. The kernel is made to discard them if they
     /// could do harm: a size may have been raised since it was told.
-    pub fn tell_nothing(&self, inode: &Inode) -> (abi::Attr, Timeout) {
-        // If the kernel has just dropped the inode, it makes a new one from these.
-        inode.size.tell(inode.attributes.told().size);
+    pub fn tell_nothing(&self, inode: &Inode, thread: u32) -> (abi::Attr, Timeout) {
         if planted(Bug::TrustedGuess) {
             return (inode.attributes.told(), Timeout { length: TIMEOUT, deadline: now() + TIMEOUT });
         }
         if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
-            self.try_expire(inode);
+            return self.discard(inode, inode.attributes.told(), thread);
         }
         (inode.attributes.told(), Timeout::NONE)
     }
@@ -158,23 +198,9 @@ impl Cache {
         inode.attributes.told.set(new);
         inode.attributes.unsettle();
         if attr.kind == FileKind::Regular {
-            inode.size.set(new.size);
-            self.await_receipt(inode, thread);
+            self.set_by(inode, new.size, thread);
         }
         (new, Timeout::NONE)
-    }
-
-    /// Lets no notification about the size overtake the reply that `thread` is about to be sent.
-    pub fn await_receipt(&self, inode: &Inode, thread: u32) {
-        inode.file.receipts.add(self.receipts.expect(thread));
-        if inode.file.is_mapped() {
-            inode.size.truncated_by(thread, inode.attributes.told().size);
-        }
-    }
-
-    /// Waits until the replies about the size of `file` that have been sent so far have taken effect.
-    pub async fn await_replies(&self, file: &File) {
-        file.receipts.wait(&*self.kernel).await;
     }
 
     /// Ends the timeouts of a file's attributes, because it has changed or its lock is going.
@@ -202,7 +228,6 @@ impl Cache {
 
     pub(super) fn try_expire(&self, inode: &Inode) -> bool {
         count(&self.counters.attributes_expired);
-        inode.size.cross_reads();
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
             inode.attributes.expired();

@@ -31,11 +31,7 @@ pub struct Inode {
     pub file: Rc<File>,
     pub attributes: Attributes,
     pub size: Size,
-    pub(super) filled: Filled,
-    /// Whether it has ever been read, or opened to be read, through the page cache.
-    pub reads_pages: Cell<bool>,
-    /// Whether the reply that makes it is still waiting to be sent. That reply will have the latest size.
-    pub is_unsent: Cell<bool>,
+    pub filled: Filled,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -55,6 +51,8 @@ pub struct File {
     inodes: RefCell<BTreeMap<u64, Weak<Inode>>>,
     /// The replies that must take effect before the kernel is told anything newer about its size.
     pub(super) receipts: Receipts,
+    /// Held by whoever may change its size, or give the kernel a smaller one.
+    pub resizing: tokio::sync::Mutex<()>,
     pub(super) pages: OnceCell<Box<Pages>>,
 }
 
@@ -130,8 +128,8 @@ impl Inodes {
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
-            let (inodes, receipts, pages) = Default::default();
-            Rc::new(File { id, inodes, receipts, pages })
+            let (inodes, receipts, resizing, pages) = Default::default();
+            Rc::new(File { id, inodes, receipts, resizing, pages })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {
@@ -140,8 +138,6 @@ impl Inodes {
             size: Size::new(attributes.told().size),
             attributes,
             filled: Filled::default(),
-            reads_pages: Cell::default(),
-            is_unsent: Cell::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),

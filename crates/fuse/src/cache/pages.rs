@@ -1,4 +1,4 @@
-//! The page cache.
+//! The page cache, which only mappings and `splice` use.
 //!
 //! The kernel dirties a mapped page without telling us, and later writes all of it back. That is a write like any
 //! other only if nothing else has changed those bytes since the page was filled. So while a file is open here in a
@@ -12,14 +12,14 @@
 //! us. But a page that is locked for a `READ` holds nothing yet. So pages can be dropped *around* those requests.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, now, sleep, sleep_until, timeout};
 use allmend_fs::{Mode, Recall};
-use futures::future::{Either, join_all};
+use futures::FutureExt;
+use futures::future::join_all;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -35,14 +35,11 @@ pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// How long a drop may take before we suspect that it is waiting for an unanswered request.
 pub const PATIENCE: Duration = Duration::from_millis(50);
 
-/// How often a recall lets the reads under way fill pages again, before it stops answering them.
-const PASSES_MAX: u32 = 4;
-
 /// How long a page that may be mapped is left in place, so that the thread which faulted can get to it.
 const HOLD_MIN: Duration = Duration::from_millis(1);
 
-/// How many reads can come between a writer's copy and its `WRITE`, and be noticed.
-const READS_REMEMBERED: usize = 256;
+/// How long a recall waits for a hole to be punched. That may itself wait for other nodes, if the volume is full.
+const PUNCH_MAX: Duration = Duration::from_secs(3);
 
 /// The state of one file's pages.
 #[derive(Default)]
@@ -52,14 +49,11 @@ pub struct Pages {
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
+    is_being_punched: Cell<bool>,
     locked: RefCell<Vec<Locked>>,
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
     write_backs: Cell<u32>,
-    /// When the last one ended that the kernel had begun by itself.
-    last_unasked: Cell<Option<Instant>>,
-    /// The drops under way, each of which asks for write-backs and waits for them.
-    drops: Cell<u32>,
     change: Notify,
     arrival: Notify,
 }
@@ -69,7 +63,7 @@ pub struct Pages {
 enum Phase {
     #[default]
     Open,
-    /// The `read` calls under way go on. New ones wait, at the `GETATTR` with which they begin.
+    /// The truncators are waited for. Pages are filled, and calls that would make another wait.
     Draining,
     /// No page is filled.
     Closed,
@@ -78,13 +72,10 @@ enum Phase {
 /// Pages that an unanswered request has locked. They hold nothing yet, so they need no dropping.
 #[derive(Clone, PartialEq, Eq)]
 struct Locked {
-    /// The number of a `READ`, which can be abandoned.
-    read: Option<u64>,
+    /// The number of the `READ`, which can be abandoned.
+    read: u64,
     inode: NodeId,
     bytes: Range<u64>,
-    /// Otherwise they are a `WRITE`'s, and may be in need of dropping. That can wait for its answer: the last may be
-    /// locked, and a mapping may have dirtied the others before we have the lock.
-    is_certain: bool,
 }
 
 /// Bounds on the pages that one inode may have.
@@ -92,8 +83,6 @@ struct Locked {
 pub struct Filled {
     bytes: Cell<(u64, u64)>,
     fills: Cell<u32>,
-    /// The last reads of a mapped file that no `WRITE` through the page cache has followed.
-    read_since_write: RefCell<VecDeque<Range<u64>>>,
 }
 
 impl Filled {
@@ -113,28 +102,16 @@ impl Filled {
     }
 }
 
-/// A request that puts pages in the cache, from its arrival until its reply.
+/// A `READ` that puts pages in the cache, from its arrival until its reply.
 pub struct Fill<'a> {
     inode: &'a Inode,
-    bytes: Range<u64>,
     locked: Locked,
-    turn: Option<Either<RwLockReadGuard<'a, ()>, RwLockWriteGuard<'a, ()>>>,
 }
 
-impl<'a> Fill<'a> {
-    fn new(inode: &'a Inode, bytes: Range<u64>, locked: Locked) -> Self {
-        inode.file.pages().locked.borrow_mut().push(locked.clone());
-        inode.file.pages().arrival.notify_waiters();
-        Self { inode, bytes, locked, turn: None }
-    }
+impl Fill<'_> {
     /// Records the pages. This must be done in the turn in which the file system has let go of the lock.
     pub fn finish(self) {
-        self.inode.filled.add(&self.bytes);
-        if self.locked.is_certain && self.inode.file.is_mapped() {
-            let mut reads = self.inode.filled.read_since_write.borrow_mut();
-            reads.truncate(READS_REMEMBERED - 1);
-            reads.push_front(self.bytes.clone());
-        }
+        self.inode.filled.add(&self.locked.bytes);
         self.inode.file.pages().last_fill.set(Some(now()));
     }
 }
@@ -150,7 +127,36 @@ impl Drop for Fill<'_> {
     }
 }
 
+/// Held for as long as a descriptor is open that allows a shared writable mapping.
+pub struct Mapper(Rc<File>);
+
+impl Drop for Mapper {
+    fn drop(&mut self) {
+        self.0.pages().mappers.update(|count| count - 1);
+    }
+}
+
+/// Keeps the lock from a punch until its reply, or the kernel would clear what another node has written since.
+pub struct Punching<'a>(&'a Pages);
+
+impl Drop for Punching<'_> {
+    fn drop(&mut self) {
+        self.0.is_being_punched.set(false);
+        self.0.change.notify_waiters();
+    }
+}
+
 impl File {
+    /// For a call that holds off fills.
+    pub fn punching(&self) -> Punching<'_> {
+        self.pages().is_being_punched.set(true);
+        Punching(self.pages())
+    }
+
+    fn is_being_punched(&self) -> bool {
+        self.pages.get().is_some_and(|pages| pages.is_being_punched.get())
+    }
+
     pub fn pages(&self) -> &Pages {
         self.pages.get_or_init(Box::default)
     }
@@ -164,35 +170,32 @@ impl File {
         self.any_inode(|inode| !inode.filled.is_empty())
     }
 
-    /// Waits until a `read` may begin.
-    pub async fn admit_reader(&self) {
+    /// Waits until no recall is dropping its pages.
+    pub async fn admit_fill(&self) {
+        self.pages().until(|| self.pages().phase.get() < Phase::Closed).await;
+    }
+
+    /// Waits until a call may begin that could make another truncator.
+    pub async fn admit_change(&self) {
         if let Some(pages) = self.pages.get() {
-            pages.until(|| pages.phase.get() == Phase::Open).await;
+            pages.until(|| pages.phase.get() != Phase::Draining).await;
         }
     }
 }
 
 impl Pages {
-    pub fn remove_mapper(&self) {
-        self.mappers.update(|count| count - 1);
-    }
-
     /// Carries out the write-back of a dirty page.
     pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
         self.write_backs.update(|count| count + 1);
-        let was_asked = self.drops.get() > 0;
         let outcome = write.await;
         self.write_backs.update(|count| count - 1);
-        if !was_asked || self.drops.get() == 0 {
-            self.last_unasked.set(Some(now()));
-        }
         self.change.notify_waiters();
         outcome
     }
 
     /// Notes that the kernel has been told that this `READ` failed, and so has unlocked its pages.
     pub fn abandon_read(&self, unique: u64) {
-        self.locked.borrow_mut().retain(|locked| locked.read != Some(unique));
+        self.locked.borrow_mut().retain(|locked| locked.read != unique);
         self.change.notify_waiters();
     }
 
@@ -200,17 +203,13 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
     }
 
-    /// Whether a request may be keeping a thread from a page past `offset`.
-    pub(super) fn is_busy_past(&self, inode: &Inode, offset: u64) -> bool {
-        let is_past = |locked: &Locked| locked.inode == inode.id && locked.bytes.end > offset;
-        self.write_backs.get() > 0 || self.locked.borrow().iter().any(is_past)
+    pub(super) fn has_fills(&self, inode: &Inode) -> bool {
+        self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
-    /// Waits for the `chosen` among the fills that have arrived so far.
-    pub(super) async fn reads_answered(&self, chosen: impl Fn(&Range<u64>) -> bool) {
-        let earlier: Vec<_> =
-            self.locked.borrow().iter().filter(|locked| chosen(&locked.bytes)).cloned().collect();
-        self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
+    /// Whether a request that has arrived may be keeping a thread from a page of `inode`.
+    pub(super) fn is_busy(&self, inode: &Inode) -> bool {
+        self.write_backs.get() > 0 || self.has_fills(inode)
     }
 
     async fn until(&self, condition: impl Fn() -> bool) {
@@ -234,49 +233,42 @@ impl Pages {
 impl Cache {
     /// Counts a descriptor that allows a shared writable mapping. The pages that are there may have been filled
     /// under the shared lock, so they go first.
-    pub async fn add_mapper(&self, file: &File) {
-        let _turn = file.pages().turn.write().await;
-        if !file.is_mapped() {
-            self.drop_pages(file, WHOLE_FILE, |_| true).await;
-        }
-        file.pages().mappers.update(|count| count + 1);
-    }
-
-    /// Waits until a `READ` may fill `bytes`, all of whose pages it has locked.
-    pub async fn begin_read<'a>(&self, inode: &'a Inode, bytes: Range<u64>, unique: u64) -> Fill<'a> {
-        let (file, pages, bytes) = (&inode.file, inode.file.pages(), self.pages_of(bytes));
-        let locked = Locked { read: Some(unique), inode: inode.id, bytes: bytes.clone(), is_certain: true };
-        let mut fill = Fill::new(inode, bytes, locked);
-        let mut turn = pages.turn.read().await;
-        if file.is_mapped() && file.has_aliases() {
-            drop(turn);
-            turn = self.take_pages_for(inode).await.downgrade();
-        }
-        if inode.size.delays_fills.get() {
-            file.receipts.wait(&*self.kernel).await;
-            inode.size.delays_fills.set(false);
-        }
-        pages.until(|| pages.phase.get() < Phase::Closed).await;
-        fill.turn = Some(Either::Left(turn));
-        fill
-    }
-
-    /// The same for a `WRITE` through the page cache. `fuse_fill_write_pages` has copied `bytes` there already, and
-    /// has kept the last page locked if it has filled only part of that, and the rest was not cached. The others may
-    /// have been dropped since, and filled again without those bytes.
-    pub async fn begin_write<'a>(&self, inode: &'a Inode, bytes: Range<u64>) -> Fill<'a> {
-        let (pages, touched) = (inode.file.pages(), self.pages_of(bytes.clone()));
-        let locked = Locked { read: None, inode: inode.id, bytes: touched.clone(), is_certain: false };
-        let mut fill = Fill::new(inode, touched, locked);
-        fill.turn = Some(Either::Right(self.take_pages_for(inode).await));
-        for read in inode.filled.read_since_write.take() {
-            let both = overlap(&read, &bytes);
-            if !both.is_empty() {
-                self.drop_pages(&inode.file, both, |other| other.id == inode.id).await;
+    pub async fn add_mapper(&self, file: &Rc<File>) -> Mapper {
+        while !file.is_mapped() {
+            // From now on fills need the exclusive lock, which cannot come while a truncator keeps the shared one.
+            self.outlast_truncators(file).await;
+            let _turn = self.hold_off_fills(file).await;
+            if !file.is_mapped() {
+                self.drop_pages(file, WHOLE_FILE, |_| true).await;
+            }
+            if !file.has_truncators() {
+                break;
             }
         }
-        pages.until(|| pages.phase.get() < Phase::Closed).await;
-        fill
+        file.pages().mappers.update(|count| count + 1);
+        Mapper(file.clone())
+    }
+
+    /// Notes a `READ` that has locked all the pages of `bytes`.
+    pub fn begin_fill<'a>(&self, inode: &'a Inode, bytes: Range<u64>, unique: u64) -> Fill<'a> {
+        inode.sift_truncators();
+        let (pages, locked) =
+            (inode.file.pages(), Locked { read: unique, inode: inode.id, bytes: self.pages_of(bytes) });
+        pages.locked.borrow_mut().push(locked.clone());
+        pages.arrival.notify_waiters();
+        Fill { inode, locked }
+    }
+
+    /// Waits until pages of `inode` may be filled.
+    pub async fn turn_to_fill<'a>(&self, inode: &'a Inode) -> RwLockReadGuard<'a, ()> {
+        let (file, pages) = (&inode.file, inode.file.pages());
+        file.admit_fill().await;
+        let turn = pages.turn.read().await;
+        if file.is_mapped() && file.has_aliases() {
+            drop(turn);
+            return self.take_pages_for(inode).await.downgrade();
+        }
+        turn
     }
 
     /// Holds off fills, and leaves no pages in the aliases of `inode`.
@@ -301,96 +293,53 @@ impl Cache {
         if file.any_inode(has_some) {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
             Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
-            self.finish_write_backs(file).await;
         }
     }
 
-    /// Drops all of a file's pages before its lock goes, and expires the attributes of its open inodes.
-    ///
-    /// Each notification crosses the reads under way (see `size`). So those are answered, under the old lock, and
-    /// the whole file is dropped again. If a pass ends with nothing filled, every unanswered `READ` was made after
-    /// it began, or the pass would have waited for that page. Only a mapping can keep that from happening.
+    /// Before a file's lock goes: waits for its truncators, writes back and drops its pages, and sees to it that the
+    /// kernel has its size, as the next holder takes for granted. Calls are served meanwhile, and may undo any of that.
     pub(super) async fn take_back_contents(&self, file: &File, recall: &Recall) {
-        // Pages that can be dirtied are filled only under the exclusive lock.
-        let can_fill = || recall.held == Mode::Exclusive || !file.is_mapped();
-        let is_wanted = |inode: &Inode| {
-            !inode.filled.is_empty()
-                || inode.size.has_truncators() && can_fill() && file.pages().phase.get() < Phase::Closed
-                || recall.keep.is_none() && inode.opens.get() > 0 && inode.attributes.needs_expiry()
-        };
-        if !file.any_inode(is_wanted) {
-            return;
+        let is_exclusive = recall.held == Mode::Exclusive;
+        let is_wanted =
+            |inode: &Inode| !inode.filled.is_empty() && (recall.keep.is_none() || file.is_mapped());
+        let is_short = |inode: &Inode| inode.is_size_in_use() && !inode.size.has_reached(recall.size());
+        if file.any_inode(is_wanted) {
+            if file.is_mapped() {
+                file.pages().outlast_hold().await;
+            }
+            failpoint("fuse.recall.before_pages").await;
         }
-        let (pages, mut passes) = (file.pages(), 0);
-        if file.is_mapped() {
-            pages.outlast_hold().await;
-        }
-        failpoint("fuse.recall.before_pages").await;
-        pages.enter(Phase::Draining);
-        while file.any_inode(is_wanted) && !self.is_unmounted.get() {
-            let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();
-            passes += 1;
-            let pass = async {
-                let drop_whole = |inode: &Rc<Inode>| {
-                    inode.size.cross_reads();
-                    self.kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE))
-                };
-                let may_try = passes <= PASSES_MAX && can_fill();
-                if !may_try || timeout(PATIENCE, join_all(inodes.iter().map(drop_whole))).await.is_err() {
-                    passes = PASSES_MAX;
-                    pages.enter(Phase::Closed);
-                    self.drop_around(pages, &inodes, &WHOLE_FILE).await;
-                }
-            };
-            let work = async {
-                self.let_size_settle(file, &inodes, can_fill() && pages.phase.get() < Phase::Closed).await;
-                self.dropping(&inodes, &WHOLE_FILE, pass).await;
-                if recall.held == Mode::Exclusive {
-                    self.finish_truncates(file).await;
-                    self.finish_write_backs(file).await;
-                }
-            };
-            recall.serving(work).await;
-            inodes.iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.attributes.expired());
-        }
-        pages.enter(Phase::Open);
-    }
-
-    /// Waits until the kernel has done with all that it has been told of the size, and the `read` calls under way
-    /// have found the end of a file that has shrunk.
-    async fn let_size_settle(&self, file: &File, inodes: &[Rc<Inode>], serves_reads: bool) {
-        for inode in inodes {
-            inode.size.raised().await;
-            if serves_reads {
-                self.outlast_truncations(inode).await;
+        let give_up = now() + PUNCH_MAX;
+        while !self.is_unmounted.get() {
+            // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
+            if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
+                file.pages().enter(Phase::Draining);
+                recall.serving(self.outlast_truncators(file)).await;
+            } else if is_exclusive && file.is_being_punched() && now() < give_up {
+                file.pages().enter(Phase::Draining);
+                let punched = file.pages().until(|| !file.is_being_punched());
+                recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
+            } else if file.any_inode(is_wanted) {
+                file.pages().enter(Phase::Closed);
+                let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();
+                let drop = self.drop_around(file.pages(), &inodes, &WHOLE_FILE);
+                recall.serving(self.dropping(&inodes, &WHOLE_FILE, drop)).await;
+            } else if is_exclusive && file.any_inode(is_short) {
+                self.raise_sizes(file, recall.size(), |_| true).await;
+            } else {
+                break;
             }
         }
-        let reads_end = async {
-            while !file.receipts.are_in() || !file.pages().locked.borrow().is_empty() {
-                file.pages().reads_answered(|_| true).await;
-                file.receipts.wait(&*self.kernel).await;
-            }
-        };
-        if serves_reads && inodes.iter().any(|inode| inode.size.is_in_doubt()) {
-            let _ = timeout(PATIENCE, reads_end).await;
-        }
-        file.receipts.wait(&*self.kernel).await;
-    }
-
-    /// For a read that has found itself past the end: lets the reads before `offset` find the true end first.
-    pub async fn let_earlier_reads_end(&self, file: &File, offset: u64) {
-        let _ = timeout(PATIENCE, file.pages().reads_answered(|bytes| bytes.start < offset)).await;
-        file.receipts.wait(&*self.kernel).await;
+        file.pages.get().inspect(|pages| pages.enter(Phase::Open));
+        file.inodes().iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.size.falls_behind());
     }
 
     /// Runs `drop`, and then notes which inodes it has left without pages.
     async fn dropping(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>, drop: impl Future<Output = ()>) {
         count(&self.counters.pages_dropped);
         let fills: Vec<_> = inodes.iter().map(|inode| inode.filled.fills.get()).collect();
-        let drops = &inodes[0].file.pages().drops;
-        drops.update(|count| count + 1);
         drop.await;
-        drops.update(|count| count - 1);
+        self.finish_write_backs(inodes, bytes).await;
         for (inode, fills) in inodes.iter().zip(fills) {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
@@ -401,24 +350,15 @@ impl Cache {
 
     /// Drops the pages of `bytes` that no unanswered request has locked, starting again whenever another arrives.
     async fn drop_around(&self, pages: &Pages, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
-        let drop = |inode: &Inode, bytes| {
-            inode.size.cross_reads();
-            self.kernel.notify(Notification::DropPages(inode.id, bytes))
-        };
+        let drop = |inode: &Inode, bytes| self.kernel.notify(Notification::DropPages(inode.id, bytes));
         loop {
             let arrival = pages.arrival.notified();
             let locked = pages.locked.borrow().clone();
             let pass = async {
                 for inode in inodes {
-                    let own = || locked.iter().filter(|locked| locked.inode == inode.id);
-                    let around = gaps(bytes, own().map(|locked| locked.bytes.clone()).collect());
+                    let own = locked.iter().filter(|locked| locked.inode == inode.id);
+                    let around = gaps(bytes, own.map(|locked| locked.bytes.clone()).collect());
                     join_all(around.into_iter().map(|gap| drop(inode, gap))).await;
-                    for doubted in own().filter(|locked| !locked.is_certain) {
-                        let both = overlap(&doubted.bytes, bytes);
-                        if !both.is_empty() {
-                            let _ = timeout(PATIENCE, drop(inode, both)).await;
-                        }
-                    }
                 }
             };
             // A pass that is left blocked ends, harmlessly, when its request is answered.
@@ -430,29 +370,30 @@ impl Cache {
         }
     }
 
-    /// Before Linux 6.16 a drop does not wait for a write-back that the kernel had begun by itself. That may still be
-    /// queued there (`fuse_set_nowrite`): behind a truncate, or until a thread has run that waited for an earlier one.
-    async fn finish_write_backs(&self, file: &File) {
-        while file.is_mapped() {
-            self.hear_backlog().await;
-            file.pages().until(|| file.pages().write_backs.get() == 0).await;
-            match file.pages().last_unasked.take().filter(|_| !self.features.drops_after_write_back) {
-                Some(ended) => sleep_until(ended + PATIENCE).await,
-                None => return,
+    /// Before Linux 6.16 the kernel writes back a copy of a page, and a drop does not wait for that. The copy may not
+    /// even have been sent (`fuse_set_nowrite`): it waits behind a truncate, or until a syncing thread has run.
+    async fn finish_write_backs(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
+        for inode in inodes.iter().filter(|inode| inode.file.is_mapped()) {
+            let (start, end) = inode.filled.bytes.get();
+            let (pages, mut patience) = (inode.file.pages(), 8 * RETRY);
+            loop {
+                self.hear_backlog().await;
+                pages.until(|| pages.write_backs.get() == 0).await;
+                if self.features.drops_after_write_back || !self.is_in_use(inode) {
+                    break;
+                }
+                // While there is one, this call waits for the inode's lock, which may not come before we are done.
+                let outlast =
+                    self.kernel.outlast_write_backs(inode.id, start.max(bytes.start)..end.min(bytes.end));
+                match timeout(patience, outlast).await {
+                    Ok(true) => break,
+                    Err(_) if self.size_of(inode).await.is_some() => patience = WAIT_MAX.min(2 * patience),
+                    // The node cannot reach its mount, so it can only leave the kernel some time.
+                    _ if patience >= PATIENCE => break,
+                    _ => sleep(std::mem::replace(&mut patience, PATIENCE).max(PATIENCE)).await,
+                }
             }
         }
-    }
-
-    async fn finish_truncates(&self, file: &File) {
-        if !file.is_mapped() || self.features.drops_after_write_back {
-            return;
-        }
-        self.hear_backlog().await;
-        let give_up = now() + WAIT_MAX;
-        while file.any_inode(|inode| inode.size.holds_up_write_backs()) && now() < give_up {
-            sleep(RETRY).await;
-        }
-        file.receipts.wait(&*self.kernel).await;
     }
 
     /// `bytes`, widened to whole pages.
@@ -460,10 +401,6 @@ impl Cache {
         let page = self.kernel.page_bytes();
         bytes.start / page * page..bytes.end.checked_next_multiple_of(page).unwrap_or(u64::MAX)
     }
-}
-
-fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
-    one.start.max(other.start)..one.end.min(other.end)
 }
 
 /// The parts of `bytes` that none of `taken` covers.

@@ -28,6 +28,8 @@ pub struct Receipt {
     thread: u32,
     /// By when it has, or will be taken to have.
     due: Cell<Instant>,
+    /// Whether the thread has also done all that follows in its call.
+    has_left: Cell<bool>,
     arrival: Notify,
 }
 
@@ -55,6 +57,27 @@ impl Receipt {
         self.arrive();
     }
 
+    pub fn thread(&self) -> u32 {
+        self.thread
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.has_left.get()
+    }
+
+    /// Waits until [`Receipt::has_left`].
+    pub async fn left(&self) {
+        while !self.has_left() {
+            self.arrival.notified().await;
+        }
+    }
+
+    /// Notes that the thread's call has ended.
+    pub fn leave(&self) {
+        self.has_left.set(true);
+        self.arrive();
+    }
+
     fn arrive(&self) {
         self.due.update(|due| due.min(now()));
         self.arrival.notify_waiters();
@@ -75,9 +98,10 @@ impl Awaited {
         }
         let wait = if thread == 0 { WAIT_FOR_UNSEEN } else { WAIT_MAX };
         let due = if planted(Bug::OvertakenReply) { now() } else { now() + wait };
-        let receipt = Rc::new(Receipt { thread, due: due.into(), arrival: Notify::new() });
+        let receipt =
+            Rc::new(Receipt { thread, due: due.into(), has_left: false.into(), arrival: Notify::new() });
         if awaited.len() == awaited.capacity() {
-            awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.is_in()));
+            awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.has_left()));
         }
         if thread != 0 {
             awaited.insert(thread, Rc::downgrade(&receipt));
@@ -88,7 +112,7 @@ impl Awaited {
     /// A request of `thread` has arrived, so it has done with its earlier ones.
     pub fn heard_from(&self, thread: u32) {
         if let Some(receipt) = self.0.borrow_mut().remove(&thread).and_then(|receipt| receipt.upgrade()) {
-            receipt.arrive();
+            receipt.leave();
         }
     }
 }

@@ -1,18 +1,18 @@
 //! Opening, syncing and closing files.
 //!
-//! Readers of quiet files use the page cache, which outlives their descriptors. Writers bypass it wherever the
-//! kernel allows, as do readers of files that another node is changing.
+//! Every descriptor bypasses the page cache, so a `read` or a `write` never goes by the kernel's size or pages. Before
+//! Linux 6.6 no such descriptor can be mapped shared.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use allmend_fs::{Attr, Claim, EXECUTE, Handle, Locker, READ, WRITE};
+use allmend_fs::{Claim, EXECUTE, Handle, Locker, READ, WRITE};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
-use crate::cache::pages::WHOLE_FILE;
+use crate::cache::pages::{Mapper, WHOLE_FILE};
 use crate::kernel::abi::{self, FlushIn, OpenIn, OpenOut, ReleaseIn, opened};
 use crate::kernel::board::Posted;
 use crate::kernel::reply::Reply;
@@ -33,6 +33,7 @@ pub enum Open {
 pub struct OpenFile {
     pub handle: Handle,
     counted: Counted,
+    mapper: Option<Mapper>,
     _posted: Option<Posted>,
 }
 
@@ -46,7 +47,6 @@ pub struct OpenDirectory {
 struct Counted {
     inode: Rc<Inode>,
     rights: u32,
-    is_mapper: bool,
 }
 
 impl Counted {
@@ -54,7 +54,7 @@ impl Counted {
         if inode.opens.get() == 0 {
             inode.size.opened_first();
         }
-        let counted = Self { inode: inode.clone(), rights, is_mapper: false };
+        let counted = Self { inode: inode.clone(), rights };
         counted.counts().for_each(|count| count.update(|count| count + 1));
         counted
     }
@@ -69,9 +69,6 @@ impl Counted {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.counts().for_each(|count| count.update(|count| count - 1));
-        if self.is_mapper {
-            self.inode.file.pages().remove_mapper();
-        }
     }
 }
 
@@ -101,7 +98,7 @@ impl Handles {
     /// The descriptors through which pages may have been dirtied. A mapping keeps its descriptor open.
     pub fn mappers(&self) -> Vec<(Rc<Inode>, Rc<OpenFile>)> {
         let mapped = |open: &Open| match open {
-            Open::File(file) if file.counted.is_mapper => Some((file.counted.inode.clone(), file.clone())),
+            Open::File(file) if file.mapper.is_some() => Some((file.counted.inode.clone(), file.clone())),
             _ => None,
         };
         self.open.borrow().values().filter_map(mapped).collect()
@@ -150,35 +147,37 @@ impl Adapter {
         }
         let (handle, attr) =
             self.fs.open_for(inode.file.id, rights, &self.sender(request)).await.map_err(errno)?;
-        let opened = self.opened(inode, handle, &attr, flags).await;
-        let attr = match inode.file.any_inode(|inode| inode.size.may_be_below(attr.size)) {
-            // The file may have shrunk while its pages were being dropped.
-            true => self.fs.getattr(inode.file.id).await.unwrap_or(attr),
-            false => attr,
-        };
-        self.cache.raise_sizes(&inode.file, attr.size).await;
+        // From here on the size follows other nodes' announcements.
+        let counted = Counted::new(inode, rights);
+        if inode.file.has_truncators() {
+            Box::pin(self.cache.outlast_truncators(&inode.file)).await;
+        }
+        let opened = self.opened(inode, handle, flags, self.mapper_for(inode, flags).await);
+        drop(counted);
+        self.cache.raise_unless_current(&inode.file, attr.size).await;
         Ok(Reply::small(opened))
     }
 
-    /// Records a descriptor, and decides whether it uses the page cache.
-    pub(super) async fn opened(&self, inode: &Rc<Inode>, handle: Handle, attr: &Attr, flags: u32) -> OpenOut {
-        let mut counted = Counted::new(inode, rights_for(flags));
-        let is_writable = counted.rights & WRITE != 0;
-        let is_direct = match self.cache.features.maps_direct_files {
-            // `generic_file_read_iter` would finish a short direct read from the page cache.
-            _ if flags as libc::c_int & libc::O_DIRECT != 0 => true,
-            true => is_writable || attr.contended,
-            // Older kernels refuse to share a mapping of a file that bypasses the page cache.
-            false => counted.rights == WRITE || is_writable && flags as libc::c_int & libc::O_APPEND != 0,
-        };
-        if counted.rights == READ | WRITE && (self.cache.features.maps_direct_files || !is_direct) {
-            Box::pin(self.cache.add_mapper(&inode.file)).await;
-            counted.is_mapper = true;
+    /// Readies the file for a descriptor with these flags, if that allows a shared writable mapping.
+    pub(super) async fn mapper_for(&self, inode: &Inode, flags: u32) -> Option<Mapper> {
+        match rights_for(flags) == READ | WRITE && self.cache.features.maps_direct_files {
+            true => Some(Box::pin(self.cache.add_mapper(&inode.file)).await),
+            false => None,
         }
-        inode.reads_pages.update(|reads| reads || !is_direct);
+    }
+
+    /// Records a descriptor.
+    pub(super) fn opened(
+        &self,
+        inode: &Rc<Inode>,
+        handle: Handle,
+        flags: u32,
+        mapper: Option<Mapper>,
+    ) -> OpenOut {
+        let counted = Counted::new(inode, rights_for(flags));
         // Without `FOPEN_NOFLUSH` even for a reader, since any close ends its process's `fcntl` locks.
-        let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };
-        let file = OpenFile { handle, counted, _posted: self.cache.kernel.post(inode.id) };
+        let flags = opened::KEEP_CACHE | opened::DIRECT_IO;
+        let file = OpenFile { handle, counted, mapper, _posted: self.cache.kernel.post(inode.id) };
         self.handles.add(Open::File(Rc::new(file)), flags)
     }
 

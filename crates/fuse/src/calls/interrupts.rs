@@ -159,11 +159,12 @@ impl Adapter {
                 if inode.attributes.told().mode & libc::S_IFMT != libc::S_IFREG {
                     return self.cache.expire_attributes(&inode.file).await;
                 }
-                inode.size.lowered_to(0);
+                inode.size.may_become(0);
+                inode.size.falls_behind();
                 self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
                 self.cache.expire_attributes(&inode.file).await;
                 if let Ok(attr) = self.fs.getattr(inode.file.id).await {
-                    self.cache.raise_sizes(&inode.file, attr.size).await;
+                    self.cache.raise_unless_current(&inode.file, attr.size).await;
                 }
             }
             _ => {}

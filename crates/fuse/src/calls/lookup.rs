@@ -71,7 +71,7 @@ impl Adapter {
             self.hold(request, inode.id, handle);
         }
         let attributes = match &entry.attr {
-            None => self.cache.tell_nothing(&inode),
+            None => self.cache.tell_nothing(&inode, request.header.thread),
             Some(attr) => self.cache.tell(&inode, attr, request.header.thread).await,
         };
         let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };

@@ -1,22 +1,24 @@
 //! Reading and changing the contents of files, in step with the kernel's pages (`cache/pages.rs`).
 
 use std::ops::Range;
+use std::rc::Rc;
 
-use allmend_env::{Bug, failpoint, planted, timeout};
-use allmend_fs::{Allocate, Seek, WriteAt};
+use allmend_env::{Bug, failpoint, planted, sleep};
+use allmend_fs::{Allocate, Error, Seek, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::Inode;
+use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
+use crate::cache::size::Effort;
+use crate::kernel::SystemCall;
 use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
-use crate::kernel::notification::Notification;
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
 impl Adapter {
-    pub(super) async fn read(&self, inode: &Inode, request: &mut Request) -> Answer {
+    pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, flags, .. } = request.take()?;
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
@@ -24,59 +26,78 @@ impl Adapter {
             return self.fill(inode, &open, bytes, request).await;
         }
         if inode.file.is_mapped() {
-            // From Linux 6.6, `fuse_direct_io` has written back the dirty pages of its own inode.
-            let is_unseen = |other: &Inode| other.id != inode.id || !self.cache.features.maps_direct_files;
-            self.cache.drop_pages(&inode.file, bytes, is_unseen).await;
+            // `fuse_direct_io` has written back only the pages of its own inode, and that may be a while ago.
+            self.cache.drop_pages(&inode.file, bytes, |_| true).await;
         }
-        self.fs.read(&open.handle, offset, size as usize).await.map(Reply::Data).map_err(errno)
+        let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
+        if !self.interrupts.is_abandoned(request) {
+            self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
+        }
+        Ok(Reply::Data(data))
     }
 
-    /// Reads `bytes` into the page cache.
-    async fn fill(&self, inode: &Inode, open: &OpenFile, bytes: Range<u64>, request: &Request) -> Answer {
-        if self.interrupts.is_abandoned(request) {
-            return Err(Errno::INTR);
-        }
-        let (crossings, length) = (inode.size.crossings(), (bytes.end - bytes.start) as usize);
-        inode.reads_pages.set(true);
-        let fill = self.cache.begin_read(inode, bytes.clone(), request.header.unique).await;
-        let read = async || match inode.file.is_mapped() && !planted(Bug::PageUnderSharedLock) {
-            true => self.fs.read_to_modify(&open.handle, bytes.start, length).await.map_err(errno),
-            false => self.fs.read(&open.handle, bytes.start, length).await.map_err(errno),
-        };
-        // A read that begins past the end lowers the size only that far, and crosses the read that has the true end.
-        let is_past_end =
-            |data: &[u8]| data.is_empty() && bytes.start > 0 && inode.size.may_be_above(bytes.start);
-        // One of several pages is a read-ahead, whose failure no caller sees: the kernel asks again for the one page
-        // that it needs.
-        let may_fail = length as u64 > self.cache.kernel.page_bytes();
-        let mut data = read().await?;
-        if is_past_end(&data) && !may_fail {
-            self.cache.let_earlier_reads_end(&inode.file, bytes.start).await;
-            data = read().await?;
-        }
-        if self.interrupts.is_abandoned(request) {
-            return Err(Errno::INTR);
-        }
-        let known = bytes.start + data.len() as u64;
-        if inode.file.is_mapped() && !data.is_empty() && inode.size.may_be_below(known) {
-            // The announcement of a growth is still on its way. A write-back would zero the page past the old size.
-            Box::pin(self.cache.raise_size(inode, known)).await;
-            data = read().await?;
-        }
-        if data.len() < length {
-            let end = bytes.start + data.len() as u64;
-            self.cache.read_ended_at(inode, end, request.header.thread);
-            // A read that was crossed would leave zeros past the end.
-            let is_crossed = inode.size.crossings() != crossings && inode.size.may_be_above(end);
-            if may_fail && (is_crossed || is_past_end(&data)) {
+    /// Reads `bytes` into the page cache, by the rules of `cache/size.rs` and `cache/truncators.rs`.
+    async fn fill(&self, inode: &Rc<Inode>, open: &OpenFile, bytes: Range<u64>, request: &Request) -> Answer {
+        let (file, length) = (&inode.file, (bytes.end - bytes.start) as usize);
+        let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
+        expect_wanted()?;
+        let fill = self.cache.begin_fill(inode, bytes.clone(), request.header.unique);
+        // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
+        let mut turn = self.cache.turn_to_fill(inode).await;
+        let (mut effort, mut is_retry) = (Effort::default(), false);
+        loop {
+            file.admit_fill().await;
+            let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
+            self.cache.await_size(inode).await;
+            let to_modify = file.is_mapped() && !planted(Bug::PageUnderSharedLock);
+            let (data, size) =
+                self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify).await.map_err(errno)?;
+            drop(alone);
+            expect_wanted()?;
+            let is_short = data.len() < length;
+            if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
+                effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
+            } else if !self.cache.would_be_cleared(inode, bytes.start, &data) {
+                fill.finish();
+                return Ok(Reply::Data(data));
+            } else if length as u64 > self.cache.kernel.page_bytes() {
+                // No caller sees a read-ahead fail. That unlocks its pages, and the kernel asks again for one of them.
                 return Err(Errno::AGAIN);
+            } else {
+                effort.spend(file, size, sleep(PATIENCE)).await?;
             }
-            if is_past_end(&data) {
-                inode.size.cross_reads();
+            if inode.size.is_unstable() {
+                // The request that keeps the size as it is may be waiting for its turn.
+                drop(turn);
+                turn = self.cache.turn_to_fill(inode).await;
+            }
+            is_retry = true;
+        }
+    }
+
+    /// For a call that changes `bytes` of a file, or appends to it: those pages are absent while the result lives.
+    pub(super) async fn changing<'a>(
+        &self,
+        file: &'a File,
+        bytes: Option<Range<u64>>,
+    ) -> Result<impl Sized + use<'a>, Errno> {
+        loop {
+            if file.has_truncators() {
+                Box::pin(self.cache.outlast_truncators(file)).await;
+            }
+            file.admit_change().await;
+            let turn = self.cache.hold_off_fills(file).await;
+            if file.has_pages() && !(planted(Bug::PageUndoesWrite) && file.is_mapped()) {
+                let bytes = match &bytes {
+                    Some(bytes) => bytes.clone(),
+                    None => self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX,
+                };
+                self.cache.drop_pages(file, bytes, |_| true).await;
+            }
+            if let Some(alone) = self.cache.try_resizing(file).await {
+                return Ok((turn, alone));
             }
         }
-        fill.finish();
-        Ok(Reply::Data(data))
     }
 
     pub(super) async fn write(&self, inode: &Inode, request: &mut Request) -> Answer {
@@ -85,6 +106,7 @@ impl Adapter {
         let (file, end) = (&inode.file, offset + u64::from(size));
         let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
         if flags & abi::WRITE_CACHE != 0 {
+            self.pins.written_back(file);
             return file
                 .pages()
                 .write_back(self.write_mapped(inode, &open, offset, &data))
@@ -92,54 +114,47 @@ impl Adapter {
                 .and(written);
         }
 
+        failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
-        let is_append = has(libc::O_APPEND) && !planted(Bug::AppendAtOldEnd);
-        let at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
-        let mut sender = self.sender(request);
+        let (thread, mut sender) = (request.header.thread, self.sender(request));
         sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
-        let is_direct = flags & abi::TRANSFER_LOCK_OWNER != 0;
-        let _resizing = (!is_direct).then(|| inode.size.resizing());
-        let write = self.fs.write_for(&open.handle, at, &data, &sender);
-        let outcome = if is_direct {
-            let _turn = self.cache.hold_off_fills(file).await;
-            let bytes = match at {
-                WriteAt::End if file.has_pages() => {
-                    self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX
-                }
-                _ => offset..end,
-            };
-            self.cache
-                .drop_pages(file, bytes, |_| !(planted(Bug::PageUndoesWrite) && file.is_mapped()))
-                .await;
-            write.await
-        } else {
-            let fill = self.cache.begin_write(inode, offset..end).await;
-            let outcome = write.await;
-            fill.finish();
-            if !outcome.as_ref().is_ok_and(|(start, _)| *start == offset) {
-                // The kernel has put the bytes in its pages, but they were refused, or `O_APPEND` was set after
-                // opening. The last of those pages may be locked until we answer.
-                let last = (end - 1) / self.cache.kernel.page_bytes() * self.cache.kernel.page_bytes();
-                self.cache.drop_pages(file, offset.min(last)..last, |_| true).await;
-                let drop_last = self.cache.kernel.notify(Notification::DropPages(inode.id, last..end));
-                let _ = timeout(PATIENCE, drop_last).await;
-            }
-            outcome
+        inode.locked_anew();
+        // Unless it succeeds, the kernel may follow it with a truncate of its own.
+        inode.size.failed_writer.set(Some(thread));
+        // `RWF_APPEND` does not reach us (`fuse_write_flags`). It looks like a write at a size that the kernel has had.
+        let mut at = match () {
+            () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
+            () if has(libc::O_APPEND) => WriteAt::End,
+            () if inode.size.may_have_been(offset) => WriteAt::EndAt(offset),
+            () => WriteAt::Offset(offset),
         };
-        let ends_read = inode.size.ends_read();
+        let (changing, outcome) = loop {
+            let changing = self.changing(file, (at != WriteAt::End).then_some(offset..end)).await?;
+            match self.fs.write_for(&open.handle, at, &data, &sender).await {
+                Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
+                outcome => break (changing, outcome),
+            }
+            let is_append = self.cache.kernel.system_call(thread).await == SystemCall::Append;
+            at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
+        };
+        if let Ok((start, _)) = &outcome {
+            // The kernel sees to the inode that the call has come through, but not at once.
+            let reached = start + u64::from(size);
+            let is_left = inode.size.may_be_below(reached) && inode.filled.is_empty() && reached <= end;
+            if is_left {
+                inode.size.falls_behind();
+            }
+            self.cache.raise_sizes(file, reached, |other| other.id != inode.id || !is_left).await;
+        }
+        drop(changing);
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
-        let (start, growth) = outcome.map_err(errno)?;
-        self.cache.raise_sizes_beside(inode, end, start + u64::from(size)).await;
-        growth.announce(&self.fs).await.map_err(errno)?;
+        outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
         if has(libc::O_DSYNC) {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
-        self.cache.outlast_truncations(inode).await;
-        if is_direct && (start < offset || inode.size.ends_read() != ends_read) {
-            Box::pin(self.cache.overshoot(inode, request.header.thread)).await;
-        }
-        self.cache.extended_by(inode, end, request.header.thread);
+        self.cache.written_by(inode, end, thread).await;
+        inode.size.failed_writer.take();
         written
     }
 
@@ -166,7 +181,7 @@ impl Adapter {
         Ok(())
     }
 
-    pub(super) async fn allocate(&self, inode: &Inode, request: &mut Request) -> Answer {
+    pub(super) async fn allocate(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
         let FallocateIn { handle, offset, length, mode, .. } = request.take()?;
         let keep_size = mode & libc::FALLOC_FL_KEEP_SIZE != 0;
         let steps: &[_] = match mode & !libc::FALLOC_FL_KEEP_SIZE {
@@ -176,13 +191,11 @@ impl Adapter {
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
-        let _resizing = (!keep_size).then(|| inode.size.resizing());
+        let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
-        let mut _turn = None;
-        if steps.contains(&Allocate::Punch) {
-            _turn = Some(self.cache.hold_off_fills(file).await);
-            self.cache.drop_pages(file, offset..end, |_| true).await;
-        }
+        let punches = steps.contains(&Allocate::Punch);
+        let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
+        let _punching = punches.then(|| file.punching());
         let allocate = async {
             for how in steps {
                 self.fs.allocate_for(&open.handle, *how, offset, length, &self.sender(request)).await?;
@@ -190,20 +203,16 @@ impl Adapter {
             Ok(())
         };
         let allocated = allocate.await;
-        let (punches, thread) = (steps.contains(&Allocate::Punch), request.header.thread);
-        if punches && keep_size {
-            inode.size.truncated_by(thread, offset);
-        }
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
         if !keep_size {
-            self.cache.raise_sizes_beside(inode, end, end).await;
-            self.cache.extended_by(inode, end, thread);
+            self.cache.raise_sizes(file, end, |_| true).await;
         }
+        self.size_in_kernel(inode, true, false).await?;
+        self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);
         if punches {
-            inode.size.truncated_by(thread, offset);
-            self.cache.fill_only_after(inode, thread);
+            self.cache.punched_by(inode, offset..end, request.header.thread);
         }
         Ok(Reply::Empty)
     }

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::AtFlags;
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -19,12 +21,14 @@ use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use super::board::{Board, Posted};
+use super::mountpoint::Mountpoint;
 use super::notification::Notification;
 use super::notifier::Notifier;
+use super::own_calls::OwnCalls;
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
-use super::{Credentials, Kernel};
+use super::{Buffer, Credentials, Kernel, Sight, SystemCall, callers};
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
@@ -36,17 +40,29 @@ pub struct Device {
     notifier: Notifier,
     procfs: Procfs,
     pub board: Rc<Board>,
+    own_calls: OwnCalls,
+    connection: u32,
 }
 
 impl Device {
     /// `fd` must be mounted already: until then it cannot be polled.
-    pub fn new(fd: OwnedFd, procfs: Procfs) -> io::Result<Self> {
+    pub fn new(fd: OwnedFd, procfs: Procfs, mountpoint: &Mountpoint) -> io::Result<Self> {
         rustix::io::ioctl_fionbio(&fd, true)?;
         let fd = Arc::new(fd);
         let notifier = Notifier::new(fd.clone());
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
-        Ok(Self { fd, timeouts: Timeouts::new()?, notifier, procfs, board: Board::new()? })
+        let connection = mountpoint.connection();
+        let own_calls = OwnCalls::new(mountpoint.path(), connection);
+        Ok(Self {
+            fd,
+            timeouts: Timeouts::new()?,
+            notifier,
+            procfs,
+            board: Board::new()?,
+            own_calls,
+            connection,
+        })
     }
 
     /// The next request, or `None` once the file system is unmounted.
@@ -102,6 +118,37 @@ impl Kernel for Device {
 
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
         procfs::has_run(thread).boxed_local()
+    }
+
+    fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {
+        procfs::look_at(thread).boxed_local()
+    }
+
+    fn system_call(&self, thread: u32) -> LocalBoxFuture<'static, SystemCall> {
+        let look = tokio::task::spawn_blocking(move || callers::system_call(thread));
+        look.map(|call| call.unwrap_or(SystemCall::Unknown)).boxed_local()
+    }
+
+    fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+        let connection = self.connection;
+        let look = tokio::task::spawn_blocking(move || callers::buffer_of(thread, connection, ino, bytes));
+        look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
+    }
+
+    fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
+        self.own_calls.statx(inode, AtFlags::STATX_DONT_SYNC).map(|(_, size)| size).boxed_local()
+    }
+
+    fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
+        self.own_calls.statx(inode, AtFlags::STATX_FORCE_SYNC).map(|(thread, _)| thread).boxed_local()
+    }
+
+    fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.read_nothing(inode, bytes).boxed_local()
+    }
+
+    fn is_ours(&self, thread: u32) -> bool {
+        self.own_calls.is_ours(thread)
     }
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {

@@ -1,7 +1,8 @@
 //! The first request of a connection, which settles the features.
 //!
-//! Three are left out on purpose. `POSIX_ACL` would have the kernel check permissions. `WRITEBACK_CACHE` would
-//! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`.
+//! Five are left out on purpose. `POSIX_ACL` would have the kernel check permissions. `WRITEBACK_CACHE` would
+//! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`. With
+//! `ASYNC_DIO` one thread could send requests without limit. With `AUTO_INVAL_DATA` any `stat` could wait for pages.
 
 use std::io;
 
@@ -18,7 +19,7 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::FLOCK_LOCKS
     | feature::BIG_WRITES
     | feature::DONT_MASK
-    | feature::AUTO_INVAL_DATA
+    | feature::EXPLICIT_INVAL_DATA
     | feature::PARALLEL_DIROPS
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;

@@ -3,11 +3,13 @@
 
 pub mod abi;
 pub mod board;
+mod callers;
 pub mod device;
 pub mod handshake;
 pub mod mountpoint;
 pub mod notification;
 mod notifier;
+pub mod own_calls;
 pub mod probe;
 pub mod procfs;
 pub mod reply;
@@ -49,6 +51,32 @@ pub trait Kernel {
     /// Ready once `thread` has acted on the replies that it has been sent so far. Never, if that cannot be told.
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
 
+    /// What `thread` is doing just now.
+    fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
+
+    /// The call for which `thread` is waiting for a reply.
+    fn system_call(&self, _thread: u32) -> LocalBoxFuture<'static, SystemCall> {
+        Box::pin(async { SystemCall::Other })
+    }
+
+    /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
+    fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+        Box::pin(async { Buffer::Elsewhere })
+    }
+
+    /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
+    fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
+
+    /// Starts a `stat` of the node's own that must send a request. Once that call has returned, the result is its thread.
+    fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32>;
+
+    /// Starts a direct read of the node's own, which gets no further than to wait until no copy of a page of `bytes` is
+    /// being written back (`fuse_range_is_writeback`). False if the inode cannot be reached.
+    fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool>;
+
+    /// Whether `thread` is one that makes those calls.
+    fn is_ours(&self, thread: u32) -> bool;
+
     /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
     /// The sender of a read-ahead does not wait, and may also be gone.
     fn killed(&self, _thread: u32, _may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
@@ -64,6 +92,56 @@ pub trait Kernel {
     fn page_bytes(&self) -> u64 {
         4096
     }
+}
+
+/// What a thread is doing.
+#[derive(Clone, Copy, Debug)]
+pub enum Sight {
+    /// It has a processor, or waits for one.
+    Running {
+        /// For how long it has run its program, and not the kernel.
+        user_ticks: u64,
+    },
+    /// It sleeps uninterruptibly.
+    Blocked,
+    /// It sleeps otherwise, or is stopped, or has gone.
+    Elsewhere,
+    /// It has no id in our PID namespace.
+    Hidden,
+}
+
+/// The system calls whose requests look like those of others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemCall {
+    /// `pwritev2` with `RWF_APPEND`.
+    Append,
+    /// `io_submit`.
+    Submit,
+    /// Neither of those.
+    Other,
+    /// It has come through `io_uring`, or its thread may not be looked at.
+    Unknown,
+}
+
+/// Where the bytes of a `READ` go.
+pub enum Buffer {
+    /// As far as can be told, to no shared mapping of a file of ours.
+    Elsewhere,
+    /// These parts of them go to such mappings.
+    Mapped(Vec<MappedPart>),
+    /// Some may, and it cannot be told which.
+    MappedSomewhere,
+}
+
+/// Some of the bytes of a `READ`, and their place in a mapped file.
+#[derive(Debug, PartialEq, Eq)]
+pub struct MappedPart {
+    /// Which, counted from the first of the reply.
+    pub bytes: Range<usize>,
+    /// The file's number.
+    pub ino: u64,
+    /// Where in it they begin.
+    pub offset: u64,
 }
 
 /// What a request does not say of its sender.

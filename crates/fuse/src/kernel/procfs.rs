@@ -13,8 +13,8 @@ use allmend_env::{now, sleep};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
-use super::Credentials;
 use super::mountpoint::{propagates, serves_others};
+use super::{Credentials, Sight};
 
 /// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -109,7 +109,7 @@ pub fn runnable_threads() -> Option<usize> {
     load.split([' ', '/']).nth(3)?.parse().ok()
 }
 
-fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
+pub(super) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
     let mut file = std::fs::File::open(format!("/proc/{thread}/{file}")).ok()?;
     let mut bytes = vec![0; 4096];
     let len = file.read(&mut bytes).ok()?;
@@ -133,7 +133,7 @@ pub async fn has_run(thread: u32) {
     let (began, mut first) = (now(), None);
     loop {
         match state(thread).await {
-            Some((b'R', ticks)) if ticks < *first.get_or_insert(ticks) + 2 => {}
+            Some((b'R', [user, system])) if user + system < *first.get_or_insert(user + system) + 2 => {}
             Some((b'D', _)) if began.elapsed() < BLOCKED_MAX => {}
             _ => return,
         }
@@ -141,13 +141,23 @@ pub async fn has_run(thread: u32) {
     }
 }
 
-/// The letter of a thread's state, and how many ticks it has had.
-async fn state(thread: u32) -> Option<(u8, u64)> {
+/// See [`Kernel::look_at`](super::Kernel::look_at).
+pub async fn look_at(thread: u32) -> Sight {
+    match state(thread).await {
+        _ if thread == 0 => Sight::Hidden,
+        Some((b'R', [user_ticks, _])) => Sight::Running { user_ticks },
+        Some((b'D', _)) => Sight::Blocked,
+        _ => Sight::Elsewhere,
+    }
+}
+
+/// The letter of a thread's state, and how many ticks it has had in its program and in the kernel.
+async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
     let look = move || {
         let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
         let after_name = stat.rsplit(|byte| *byte == b')').next()?;
         let fields: Vec<_> = str::from_utf8(after_name).ok()?.split_ascii_whitespace().collect();
-        let ticks = fields.get(11..13)?.iter().map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+        let ticks = [fields.get(11)?.parse().ok()?, fields.get(12)?.parse().ok()?];
         Some((fields[0].bytes().next()?, ticks))
     };
     // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.

@@ -273,10 +273,10 @@ impl Client {
         let op = match at {
             WriteAt::Offset(offset) => File::Write(offset, noise),
             WriteAt::End => File::Append(None, noise),
-            WriteAt::Within(_) => unreachable!("no client maps a file"),
+            WriteAt::Within(_) | WriteAt::EndAt(_) => unreachable!("only a kernel asks for these"),
         };
         let landed = |_, offset: &u64| match at {
-            WriteAt::Offset(_) | WriteAt::Within(_) => File::Write(*offset, noise),
+            WriteAt::Offset(_) | WriteAt::Within(_) | WriteAt::EndAt(_) => File::Write(*offset, noise),
             WriteAt::End => File::Append(Some(*offset), noise),
         };
         let caller: &dyn allmend_fs::Caller =

@@ -1,17 +1,18 @@
 //! A node's machine: the model of its kernel, joined to the real adapter through the adapter's own seam.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
-use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply};
+use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Sight};
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
-use allmend_kernel_model::{Device, Kernel};
+use allmend_kernel_model::{Device, Kernel, Process, Release};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
@@ -25,6 +26,7 @@ use crate::mount::Mount;
 pub struct Machine {
     pub(super) mount: Rc<Mount>,
     pub(super) kernel: Rc<Kernel>,
+    pub(super) release: Release,
     /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
     pub(super) host: Host,
     device: Device,
@@ -32,6 +34,8 @@ pub struct Machine {
     adapter: OnceCell<Weak<Adapter>>,
     /// Of every inode that the kernel was ever told of.
     files: RefCell<BTreeMap<u64, FileId>>,
+    /// The threads that have made the node's own calls.
+    own_threads: RefCell<BTreeSet<u32>>,
 }
 
 impl Machine {
@@ -44,15 +48,17 @@ impl Machine {
         host.copy_clock(mount.host);
         let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
         tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
-        let kernel = Kernel::mount(host, settings);
+        let (release, kernel) = (settings.release, Kernel::mount(host, settings));
         let machine = Rc::new(Self {
             mount: mount.clone(),
             device: kernel.device(),
             kernel,
+            release,
             host,
             farm: Rc::downgrade(farm),
             adapter: OnceCell::new(),
             files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
+            own_threads: RefCell::default(),
         });
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
@@ -95,6 +101,16 @@ impl Machine {
 
     fn adapter(&self) -> Rc<Adapter> {
         self.adapter.get().and_then(Weak::upgrade).expect("it lives as long as its process")
+    }
+
+    /// Makes a call of the node's own. The result is its thread, and its outcome unless it has failed.
+    fn own_call<T: 'static>(
+        &self,
+        call: impl AsyncFnOnce(&Process) -> Result<T, Errno> + 'static,
+    ) -> Task<(u32, Option<T>)> {
+        let process = self.kernel.process(allmend_kernel_model::Credentials::default());
+        self.own_threads.borrow_mut().insert(process.pid());
+        self.host.spawn(async move { (process.pid(), process.run(call(&process)).await.ok()) })
     }
 
     /// The flusher thread, and reclaim.
@@ -171,6 +187,36 @@ impl allmend_fuse::Kernel for Machine {
             capabilities: if found.uid == 0 { u64::MAX } else { 0 },
             ..Credentials::default()
         })
+    }
+
+    fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {
+        let sight = match () {
+            () if !self.kernel.is_in_call(thread) => Sight::Elsewhere,
+            () if self.kernel.is_asleep(thread) => Sight::Blocked,
+            () => Sight::Running { user_ticks: 0 },
+        };
+        Box::pin(async move { sight })
+    }
+
+    fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
+        self.own_call(async move |own| own.stat_by_handle(inode.0, false).await)
+            .map(|(_, size)| size)
+            .boxed_local()
+    }
+
+    fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
+        self.own_call(async move |own| own.stat_by_handle(inode.0, true).await)
+            .map(|(thread, _)| thread)
+            .boxed_local()
+    }
+
+    fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
+        let call = self.own_call(async move |own| own.read_by_handle(inode.0, bytes).await);
+        call.map(|(_, outcome)| outcome.is_some()).boxed_local()
+    }
+
+    fn is_ours(&self, thread: u32) -> bool {
+        self.own_threads.borrow().contains(&thread)
     }
 
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {

@@ -27,8 +27,6 @@ pub enum Fault {
     Wrong(&'static str),
     /// It came across a file whose attributes nobody ever saw, so its plot cannot be judged.
     Nameless,
-    /// It stored to a page that the kernel had made up past the end of this file, whose contents cannot be judged.
-    StoredToPhantom(Ident),
 }
 
 pub struct Meaning<'a> {
@@ -51,8 +49,6 @@ impl End {
         self.name.expect("only a plot's names are changed")
     }
 }
-
-pub const PHANTOMS: &str = "excepted: the kernel kept too large a size for a shortened file";
 
 const OLD_PLACE: &str =
     "not judged: the kernel took a path from an open directory to lead below the source of a rename";
@@ -312,10 +308,6 @@ impl<'a> Meaning<'a> {
             (Call::Punch(offset, length), _) => {
                 return self.changes(change(file::Op::Punch(*offset..offset + length)));
             }
-            (Call::Store(..), _) if record.phantom_from.is_some() => {
-                return Err(Fault::StoredToPhantom(file));
-            }
-            (Call::Load(_), _) if record.phantom_from.is_some() => reached(PHANTOMS),
             (Call::Store(offset, noise), Ok(Answer::Done)) => {
                 self.sees_file(file, file::Op::Store(*offset, *noise))
             }
@@ -324,8 +316,7 @@ impl<'a> Meaning<'a> {
             }
             (Call::Stat, Ok(Answer::Attr(attr))) => self.sees_attr(file, attr)?,
             (Call::SeekEnd, Ok(Answer::Number(size))) => {
-                let least = record.phantom_from.inspect(|_| reached(PHANTOMS)).unwrap_or(*size);
-                self.sees_file(file, file::Op::SeesSize(least..=*size));
+                self.sees_file(file, file::Op::SeesSize(*size..=*size));
             }
             (Call::List, Ok(Answer::Names(numbers))) => self.sees_listing(file, numbers)?,
             (Call::List, Err(Errno::NOENT)) => self.sees_names(names::Op::SeesLinks(file, 0)),
@@ -336,14 +327,13 @@ impl<'a> Meaning<'a> {
             (Call::Load(offset) | Call::Store(offset, _), Ok(Answer::BusError)) => {
                 self.sees_file(file, file::Op::SeesSize(0..=offset - offset % PAGE));
             }
-            (Call::Load(offset), Ok(Answer::Bytes(seen)))
-                if self.census.cached_writes.explain(record, *offset, &seen.0) => {}
             (Call::Load(offset), Ok(Answer::Bytes(seen))) => {
                 self.sees_file(file, file::Op::SeesMapped(*offset, seen.clone()))
             }
             (Call::Read(_, offset, asked), Ok(Answer::Bytes(seen))) => {
                 self.sees_bytes(file, *offset..offset + asked, seen)
             }
+            (Call::Mmap, Err(Errno::NODEV)) if !record.can_map => {}
             (Call::Msync, Ok(_)) => self.sees_file(file, file::Op::Fsync),
             (Call::Fsync, Ok(_)) if file.is_directory() => self.sees_names(names::Op::Fsync(file)),
             (Call::Fsync, Ok(_)) => self.confirms(file, file::Op::Fsync, Act::Fsync),
@@ -416,19 +406,12 @@ impl<'a> Meaning<'a> {
     }
 
     /// Each page is seen at a moment of its own, and so is the end.
-    ///
-    /// One exception is counted apart, as `docs/semantics.md` states it: the kernel has been sent a short `READ`, has
-    /// kept its larger size, and shows zeros in between. The model says just which bytes those are.
     fn sees_bytes(&mut self, file: Ident, asked: Range<u64>, Seen(bytes): &Seen) {
         let end = asked.start + bytes.len() as u64;
         let part = |range: Range<u64>| {
             bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize)
         };
-        let sectors = (asked.start..self.record.phantom_from.inspect(|_| reached(PHANTOMS)).unwrap_or(end))
-            .step_by(SECTOR as usize);
-        let is_judged =
-            |at: &u64| !self.census.cached_writes.explain(self.record, *at, &part(*at..end.min(at + SECTOR)));
-        for run in Vec::from_iter(sectors.filter(is_judged))
+        for run in Vec::from_iter((asked.start..end).step_by(SECTOR as usize))
             .chunk_by(|at, next| at + SECTOR == *next && next % PAGE != 0)
         {
             let seen = Seen(part(run[0]..end.min(run[run.len() - 1] + SECTOR)));

@@ -20,7 +20,6 @@ use allmend_format::FileId;
 pub use self::famine::{end_famine, fill_volume, starve};
 pub use self::machine::Machine;
 use self::meaning::{Fault, Meaning};
-use self::overlap::CachedWrites;
 use self::program::Program;
 use self::record::{Call, Record};
 pub use self::workload::Workload;
@@ -33,6 +32,15 @@ use crate::model::{Ident, Kind, Outcome, Role};
 pub const FIRST_MODE: u32 = 0o777;
 
 const SECTOR: u64 = 512;
+
+/// Whether the environment variable `ALLMEND_SIM` has this word. `hot` draws only programs that share one or two files
+/// on kernels that often preempt, `new` only Linux 6.6 and later, and `newest` 6.18 and later. `splits` turns
+/// `splits_reads` on.
+pub fn is_asked(word: &str) -> bool {
+    static WORDS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("ALLMEND_SIM").unwrap_or_default());
+    WORDS.split(',').any(|it| it == word)
+}
 
 /// All that programs have done.
 #[derive(Default)]
@@ -50,7 +58,6 @@ struct Census {
     names_per_dir: u8,
     /// Whether any file may have had two names.
     has_links: bool,
-    cached_writes: CachedWrites,
 }
 
 impl Census {
@@ -102,10 +109,9 @@ impl Syscalls {
         census.names_per_dir = farm.scenario.names_per_dir;
         census.has_links =
             self.records.borrow().iter().any(|it| matches!(it.call, Call::Link) && it.sent_change);
-        census.cached_writes = CachedWrites::among(&self.records.borrow());
         census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
         census.idents.insert(layout.root, Ident { serial: 0, kind: Kind::Common });
-        let (mut events, mut unjudged, mut spoiled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut events, mut unjudged) = (Vec::new(), BTreeSet::new());
         for record in self.records.take() {
             let Record { mount, plot, began, ended, .. } = record;
             // Nothing can keep a program from storing to its page, or a kernel from knowing that it has removed a directory.
@@ -125,7 +131,6 @@ impl Syscalls {
                     (plot, Event { mount, op, began, ended, outcome })
                 })),
                 Err(Fault::Nameless) => _ = unjudged.insert(plot),
-                Err(Fault::StoredToPhantom(file)) => _ = spoiled.insert(Subject::File(file)),
                 Err(Fault::Wrong(why)) => {
                     let (Record { call, result, walks, .. }, time) = (record, ended.time);
                     return Err(format!(
@@ -135,11 +140,10 @@ impl Syscalls {
             }
         }
         unjudged.iter().for_each(|_| allmend_env::reached("a plot could not be judged"));
-        spoiled.iter().for_each(|_| allmend_env::reached(meaning::PHANTOMS));
         let mut subjects = BTreeMap::<Subject, Vec<Event>>::new();
         for (plot, event) in events {
             let is_common = matches!(event.op.subject(), Subject::Rights(file) if file.kind == Kind::Common);
-            if (is_common || !unjudged.contains(&plot)) && !spoiled.contains(&event.op.subject()) {
+            if is_common || !unjudged.contains(&plot) {
                 subjects.entry(event.op.subject()).or_default().push(event);
             }
         }

@@ -1,49 +1,13 @@
-//! The two ways in which system calls may be less than linearizable. Both end when a change returns.
+//! The one way in which system calls may be less than linearizable. It ends when a change returns.
 //!
 //! **A change may be missed.** A kernel learns of its own node's change only when the caller runs again, and by then another node may have seen
 //! it. Likewise a node hears that a file has grown only just before the call that extended it returns. So an
 //! observation that begins during such a change may show the state from before it. It must still show every change
 //! that had returned by then.
-//!
-//! **A write through the page cache may be seen early,** since the kernel puts its bytes there before it sends them.
 
-use std::ops::Range;
-
-use allmend_format::FileId;
-
-use super::record::{Call, Record};
 use crate::history::{Event, Moment, Op};
-use crate::model::contents::Noise;
 use crate::model::search::Tick;
 use crate::model::{Role, file, names};
-
-/// The writes that went through the page cache, each with its file, its time and its offset.
-#[derive(Default)]
-pub struct CachedWrites(Vec<(FileId, Range<Tick>, u64, Noise)>);
-
-impl CachedWrites {
-    pub fn among(records: &[Record]) -> Self {
-        let write = |record: &Record| match record.call {
-            Call::Write(offset, noise) => {
-                Some((record.file?, record.began.tick..record.ended.tick, offset, noise))
-            }
-            _ => None,
-        };
-        Self(records.iter().filter(|record| record.is_cached).filter_map(write).collect())
-    }
-
-    /// Whether a sector that `read` found at `offset` is from a write that ran beside it. A store may lie on top.
-    pub fn explain(&self, read: &Record, offset: u64, sector: &[u8]) -> bool {
-        self.0.iter().any(|(file, time, start, noise)| {
-            let is_beside =
-                read.file == Some(*file) && time.start < read.ended.tick && read.began.tick < time.end;
-            let written = offset
-                .checked_sub(*start)
-                .and_then(|at| noise.bytes().get(at as usize..)?.get(..sector.len()));
-            is_beside && written.is_some_and(|written| written.ends_with(&sector[sector.len() / 2..]))
-        })
-    }
-}
 
 /// When `event` is taken to have begun, and the ends of the changes that it must follow all the same. `changes` are
 /// those of its subject.

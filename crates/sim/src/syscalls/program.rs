@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use allmend_env::{sim, sleep, yield_now};
 use allmend_kernel_model::{
-    BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Result,
+    BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Release, Result,
 };
 use libc::{O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use rustix::io::Errno;
@@ -365,11 +365,8 @@ impl Program {
         self.on(Call::Read(how, offset, length), file, read).await
     }
 
-    /// A write through the page cache keeps to one page, since the kernel may send more as two.
     async fn write(&self, file: &File) -> Option<()> {
-        let offset = any_offset();
-        let noise =
-            Noise::draw(if file.is_direct() { any_length() } else { any_length().min(PAGE - offset % PAGE) });
+        let (offset, noise) = (any_offset(), Noise::draw(any_length()));
         let call = if file.appends() { Call::Append(noise) } else { Call::Write(offset, noise) };
         self.on(call, file, async {
             self.process.write(file, offset, noise.bytes()).await.map(Answer::Number)
@@ -497,9 +494,8 @@ impl Program {
             walks: [walk(0), walk(1)],
             file: node.map(|nodeid| machine.file_of(nodeid)),
             is_relative: places.iter().any(|place| place.from.is_some()),
-            is_cached: file.is_some_and(|file| !file.is_direct()),
             sent_change: !was_dead && (trail.sent_change || places.is_empty()),
-            phantom_from: trail.phantom_from,
+            can_map: machine.release >= Release(6, 6),
             had_lease,
             has_stopped: machine.has_stopped(),
             result: result.clone(),

@@ -22,12 +22,10 @@ pub struct Record {
     pub is_relative: bool,
     /// The open file that it was made on.
     pub file: Option<FileId>,
-    /// Whether that file's reads and writes go through the page cache.
-    pub is_cached: bool,
     /// Whether the request that makes its change was sent.
     pub sent_change: bool,
-    /// From where it came upon zeros that the kernel had put past the end of the file. See `Meaning::sees_bytes`.
-    pub phantom_from: Option<u64>,
+    /// Whether its kernel can map a descriptor that bypasses the page cache.
+    pub can_map: bool,
     /// Whether the node had its lease when the call began, and when it ended.
     pub had_lease: bool,
     /// Whether the node had stopped when the call ended.

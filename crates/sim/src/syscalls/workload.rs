@@ -103,7 +103,10 @@ impl Workload {
             (2, Fsync),
             (1, Munmap),
         ];
-        let (has_stores, has_rights) = (!is_about_names && one_in(2), one_in(3));
+        let is_hot = super::is_asked("hot");
+        let releases = &RELEASES[if super::is_asked("new") { 2 } else { 0 }..];
+        let releases = if super::is_asked("newest") { &RELEASES[4..] } else { releases };
+        let (has_stores, has_rights) = (!is_about_names && (one_in(2) || is_hot && one_in(2)), one_in(3));
         let (for_names, for_data) = if is_about_names { (10, 1) } else { (pick(&[0, 1]), 5) };
         let groups: [(u64, &[(u64, Activity)]); 6] = [
             (for_names, &names),
@@ -128,8 +131,8 @@ impl Workload {
                 if has_stores { &[O_RDWR] } else { &[O_RDONLY, O_RDONLY, O_WRONLY, O_WRONLY | O_APPEND] },
             ]),
             pauses_ms: [1, 1, 4, pick(&[4, 60, 300])],
-            releases: [pick(RELEASES), pick(RELEASES)],
-            preempt_one_in: pick(&[0, 3, 10, 50]),
+            releases: [pick(releases), pick(releases)],
+            preempt_one_in: pick(if is_hot { &[3, 3, 10, 10] } else { &[0, 3, 10, 50] }),
             preempt_max: Duration::from_micros(pick(&[300, 3000, 30_000, 100_000])),
         }
     }
@@ -140,6 +143,7 @@ impl Workload {
             preempt_one_in: self.preempt_one_in,
             preempt_max: self.preempt_max,
             tears_attributes: true,
+            splits_reads: super::is_asked("splits"),
             ..Settings::idle(pick(&self.releases), false)
         }
     }

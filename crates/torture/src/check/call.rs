@@ -15,7 +15,6 @@ const BYSTANDER_LIMIT: Micros = 5 * SECOND / 2;
 /// Checks one call.
 pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     let life = timeline.life(op.life);
-    report.excused_scripts += u64::from(op.answer == Answer::Excused);
     let mut judge = |promise, kept: bool| {
         if kept {
             report.kept(promise);

@@ -104,8 +104,6 @@ enum Halt {
     /// A call failed, and has been recorded.
     Failed,
     Wrong(String),
-    /// It has run to its end, and met only a stated exception.
-    Excused,
 }
 
 impl From<Stop> for Halt {
@@ -211,7 +209,6 @@ impl Client {
         let answer = match script(&mut probe) {
             Ok(()) => Answer::Done,
             Err(Halt::Wrong(what)) => Answer::Wrong(format!("in {path}\n{}: {what}", probe.story.join("\n"))),
-            Err(Halt::Excused) => Answer::Excused,
             Err(Halt::Failed) => return Err(Stop),
         };
         probe.sides.into_iter().try_for_each(|(client, dir)| client.chore(Chore::Sync, || dir.sync_all()))?;

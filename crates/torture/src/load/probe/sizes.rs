@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rustix::fs::OFlags;
 
 use super::race::Racer;
-use super::{FILE, Halt, Played, Probe, TURNS};
+use super::{FILE, Played, Probe, TURNS};
 use crate::calls::Way;
 use crate::history::Chore;
 use crate::load::posix::{open_at, read_once};
@@ -60,25 +60,20 @@ pub fn follow(probe: &mut Probe) -> Played {
     Ok(())
 }
 
-/// One side saves over the file again and again, as editors do, while the other reads it, through the page cache
-/// and past it. A cached read may end in zeros, because the kernel takes the pages and the size at different moments.
+/// One side saves over the file again and again, as editors do, while the other reads it, with and without
+/// `O_DIRECT`. No read has zeros.
 pub fn save_over(probe: &mut Probe) -> Played {
     let (writer, reader) = probe.draw_sides();
     let mut open = |flags| probe.call(reader, &format!("open {flags:?}"), |dir| open_at(dir, FILE, flags));
     let (cached, direct) = (open(OFlags::RDONLY)?, open(OFlags::DIRECT)?);
-    let [is_over, is_excused] = [false; 2].map(AtomicBool::new);
+    let is_over = AtomicBool::new(false);
     let save = |racer: &mut Racer, turn| {
         let bytes = vec![turn; racer.client.rng.random_range(1..SAVE_BYTES_LIMIT)];
         racer.call("save", |dir| open_at(dir, FILE, OFlags::WRONLY | OFlags::TRUNC)?.write_all_at(&bytes, 0))
     };
     let find_zeros = |is_cached: bool| {
-        let may_end_in_zeros = is_cached && !is_over.load(SeqCst);
         let bytes = read_once(if is_cached { &cached } else { &direct }, SAVE_BYTES_LIMIT)?;
         let Some(first) = bytes.iter().position(|byte| *byte == 0) else { return Ok(None) };
-        if may_end_in_zeros && bytes[first..].iter().all(|byte| *byte == 0) {
-            is_excused.store(true, SeqCst);
-            return Ok(None);
-        }
         Ok(Some(format!("a read of {} bytes has zeros from {first} (cached: {is_cached})", bytes.len())))
     };
     probe.race(
@@ -95,5 +90,5 @@ pub fn save_over(probe: &mut Probe) -> Played {
     )?;
     probe.expect(reader, "read", Ok(vec![2 * TURNS as u8]), |_| read_once(&cached, 1))?;
     probe.expect(reader, "look for zeros", Ok(None), |_| find_zeros(true))?;
-    if is_excused.into_inner() { Err(Halt::Excused) } else { Ok(()) }
+    Ok(())
 }

@@ -1,0 +1,100 @@
+//! What one node has appended stays, whatever size another node's kernel goes by.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use allmend_torture::calls::{has_io_uring, write_by_aio, write_by_io_uring};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+
+use crate::common::{Farm, Setup, wait_until};
+use crate::rig::{PAGE, read_write};
+
+fn append(path: &Path, bytes: &[u8]) {
+    File::options().append(true).open(path).unwrap().write_all(bytes).unwrap();
+}
+
+fn append_by_flag(file: &File, bytes: &[u8]) {
+    assert_eq!(pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND), Ok(bytes.len()));
+}
+
+/// Runs `call` on node 0, and appends a line on node 1 while it is held at `failpoint`.
+fn append_during(farm: &Farm, failpoint: &str, line: &[u8], call: impl FnOnce() + Send) {
+    let node = farm.node(0);
+    node.set_failpoints(&format!("{failpoint} hold"));
+    let hits = || node.log().matches(&format!("failpoint {failpoint}\n")).count();
+    let before = hits();
+    std::thread::scope(|scope| {
+        scope.spawn(call);
+        wait_until("the call to be held", || hits() > before);
+        append(&farm.path(1, "log"), line);
+        node.clear_failpoints();
+    });
+}
+
+#[test]
+fn an_append_by_flag_goes_behind_another_nodes_append_and_a_plain_write_does_not() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), "a").unwrap();
+    let file = read_write(&farm.path(0, "log"));
+    append_during(&farm, "fuse.write.begin", b"b", || append_by_flag(&file, b"c"));
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"abc");
+    append_during(&farm, "fuse.write.begin", b"de", || assert_eq!(rustix::io::pwrite(&file, b"f", 3), Ok(1)));
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"abcfe");
+    drop(file);
+    farm.finish();
+}
+
+#[test]
+fn an_append_by_flag_leaves_no_hole_where_a_dead_nodes_append_was() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), "a").unwrap();
+    let (file, mut doomed) =
+        (read_write(&farm.path(0, "log")), File::options().append(true).open(farm.path(1, "log")).unwrap());
+    doomed.write_all(b"b").unwrap();
+    farm.node(1).kill();
+    append_by_flag(&file, b"c");
+    let found = fs::read(farm.path(0, "log")).unwrap();
+    assert!(found == b"ac" || found == b"abc", "{found:?}");
+    drop((file, doomed));
+    farm.finish();
+}
+
+/// After such a write the kernel truncates the file to the size that it knows (`fuse_do_truncate`).
+#[test]
+fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
+    const FAR: u64 = 1 << 30;
+    let farm = Farm::with(2, Setup { size: "512M", ..Setup::default() });
+    fs::write(farm.path(0, "log"), [1; 4 * PAGE]).unwrap();
+    let file = File::options().write(true).custom_flags(libc::O_DIRECT).open(farm.path(0, "log")).unwrap();
+    let (ballast, bytes) = (File::create(farm.path(0, "ballast")).unwrap(), vec![1; 128 * PAGE]);
+    let mut blocks = 1 << 16;
+    while blocks > 0 {
+        let len = ballast.metadata().unwrap().len();
+        if fallocate(&ballast, FallocateFlags::empty(), len, blocks * PAGE as u64).is_err() {
+            blocks /= 2;
+        }
+    }
+    // It leaves room for an append, and none for the writes that are to fail.
+    ballast.set_len(ballast.metadata().unwrap().len() - 64 * PAGE as u64).unwrap();
+
+    let mut len = 4 * PAGE as u64;
+    let mut meet = |added: u64, call: &(dyn Fn(u64) + Sync)| {
+        append_during(&farm, "fuse.setattr.begin", b"x", || call(len));
+        len += added;
+        assert_eq!(fs::metadata(farm.path(1, "log")).unwrap().len(), len);
+    };
+    meet(1, &|_| assert_eq!(write_by_aio(&file, None, FAR), Err(Errno::FAULT)));
+    meet(1, &|_| assert_eq!(write_by_aio(&file, Some(&bytes), FAR), Err(Errno::NOSPC)));
+    if has_io_uring() {
+        meet(1, &|_| assert_eq!(write_by_io_uring(&file, &bytes, FAR), Err(Errno::NOSPC)));
+    }
+    meet(0, &|len| {
+        assert_eq!(rustix::io::pwrite(&file, &bytes, FAR), Err(Errno::NOSPC));
+        file.set_len(len).unwrap();
+    });
+    drop((file, ballast));
+    farm.finish();
+}

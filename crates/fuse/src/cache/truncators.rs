@@ -1,0 +1,198 @@
+//! Threads that may be clearing pages.
+//!
+//! A thread that stores another size, or has punched a hole, goes on to clear the pages there, dirty or not
+//! (`truncate_pagecache`). It is a *truncator* until it has left its call. The rule:
+//!
+//! **No page is filled with bytes that a truncator would clear.** Such a fill waits, and in the end it fails, since the
+//! truncator may be waiting for that very page.
+//!
+//! So that this hardly ever happens, the file keeps its size and its lock while there is a truncator. That wait can be
+//! given up without harm, and it is once the thread is asleep for any reason but a request that we are working on: it
+//! may be behind the very call that waits for it. The truncator is then *overtaken*.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{now, reached, sleep, spawn, timeout};
+use tokio::sync::{MutexGuard, Notify};
+
+use super::Cache;
+use super::attributes::RETRY;
+use super::inodes::{File, Inode};
+use super::pages::PATIENCE;
+use super::receipts::{Receipt, WAIT_MAX};
+use crate::kernel::Sight;
+
+/// No truncator is waited for longer than this, which is what a recovery may take.
+const OUTLAST_MAX: Duration = Duration::from_secs(30);
+
+/// How long one is waited for while a truncate holds up write-backs, behind which it may be.
+const HELD_UP_MAX: Duration = Duration::from_millis(250);
+
+/// What a truncator clears.
+pub enum Clears {
+    /// All from this size on.
+    From(u64),
+    Hole(Range<u64>),
+}
+
+pub struct Truncator {
+    receipt: Rc<Receipt>,
+    clears: Clears,
+    /// Whether its call holds the inode's `i_rwsem`.
+    holds_lock: bool,
+    is_watched: Cell<bool>,
+    is_overtaken: Cell<bool>,
+    change: Notify,
+}
+
+impl Truncator {
+    fn holds_back(&self) -> bool {
+        !self.receipt.has_left() && !self.is_overtaken.get()
+    }
+
+    fn would_clear(&self, offset: u64, data: &[u8]) -> bool {
+        let index = |at: u64| at.saturating_sub(offset).min(data.len() as u64) as usize;
+        match &self.clears {
+            Clears::From(size) => index(*size) < data.len(),
+            Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
+        }
+    }
+}
+
+impl Inode {
+    /// Whether a thread could be kept waiting for one of its pages.
+    fn may_have_pages(&self) -> bool {
+        !self.filled.is_empty() || self.file.pages.get().is_some_and(|pages| pages.has_fills(self))
+    }
+
+    /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone.
+    pub(super) fn sift_truncators(&self) {
+        let has_gone = |it: &Truncator| it.receipt.has_left() || it.receipt.is_in() && !self.may_have_pages();
+        self.size.truncators.borrow_mut().retain(|truncator| !has_gone(truncator));
+    }
+
+    /// A request has come that holds `i_rwsem`, so the calls that held it before have ended.
+    pub fn locked_anew(&self) {
+        for truncator in self.size.truncators.borrow().iter().filter(|truncator| truncator.holds_lock) {
+            truncator.receipt.leave();
+        }
+    }
+
+    fn truncators(&self) -> Vec<Rc<Truncator>> {
+        self.sift_truncators();
+        self.size.truncators.borrow().clone()
+    }
+}
+
+impl File {
+    /// Whether it has one that has not been overtaken.
+    pub fn has_truncators(&self) -> bool {
+        self.any_inode(|inode| inode.is_size_in_use() && inode.truncators().iter().any(|it| it.holds_back()))
+    }
+}
+
+impl Cache {
+    /// Notes that `thread` is being sent a reply after which it may clear pages.
+    pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
+        inode.sift_truncators();
+        let (receipt, (is_watched, is_overtaken, change)) =
+            (self.receipts.expect(thread), Default::default());
+        let truncator = Truncator { receipt, clears, holds_lock, is_watched, is_overtaken, change };
+        inode.size.truncators.borrow_mut().push(Rc::new(truncator));
+    }
+
+    /// Notes that `thread` is being told that it has punched `hole`.
+    pub fn punched_by(&self, inode: &Inode, hole: Range<u64>, thread: u32) {
+        // The kernel would erase a store to a page that is filled before the thread has run.
+        self.count_on(inode, thread);
+        self.add_truncator(inode, thread, Clears::Hole(hole), true);
+    }
+
+    /// Whether a truncator would clear some of `data`, if the pages at `offset` were filled with it.
+    pub fn would_be_cleared(&self, inode: &Rc<Inode>, offset: u64, data: &[u8]) -> bool {
+        let truncators = inode.truncators().into_iter().filter(|it| it.would_clear(offset, data));
+        truncators.map(|truncator| self.watch(inode, &truncator)).count() > 0
+    }
+
+    pub async fn outlast_truncators(&self, file: &File) {
+        for inode in file.inodes().iter().filter(|inode| inode.is_size_in_use()) {
+            for truncator in inode.truncators() {
+                self.watch(inode, &truncator);
+                while truncator.holds_back() {
+                    truncator.change.notified().await;
+                }
+            }
+        }
+    }
+
+    /// For a call that may change the size, or make a truncator. There is none for as long as the result lives.
+    pub async fn resizing<'a>(&self, file: &'a File) -> MutexGuard<'a, ()> {
+        loop {
+            self.outlast_truncators(file).await;
+            file.admit_change().await;
+            if let Some(alone) = self.try_resizing(file).await {
+                return alone;
+            }
+        }
+    }
+
+    /// The same for a call that holds off fills, and so must not wait for a truncator.
+    pub async fn try_resizing<'a>(&self, file: &'a File) -> Option<MutexGuard<'a, ()>> {
+        Some(file.resizing.lock().await).filter(|_| !file.has_truncators())
+    }
+
+    /// Starts to follow a truncator until it has left. Most give a sign before anybody has to ask.
+    fn watch(&self, inode: &Rc<Inode>, truncator: &Rc<Truncator>) {
+        if truncator.is_watched.replace(true) {
+            return;
+        }
+        let (cache, inode, truncator) = (self.this.upgrade(), inode.clone(), truncator.clone());
+        spawn(async move {
+            if let Some(cache) = cache {
+                tokio::select! {
+                    biased;
+                    () = truncator.receipt.left() => {}
+                    () = cache.follow(&inode, &truncator) => {}
+                }
+            }
+            truncator.receipt.leave();
+            truncator.change.notify_waiters();
+        });
+    }
+
+    /// Whoever clears pages runs, or sleeps uninterruptibly, in the kernel. It sleeps only on a page that is locked or
+    /// being written back. If no request of ours explains that, then another thread has the page and is about to run.
+    async fn follow(&self, inode: &Inode, truncator: &Truncator) {
+        let (receipt, began) = (&truncator.receipt, now());
+        let is_held_up =
+            || inode.file.is_mapped() && inode.file.any_inode(|it| it.size.holds_up_write_backs());
+        let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
+        loop {
+            let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
+            match timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden) {
+                Sight::Elsewhere => return,
+                Sight::Hidden if receipt.is_in() => return,
+                Sight::Running { user_ticks } if user_ticks > *first_ticks.get_or_insert(user_ticks) => {
+                    return;
+                }
+                Sight::Hidden | Sight::Running { .. } => {}
+                Sight::Blocked if is_held_up() => held_up += pause,
+                Sight::Blocked if inode.file.pages().is_busy(inode) => {}
+                Sight::Blocked => unexplained += pause,
+            }
+            if unexplained >= if inode.may_have_pages() { WAIT_MAX } else { PATIENCE } {
+                return;
+            }
+            let is_hopeless =
+                unexplained >= PATIENCE || held_up >= HELD_UP_MAX || began.elapsed() >= OUTLAST_MAX;
+            if is_hopeless && !truncator.is_overtaken.replace(true) {
+                reached("a truncator was overtaken");
+                truncator.change.notify_waiters();
+            }
+            sleep(pause).await;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The requests that come of the node's own calls on its mount (`kernel/own_calls.rs`).
+//!
+//! Such a call is made for a request that is waiting, and that may hold a lock or keep one from going. So the way to the
+//! inode is answered at once: it takes no lock, checks no right, and tells the kernel nothing that it may keep. Only the
+//! `stat` at the end needs a lock, that of the file itself, and whoever waits for it holds none.
+
+use std::rc::Rc;
+
+use rustix::io::Errno;
+
+use super::{Adapter, Answer, errno};
+use crate::cache::inodes::Inode;
+use crate::kernel::abi::{Opcode, OpenOut, opened};
+use crate::kernel::own_calls::inode_named;
+use crate::kernel::reply::{Entry, Reply};
+use crate::kernel::request::Request;
+
+impl Adapter {
+    pub(super) async fn own_call(&self, opcode: Opcode, inode: &Rc<Inode>, request: &mut Request) -> Answer {
+        let thread = request.header.thread;
+        match opcode {
+            // No handle has this number, so its release closes nothing.
+            Opcode::Opendir => Ok(Reply::small(OpenOut { flags: opened::KEEP_CACHE, ..Default::default() })),
+            Opcode::Open => {
+                let flags = opened::KEEP_CACHE | opened::DIRECT_IO;
+                Ok(Reply::small(OpenOut { flags, ..Default::default() }))
+            }
+            Opcode::Read | Opcode::Flush => Ok(Reply::Empty),
+            Opcode::Lookup => {
+                let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
+                let inode = named.filter(|inode| self.cache.is_in_use(inode)).ok_or(Errno::NOENT)?;
+                self.cache.inodes.borrow().repeat(&inode);
+                Ok(Reply::Entry(Entry::new(inode.id, self.cache.tell_nothing(&inode, thread))))
+            }
+            Opcode::Getattr if inode.file.id.is_directory() => {
+                let (attributes, timeout) = self.cache.tell_root_again(inode);
+                Ok(Reply::Attributes(attributes, [timeout]))
+            }
+            Opcode::Getattr => self.own_stat(inode, thread).await,
+            _ => Err(Errno::ACCESS),
+        }
+    }
+
+    /// The one reply that gives an open inode a smaller size.
+    async fn own_stat(&self, inode: &Rc<Inode>, thread: u32) -> Answer {
+        inode.attributes.outlast_timeout().await;
+        let _alone = inode.file.resizing.lock().await;
+        loop {
+            // With the lock that a fill needs, since this thread may come to wait for one while the lock stays.
+            let is_mapped = inode.file.is_mapped();
+            let attr = self.fs.getattr_locked(inode.file.id, is_mapped).await.map_err(errno)?;
+            if !self.cache.is_in_use(inode) {
+                return Err(Errno::AGAIN);
+            } else if !inode.size.is_up_to(attr.size, false) {
+                self.cache.approach(inode, attr.size, false).await;
+            } else if is_mapped == inode.file.is_mapped() {
+                let (attributes, timeout) = self.cache.tell_ourselves(inode, &attr, thread);
+                return Ok(Reply::Attributes(attributes, [timeout]));
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Reads whose buffer is a shared mapping of one of our files.
+//!
+//! The kernel pins the buffer's pages before it sends the `READ`, and copies our reply into them even if they have been
+//! dropped from their file meanwhile (`invalidate_inode_pages2` ignores pins). We cannot keep them until then, since we
+//! hear of the read only after the last is pinned.
+//!
+//! But pinning makes a page dirty, so none is dropped without a write-back. If there has been one since a thread's
+//! previous read, we look where its buffer is, and write the bytes to the mapped file as its stores would have.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+
+use allmend_fs::WriteAt;
+use rustc_hash::FxHashSet;
+use rustix::io::Errno;
+
+use super::{Adapter, errno};
+use crate::cache::inodes::{File, Inode};
+use crate::kernel::Buffer;
+
+/// To forget a thread costs only another look at it.
+const THREADS_MAX: usize = 4096;
+
+/// Which reads may have pinned pages that are no longer dirty.
+#[derive(Default)]
+pub struct Pins {
+    /// The mapped files that have had a write-back.
+    files: RefCell<Vec<Weak<File>>>,
+    /// The threads that have been answered since the last of those, so that their next buffer is pinned after it.
+    safe_threads: RefCell<FxHashSet<u32>>,
+}
+
+impl Pins {
+    pub fn written_back(&self, file: &Rc<File>) {
+        self.safe_threads.borrow_mut().clear();
+        if !self.any_is_mapped() || !self.files.borrow().iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {
+            self.files.borrow_mut().retain(is_mapped);
+            self.files.borrow_mut().push(Rc::downgrade(file));
+        }
+    }
+
+    fn any_is_mapped(&self) -> bool {
+        self.files.borrow().iter().any(is_mapped)
+    }
+}
+
+fn is_mapped(file: &Weak<File>) -> bool {
+    file.upgrade().is_some_and(|file| file.is_mapped())
+}
+
+impl Adapter {
+    /// Must come just before `thread` is answered that `source` has `data` at `offset`.
+    pub(super) async fn keep_if_pinned(
+        &self,
+        source: &Inode,
+        offset: u64,
+        data: &[u8],
+        thread: u32,
+    ) -> Result<(), Errno> {
+        if data.is_empty() || thread == 0 || !self.pins.any_is_mapped() {
+            return Ok(());
+        }
+        self.cache.hear_backlog().await;
+        if self.pins.safe_threads.borrow().contains(&thread) {
+            return Ok(());
+        }
+        let bytes = offset..offset + data.len() as u64;
+        match self.cache.kernel.buffer_of(thread, source.file.id.block().0, bytes).await {
+            Buffer::Elsewhere => {}
+            Buffer::MappedSomewhere => {
+                tracing::warn!(
+                    "a read of inode {} fails, since its buffer's pages may be gone",
+                    source.file.id
+                );
+                return Err(Errno::IO);
+            }
+            Buffer::Mapped(parts) => {
+                for part in parts {
+                    Box::pin(self.store(part.ino, part.offset, &data[part.bytes])).await?;
+                }
+            }
+        }
+        let mut safe = self.pins.safe_threads.borrow_mut();
+        if safe.len() >= THREADS_MAX {
+            safe.clear();
+        }
+        safe.insert(thread);
+        Ok(())
+    }
+
+    /// Drops the pages, pinned or not, and writes past them.
+    async fn store(&self, ino: u64, offset: u64, data: &[u8]) -> Result<(), Errno> {
+        let (inode, open) = self
+            .handles
+            .mappers()
+            .into_iter()
+            .find(|(inode, _)| inode.file.id.block().0 == ino)
+            .ok_or(Errno::IO)?;
+        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
+        self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
+        drop(changing);
+        self.cache.expire_attributes(&inode.file).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! Calls that the node makes on its own mount, each from a thread of its own. `calls/own.rs` answers them.
+//!
+//! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks it up in the root
+//! directory, under a name that is too long for a real file, and so waits while a call has that directory locked.
+//!
+//! The mount is held only during a call, or it could not be unmounted. So some path must still lead to it.
+
+#![allow(unsafe_code)]
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::thread;
+
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use tokio::sync::oneshot;
+
+use super::abi::NodeId;
+
+/// `FILEID_INO64_GEN`.
+const HANDLE_TYPE: u32 = 0x81;
+
+/// One more than a file's name can have.
+const NAME_BYTES: usize = 256;
+
+/// The kernel cuts a read short at 2 GiB.
+const READ_BYTES_MAX: usize = 1 << 30;
+
+const STACK_BYTES: usize = 128 << 10;
+
+pub struct OwnCalls(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    connection: u32,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    threads: HashSet<u32>,
+    /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
+    reached: HashMap<u64, Weak<OwnedFd>>,
+}
+
+/// The inode that one of our own lookups asks for.
+pub fn inode_named(name: &[u8]) -> Option<NodeId> {
+    str::from_utf8(name).ok().filter(|name| name.len() == NAME_BYTES)?.parse().ok().map(NodeId)
+}
+
+impl OwnCalls {
+    /// For the mount with this `connection`, which was attached at `path`.
+    pub fn new(path: &Path, connection: u32) -> Self {
+        Self(Arc::new(Shared { path: path.to_owned(), connection, state: Mutex::default() }))
+    }
+
+    pub fn is_ours(&self, thread: u32) -> bool {
+        self.0.state().threads.contains(&thread)
+    }
+
+    /// Starts a `statx` with these flags. The result is its thread, and the size unless it has failed.
+    pub fn statx(&self, inode: NodeId, flags: AtFlags) -> impl Future<Output = (u32, Option<u64>)> + use<> {
+        self.start(inode, move |file| statx(file, flags).map(|attr| attr.stx_size))
+    }
+
+    /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
+    pub fn read_nothing(&self, inode: NodeId, bytes: Range<u64>) -> impl Future<Output = bool> + use<> {
+        let call = self.start(inode, move |file| read_nothing(file, bytes));
+        async { call.await.1.is_some() }
+    }
+
+    fn start<T: Send + 'static, F: FnOnce(&OwnedFd) -> Option<T> + Send + 'static>(
+        &self,
+        inode: NodeId,
+        work: F,
+    ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
+        let (shared, (done, finished)) = (self.0.clone(), oneshot::channel());
+        let call = move || {
+            let thread = rustix::thread::gettid().as_raw_pid() as u32;
+            shared.state().threads.insert(thread);
+            let outcome = shared.reach(inode).and_then(|file| work(&file));
+            let mut state = shared.state();
+            state.threads.remove(&thread);
+            state.reached.retain(|_, file| file.strong_count() > 0);
+            _ = done.send((thread, outcome));
+        };
+        // If no thread can be had, the call has failed.
+        _ = thread::Builder::new().name("own call".into()).stack_size(STACK_BYTES).spawn(call);
+        async { finished.await.unwrap_or_default() }
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics with it")
+    }
+
+    fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
+        let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
+        known.or_else(|| {
+            let root = self.root_at(&self.path).or_else(|| self.root_elsewhere())?;
+            let file = Arc::new(by_handle(&root, inode).or_else(|| by_name(&root, inode))?);
+            self.state().reached.insert(inode.0, Arc::downgrade(&file));
+            Some(file)
+        })
+    }
+
+    fn root_at(&self, path: &Path) -> Option<OwnedFd> {
+        let root = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let attr = statx(&root, AtFlags::STATX_DONT_SYNC)?;
+        ((attr.stx_dev_major, attr.stx_dev_minor) == (0, self.connection)).then_some(root)
+    }
+
+    /// The mount may have been moved, or bound elsewhere and then detached.
+    fn root_elsewhere(&self) -> Option<OwnedFd> {
+        let (table, device) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("0:{}", self.connection));
+        // A line begins with the mount's id, its parent's, its device, its root and its path.
+        String::from_utf8_lossy(&table).lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..]
+        {
+            [_, _, its_device, _, path, ..] if its_device == device => self.root_at(Path::new(path)),
+            _ => None,
+        })
+    }
+}
+
+fn statx(file: &OwnedFd, flags: AtFlags) -> Option<Statx> {
+    rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).ok()
+}
+
+fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    bytes.clone().step_by(READ_BYTES_MAX).try_for_each(|offset| {
+        let length = READ_BYTES_MAX.min((bytes.end - offset) as usize);
+        let is_noticed = || {
+            // SAFETY: nothing is mapped at address 0, and the kernel stops at the first page that it cannot have.
+            let count = unsafe { libc::pread(file.as_raw_fd(), std::ptr::null_mut(), length, offset as _) };
+            count == 0 || std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+        };
+        // The first may instead report a write-back that has failed. Programs hear of that from the node.
+        (is_noticed() || is_noticed()).then_some(())
+    })
+}
+
+/// It takes `CAP_DAC_READ_SEARCH`.
+fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
+    let root = rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
+    let how = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: `handle` is a whole `file_handle`, and outlives the call.
+    let fd =
+        unsafe { libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle.as_mut_ptr(), how) };
+    // SAFETY: the call has just made that descriptor.
+    (fd >= 0).then(|| unsafe { OwnedFd::from_raw_fd(fd as i32) })
+}
+
+fn by_name(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
+    let name = format!("{:0NAME_BYTES$}", inode.0);
+    rustix::fs::openat(root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
+}

@@ -1,0 +1,20 @@
+# A failed asynchronous write cut off another node's appends
+
+## How it showed
+
+One node's AIO writes past the end failed, and 1,553 of another's 2,000 synced records were gone.
+
+## Cause
+
+After such a write the kernel truncates the file to the size that it knows (`fuse_do_truncate`). The request is that of an `ftruncate`.
+
+## Fix
+
+For a truncate to a size that the kernel has just had, the node looks at the caller's system call. From `io_submit` it changes nothing. If the call cannot be seen, as
+with io_uring, that holds when the thread's last write has failed. It answers `EIO` unless the size is right already: the kernel ignores that, and a program is not misled.
+
+Left: a write from a bad address sends no request, so where the call cannot be seen, nothing tells its truncate from a real one.
+
+## Test
+
+`exactness::appends::a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does`, with `EFAULT` and `ENOSPC`.

@@ -1,0 +1,35 @@
+# Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were
+
+## How it showed
+
+While one node saved over a file, a reader on another got zeros at the end or in the middle. Beside a local appender that was 4% of reads, with no fault.
+
+## Cause
+
+A cached `read` goes by `i_size`. Replies to programs, short reads and writes all moved that size, and the kernel discards a smaller one whenever anything
+else has touched the inode. The node could not see what the kernel had, and three rounds of special cases had each bred another race.
+
+## Fix
+
+The rules changed (`crates/fuse/src/cache/size.rs`), and the special cases went:
+
+- Every descriptor bypasses the page cache. Pages serve only mappings and `splice`.
+- Only the node moves an open inode's size: up by a notification, and down by a `stat` on its own mount, repeated until it has seen the result.
+- No page is filled and no seek answered until the kernel's size is the file's. If that cannot be had in ten seconds, the call fails.
+
+Root reaches its own inodes by file handle, and anybody else by a lookup of a name that no file can have. Those requests are answered without any lock.
+
+The same rules cover a size that stayed short, a `chmod` that undid a raise, zeros beside an append that was announced and died with its node, and, before
+Linux 6.6, a `stat` that undid a cached write. A recall now also starts again if the kernel forgets the file's last inode during it and is given another.
+
+Left: `splice` takes a page and the size at different moments, which nothing here can prevent. An ordinary user's lookup waits while a call has the root directory
+locked, so a seek in a shortened file of that directory, beside its `unlink`, can end in `EIO`.
+
+## Test
+
+`exactness::sizes`, the simulator and the torture's `save_over`, none of which excuses zeros any more.
+
+## Cost
+
+A repeated 4 KiB `read` takes 50 to 100 µs instead of 1, and goes to the disk; there is no read-ahead for it. Before Linux 6.6 the kernel refuses every shared
+mapping of such a descriptor, with `ENODEV`. On a mount that no path leads to, seeks and last pages of files that others have shortened fail.

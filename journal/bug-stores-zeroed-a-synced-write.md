@@ -1,0 +1,26 @@
+# A store to a file's last page turned another node's synced write into zeros
+
+## How it showed
+
+One node cut a file and extended it with a synced write, while another stored to the last page through a mapping: zeros in 14 of 48 rounds. In the simulator,
+a store and its `msync` succeeded and then read as zeros.
+
+## Cause
+
+The kernel clears a page past `i_size`: when it writes the page back, and after it has stored another size or punched a hole. A page could be filled while that size
+was too small, or while a thread had yet to do its clearing. The wait for such a thread gave up after 2 s and carried on.
+
+## Fix
+
+[The rules for the size](bug-reads-gave-zeros-past-the-end.md), and one more (`cache/truncators.rs`): no page is filled with bytes that a thread may still clear.
+The file keeps its size and its lock meanwhile, so such a fill hardly ever comes. If that wait is given up, the fill fails and nothing is lost.
+
+Left: a store to a hole that its own machine is still punching can be erased, since the kernel holds nothing against a fault there.
+
+## Test
+
+`exactness::sizes::a_synced_write_survives_stores_to_the_last_page_on_another_node`, and the simulator, which now judges every store.
+
+## Cost
+
+A recall or a change of size can wait for a thread that is in a truncate or a punch. Where that wait is given up, a fault can end in `SIGBUS` after ten seconds.
