@@ -301,8 +301,9 @@ fn next_number() -> usize {
 }
 
 /// How the names of farms begin. A process id follows, which says nothing to a test in another PID namespace.
+/// It is short, since the path of a socket may have only 108 bytes.
 fn prefix() -> String {
-    format!("allmend-test-ns{}-", fs::metadata("/proc/self/ns/pid").unwrap().ino())
+    format!("allmend-{:04x}-", fs::metadata("/proc/self/ns/pid").unwrap().ino() as u16)
 }
 
 fn scratch() -> PathBuf {
