@@ -9,6 +9,9 @@
  * Safety: the reader never answers from an old copy, nor carries one into an exclusive grant, and the contents
  * never change under its pages.
  *
+ * A call may also be answered with no lease, once a heartbeat that followed its start has renewed one, however long
+ * ago that has run out. The copy must then have been up to date when the call began.
+ *
  * The reader starts with the lock shared. With -DLOCKS it has created the key, and may downgrade it unasked.
  *
  * Each of these takes out one rule, and must give a counterexample:
@@ -16,6 +19,8 @@
  *   -DNO_FRESH_VIEW  it goes by a view that it read before it replaced the mark
  *   -DNO_COUNT_OUT   a guardian does not wait for the lease to end
  *   -DNO_REMARK      a guardian that loses the race for the view tries again without a new mark
+ *   -DNO_LATER_BEAT  a call without a lease goes by a heartbeat from before it began
+ *   -DNO_SETTLING    it goes by any heartbeat that has succeeded, though that or an earlier one met a mark
  * and with -DLOCKS:
  *   -DNO_NOTE_VIEW   the keeper uses the watermark without catching up with its writer's view
  *   -DNO_CLOSE       a void node leaves its requests open
@@ -70,6 +75,9 @@ byte granted, granted_ticket, granted_in;
 
 /* The writer has the lock, and it came over a void holder. */
 bool is_writing, must_ask;
+
+/* The heartbeat that a call on the reader is waiting for, if there is a call. */
+byte awaited;
 
 /* Only for the checks: the reader's copy is out of date. */
 bool is_stale;
@@ -159,6 +167,18 @@ end:
 #define MAY_ASK (standing[seen] != VOID)
 #endif
 
+#ifdef NO_LATER_BEAT
+#define NEXT_BEAT count
+#else
+#define NEXT_BEAT (count + 1)
+#endif
+
+#ifdef NO_SETTLING
+#define IS_CONFIRMED (count >= awaited)
+#else
+#define IS_CONFIRMED (lease_from >= awaited)
+#endif
+
 proctype Reader() {
 end:
     do
@@ -188,9 +208,13 @@ end:
 #endif
 
     /* A surrender, which empties the kernel too. */
-    :: d_step { level != NOTHING -> level = NOTHING; is_void = false; is_stale = false }
+    :: d_step { level != NOTHING -> level = NOTHING; is_void = false; is_stale = false; awaited = 0 }
 
     :: d_step { level != NOTHING && !is_void && HAS_LEASE -> assert(!is_stale && !is_writing) }
+
+    /* Only a call that has a stale copy can go wrong, so no other is followed. It keeps the lock as it is. */
+    :: d_step { level != NOTHING && awaited == 0 && (is_stale || is_writing) -> awaited = NEXT_BEAT }
+    :: d_step { awaited > 0 && !is_void && IS_CONFIRMED -> assert(false) }
     od
 }
 

@@ -18,6 +18,9 @@ const GRACE_PER_GAP: u32 = 4;
 /// Within that limit, it is held for as long as the gap lasted, but for no less and no more than these.
 const GRACE_MIN: Duration = Duration::from_secs(1);
 const GRACE_MAX: Duration = Duration::from_secs(3);
+/// Outages that keep coming must not stop the clock for good. So while the disk works, the clock is held for at
+/// most this much longer than it runs: enough for two outages in a row to get their whole grace.
+const ALLOWANCE_MAX: Duration = Duration::from_secs(6);
 
 /// The *watch clock*. Its readings are durations since the node registered, less the times that it stood
 /// still.
@@ -31,8 +34,8 @@ pub(crate) struct WatchClock {
     held_until: Cell<Instant>,
     /// The disk session that took the last heartbeat.
     session: Cell<u64>,
-    /// When the disk came back from the last outage.
-    back_at: Cell<Option<Instant>>,
+    /// For how much longer it may be held. Holding it uses that up, and running it gives it back.
+    allowance: Cell<Duration>,
 }
 
 impl WatchClock {
@@ -43,7 +46,7 @@ impl WatchClock {
             last_beat: Cell::new(now()),
             held_until: Cell::default(),
             session: Cell::new(session),
-            back_at: Cell::default(),
+            allowance: Cell::new(ALLOWANCE_MAX),
         }
     }
 
@@ -60,16 +63,16 @@ impl WatchClock {
 
     /// Notes that the disk took a heartbeat, in this `session`.
     pub fn beat(&self, session: u64) {
-        self.counted.set(self.now());
+        let reading = self.now();
+        let run = reading.saturating_sub(self.counted.replace(reading));
         let gap = self.last_beat.replace(now()).elapsed();
+        let held = gap.min(self.stride).saturating_sub(run);
+        self.allowance.update(|left| (left + run).saturating_sub(held).min(ALLOWANCE_MAX));
         if self.session.replace(session) != session || gap >= OUTAGE {
             reached("a watcher allowed time to reconnect");
             // A connection that is back at once keeps nobody else away, and may break many times a second.
             let grace = gap.clamp(GRACE_MIN, GRACE_MAX).min(gap.saturating_sub(self.stride) * GRACE_PER_GAP);
-            // Outages that keep coming must leave the clock half of the time between them.
-            let back_at = if gap >= OUTAGE { self.back_at.replace(Some(now())) } else { None };
-            let grace = back_at.map_or(grace, |at| grace.min(at.elapsed().saturating_sub(gap) / 2));
-            self.held_until.update(|until| until.max(now() + grace));
+            self.held_until.update(|until| until.max(now() + grace.min(self.allowance.get())));
         }
     }
 }

@@ -139,6 +139,11 @@ impl Registrant {
         self.lease.last_beat().elapsed() < self.timing.suspect_after
     }
 
+    /// Whether they are reaching it at all: the next is not overdue, given how long the last one took.
+    pub fn is_beating_at_any_pace(&self) -> bool {
+        self.lease.last_beat().elapsed() < self.timing.suspect_after + self.lease.last_beat_took() * 2
+    }
+
     /// What the sector holds where `writer` beats.
     pub async fn pulse(&self, writer: Writer) -> Result<Pulse> {
         let (index, offset) = self.heartbeat_place(writer);

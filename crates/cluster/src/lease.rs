@@ -4,8 +4,13 @@
 //! *sent* its last heartbeat that succeeded, and the others count from when they first *saw* the
 //! heartbeat that still stands after the fence. Seeing comes after sending, so with a margin for
 //! the clocks' rates the others' count always ends later. No two clocks are ever compared.
+//!
+//! On a slow disk a lease is over before its heartbeat returns. A call then waits for a heartbeat that was sent
+//! after it began to wait. That proves that the node's locks were still its own at that moment, which is all that
+//! one answer needs. The kernel may keep nothing of such an answer.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, reached, sleep_until};
 use allmend_format::slot::Writer;
@@ -21,6 +26,8 @@ pub(crate) struct Lease {
     end: Cell<Instant>,
     /// When the last heartbeat that succeeded was sent.
     last_beat: Cell<Instant>,
+    /// How long the disk took over it.
+    last_beat_took: Cell<Duration>,
     doubt: Cell<Doubt>,
     /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
@@ -50,10 +57,15 @@ impl Lease {
         self.last_beat.get()
     }
 
+    pub fn last_beat_took(&self) -> Duration {
+        self.last_beat_took.get()
+    }
+
     /// Notes that the heartbeat that was `sent` at that time has succeeded.
     pub fn note_beat(&self, sent: Instant) {
         if !self.is_over.get() {
             self.last_beat.set(sent);
+            self.last_beat_took.set(sent.elapsed());
         }
     }
 
@@ -99,10 +111,13 @@ impl Lease {
         self.last_beat.set(Instant::ZERO);
     }
 
-    /// Waits until the lease is valid. A node whose lease has lapsed need not stop: the next heartbeat that
-    /// succeeds proves that nobody has fenced it, and the lease returns once it knows what is still its own.
-    pub async fn valid(&self) {
-        while self.end() <= now() {
+    /// Waits until the lease is valid, or has been renewed by a heartbeat that was sent after this call.
+    ///
+    /// A node whose lease has lapsed need not stop: the next heartbeat that succeeds proves that nobody has
+    /// fenced it, and renews the lease once the node knows what is still its own.
+    pub async fn confirmed(&self) {
+        let began = now();
+        while self.end() <= now().min(began + Timing::LEASE) {
             self.renewal.notified().await;
         }
     }

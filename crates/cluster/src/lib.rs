@@ -17,6 +17,7 @@ mod exclusive;
 mod fence;
 mod heartbeat;
 mod join;
+mod lag;
 mod lease;
 mod mend;
 mod mkfs;

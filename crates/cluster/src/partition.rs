@@ -14,15 +14,18 @@ use allmend_format::NodeId;
 use allmend_format::slot::{Reach, SlotSet};
 use allmend_format::view::{Roster, State};
 
-use crate::Result;
 use crate::cluster::Node;
 use crate::silence::Silence;
+use crate::{Result, Timing};
 
 /// Calling everyone takes longer in a large cluster.
 const TIME_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// After this many times a survey's length, the judge goes by the reports that it has.
 const JUDGE_PATIENCE: u32 = 3;
+
+/// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
+const BEATS_OF_THE_SLOW: u32 = 6;
 
 pub(crate) async fn take_part_in_surveys(node: Rc<Node>) {
     let views = &node.me.views;
@@ -127,6 +130,8 @@ struct Judge<'a> {
     survey: u64,
     began: Duration,
     silences: BTreeMap<NodeId, Silence>,
+    /// How many heartbeats each has written since it last stood still for longer than a lease allows.
+    beats: BTreeMap<NodeId, u32>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
     evidence_since: Duration,
@@ -135,7 +140,15 @@ struct Judge<'a> {
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64) -> Self {
         let began = node.me.clock.now();
-        Self { node, survey, began, silences: BTreeMap::new(), evidence: (0, 0), evidence_since: began }
+        Self {
+            node,
+            survey,
+            began,
+            silences: BTreeMap::new(),
+            beats: BTreeMap::new(),
+            evidence: (0, 0),
+            evidence_since: began,
+        }
     }
 
     /// Reads the reports, and gives the verdict if it is time.
@@ -159,8 +172,22 @@ impl<'a> Judge<'a> {
             if !(is_late || (is_settled && reports.len() == candidates.len())) {
                 return Ok(());
             }
+            self.speak_for_the_slow(&candidates, &mut reports);
         }
         self.close(&losers(&reports)).await
+    }
+
+    /// Adds a report for each candidate that beats too slowly to finish its own. It is judged by whether it has
+    /// answered those who did finish.
+    fn speak_for_the_slow(&self, candidates: &[NodeId], reports: &mut Vec<(NodeId, Reach)>) {
+        let is_slow = |node: &&NodeId| {
+            self.beats.get(node).is_some_and(|beats| *beats >= BEATS_OF_THE_SLOW)
+                && reports.iter().all(|(other, _)| other != *node)
+        };
+        let slow: Vec<_> = candidates.iter().filter(is_slow).copied().collect();
+        let mut reach = Reach::default();
+        slow.iter().for_each(|node| reach.answered.insert(node.slot));
+        reports.extend(slow.into_iter().map(|node| (node, reach.clone())));
     }
 
     /// The reports of those candidates that are beating.
@@ -170,8 +197,12 @@ impl<'a> Judge<'a> {
         let pulses = me.pulses(candidates).await?;
         let report = |node: &NodeId| {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
-            silence.observe(me, &pulses[&node.slot]);
+            let beats = self.beats.entry(*node).or_default();
+            *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
             silence.lasted_until(began);
+            if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
+                *beats = 0;
+            }
             let reach =
                 pulses[&node.slot].as_ref()?.reach.clone().filter(|reach| reach.survey == self.survey)?;
             (silence.length() < me.timing.suspect_after).then_some((*node, reach))

@@ -10,6 +10,7 @@
 //! | silent         | beating                 | a survey, for `partition` to judge     |
 //! | any            | still beyond its lease  | void, by its guardian (see `void`)     |
 //! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
+//! | any            | far slower than ours    | the same, in the end (see `lag`)       |
 //!
 //! Suspicion is cheap and harmless: a suspect that lives clears itself.
 
@@ -24,6 +25,7 @@ use allmend_format::view::{Roster, State};
 use crate::cluster::Node;
 use crate::dark::{self, Darkness};
 use crate::duty::Duty;
+use crate::lag::Lag;
 use crate::registrant::Pace;
 use crate::ring::Ring;
 use crate::silence::{Port, Silence};
@@ -46,8 +48,6 @@ struct Case {
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
     darkness: Rc<Darkness>,
-    /// When it was first seen to beat as a suspect, if it has stayed one since.
-    lame_since: Option<Duration>,
 }
 
 /// What this node has seen of the others.
@@ -56,12 +56,15 @@ struct Watch {
     /// The members that this one watches, and since when.
     watched: BTreeMap<NodeId, Duration>,
     cases: BTreeMap<NodeId, Case>,
+    /// These outlast the cases, since a slow node is suspected and cleared again and again.
+    lags: BTreeMap<NodeId, Lag>,
 }
 
 /// Looks around at every tick, and at once on news. Runs for as long as the node does.
 pub(crate) async fn keep_watch(node: Rc<Node>) {
     let mut views = node.me.views.subscribe();
-    let mut watch = Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new() };
+    let mut watch =
+        Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new(), lags: BTreeMap::new() };
     let mut alarm = Alarm::default();
     loop {
         let next_look = watch.look_around().await.unwrap_or_else(|error| {
@@ -115,14 +118,12 @@ impl Watch {
     /// Stops this node if it has been evicted or recovered, and clears it if it is wrongly suspected.
     async fn mind_own_standing(&self) -> Result<()> {
         let Node { me, id, is_isolated, .. } = &*self.node;
-        // A disk that is fast enough for a lease is fast enough for a member.
-        let has_beaten_lately = || me.lease.last_beat().elapsed() < Timing::LEASE;
         match me.views.roster().state(*id) {
             Some(State::Evicted) => me.stop(Stopped::Evicted),
             // The disk should refuse the next heartbeat, but this does not depend on it. A node that is
             // leaving gives up its slot before it takes itself out of the view.
             None | Some(State::Expired) if me.node.get().is_some() => me.stop(Stopped::Fenced),
-            Some(state) if state.is_suspected() && has_beaten_lately() && !is_isolated.get() => {
+            Some(state) if state.is_suspected() && me.is_beating_at_any_pace() && !is_isolated.get() => {
                 void::clear_self(&self.node).await?;
             }
             _ => {}
@@ -179,28 +180,21 @@ impl Watch {
         let began = me.clock.now();
         let pulses = me.pulses(&nodes).await?;
         self.cases.retain(|node, _| nodes.binary_search(node).is_ok());
+        self.lags.retain(|node, _| !roster.is_over(*node));
         for node in nodes {
             let case = self.cases.entry(node).or_insert_with(|| {
                 let mut silence = Silence::new(me);
                 silence.observe(me, &pulses[&node.slot]);
                 peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
-                Case {
-                    silence,
-                    beats_unanswered: 0,
-                    voiding: None,
-                    darkness: Rc::default(),
-                    lame_since: None,
-                }
+                Case { silence, beats_unanswered: 0, voiding: None, darkness: Rc::default() }
             });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
             if has_beaten {
                 case.darkness = Rc::default();
             }
-            if roster.trusts(node) || case.silence.length() >= me.timing.fence_after * 2 {
-                case.lame_since = None;
-            } else if has_beaten {
-                case.lame_since.get_or_insert(began);
+            if let Some(heartbeat) = &pulses[&node.slot] {
+                self.lags.entry(node).or_default().observe(heartbeat, me.clock.now(), &me.timing);
             }
             case.beats_unanswered = match peers.unanswered_by(node) >= me.timing.doubt_after() {
                 true => case.beats_unanswered + u32::from(has_beaten),
@@ -269,9 +263,8 @@ impl Watch {
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
-        let Case { silence, darkness, lame_since, .. } = &self.cases[&ward];
-        // One that is cut off beats as a suspect too, and is for a survey to judge.
-        let lame_max = (me.timing.fence_after * 4).max(me.timing.partition_after * 2);
+        let Case { silence, darkness, .. } = &self.cases[&ward];
+        let lags = self.lags.get(&ward).is_some_and(|lag| lag.is_hopeless(&me.timing));
         let is_dead = match me.views.roster().state(ward) {
             Some(State::Void)
                 if darkness.is_dark(&self.node, ward)
@@ -281,17 +274,17 @@ impl Watch {
                 reached("a dark machine was fenced early");
                 true
             }
-            // It beats, but too slowly to clear itself, to keep a lease or to take part in a survey.
-            Some(State::Suspect | State::Void)
-                if lame_since.is_some_and(|since| me.clock.since(since) >= lame_max) =>
-            {
-                true
-            }
-            Some(State::Suspect | State::Void) => silence.length() >= peers.port(ward).patience(me),
+            Some(State::Suspect | State::Void) => lags || silence.length() >= peers.port(ward).patience(me),
             Some(State::Evicted | State::Expired) => true,
             _ => false,
         };
         if is_dead && let Some(duty) = Duty::take(&self.node, ward) {
+            if lags {
+                reached("a node that lagged was fenced");
+                tracing::warn!(
+                    "node {ward} has long been far slower to reach the disk than this one; fencing it"
+                );
+            }
             me.spawn((duty, silence.clone()), async |(duty, silence)| duty.fulfil(silence).await);
         }
     }

@@ -19,7 +19,7 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
-use super::frame::{Frame, Malformed};
+use super::frame::{Frame, Item, Malformed};
 use super::handshake::{self, Failure, Hello};
 use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
@@ -256,6 +256,9 @@ impl Peers {
                     *view = progress.view;
                 }
                 Frame::Item(item) => match link.sequence.receive(cursor, &item)? {
+                    // These wait for no view, since they are to show the network's health and not the disk's.
+                    true if item == Item::Challenge => link.push(Item::Echo, || heard),
+                    true if item == Item::Echo => link.echoes += 1,
                     true => link.inbox.push_back((*view, item)),
                     false => reached("a message arrived twice"),
                 },

@@ -11,11 +11,18 @@ use super::Channel;
 pub(super) const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 const FRAME_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 16;
 
+/// More than a jumbo frame holds, so that at least one packet is as large as the sender's link allows.
+const PADDING_BYTES: usize = 9216;
+
 const PROGRESS: u8 = 0;
 const PROBE: u8 = 1;
 const MESSAGE: u8 = 2;
 const CALL: u8 = 3;
 const REPLY: u8 = 4;
+
+/// What may follow the kind of a probe. A release that knows nothing of these takes each for a plain probe.
+const CHALLENGE: u8 = 1;
+const ECHO: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Frame {
@@ -43,6 +50,9 @@ pub(super) struct Progress {
 pub(super) enum Item {
     /// Asks for nothing but its acknowledgement.
     Probe,
+    /// Asks for an echo. Both are padded, since a link may pass small packets and drop large ones.
+    Challenge,
+    Echo,
     Message {
         channel: Channel,
         payload: Bytes,
@@ -81,12 +91,16 @@ impl Progress {
 impl Item {
     /// Whether its sender takes a missing acknowledgement for a sign of trouble.
     pub fn asks_for_acknowledgement(&self) -> bool {
-        matches!(self, Self::Probe | Self::Call { .. })
+        matches!(self, Self::Probe | Self::Challenge | Self::Echo | Self::Call { .. })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Probe => framed(out, PROBE, |_| {}),
+            Self::Challenge | Self::Echo => framed(out, PROBE, |out| {
+                out.put_u8(if *self == Self::Echo { ECHO } else { CHALLENGE });
+                out.put_bytes(0, PADDING_BYTES);
+            }),
             Self::Message { channel, payload } => framed(out, MESSAGE, |out| {
                 out.put_u8(channel.0);
                 out.put_slice(payload);
@@ -105,7 +119,7 @@ impl Item {
 
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Self::Probe => 0,
+            Self::Probe | Self::Challenge | Self::Echo => 0,
             Self::Message { payload, .. } | Self::Call { payload, .. } | Self::Reply { payload, .. } => {
                 payload.len()
             }
@@ -144,7 +158,11 @@ impl Frame {
                 is_beating: body.try_get_u8()? != 0,
                 heartbeats: body.try_get_u64_le()?,
             }),
-            PROBE => Self::Item(Item::Probe),
+            PROBE => Self::Item(match body.first() {
+                Some(&CHALLENGE) => Item::Challenge,
+                Some(&ECHO) => Item::Echo,
+                _ => Item::Probe,
+            }),
             MESSAGE => Self::Item(Item::Message { channel: Channel(body.try_get_u8()?), payload: body }),
             CALL => Self::Item(Item::Call {
                 channel: Channel(body.try_get_u8()?),

@@ -48,7 +48,7 @@ mod tests {
             (number(), number(), number(), any::<bool>()).prop_map(|(view, received, next, is_beating)| {
                 Frame::Progress(Progress { view, received, next, is_beating, heartbeats: view })
             }),
-            Just(Frame::Item(Item::Probe)),
+            prop::sample::select(vec![Item::Probe, Item::Challenge, Item::Echo]).prop_map(Frame::Item),
             payload().prop_map(|payload| Frame::Item(Item::Message { channel: Channel(9), payload })),
             (number(), payload()).prop_map(|(id, payload)| Frame::Item(Item::Call {
                 channel: Channel(9),

@@ -80,6 +80,9 @@ pub(super) struct Link {
     pub last_beat: Duration,
     /// The newest heartbeat that it has spoken of.
     pub heartbeat: Option<Heard>,
+    /// How many challenges it has been sent, and how many of them it has echoed.
+    pub challenges: u64,
+    pub echoes: u64,
     /// When the first item was pushed that is not known to have reached the peer's machine.
     undelivered_since: Option<Duration>,
     /// The connection that each end made, indexed by [`Caller`].

@@ -73,21 +73,18 @@ impl Peers {
         }
     }
 
-    /// Sends `peer` a new probe, and gives a mark for [`Self::has_answered`].
+    /// Sends `peer` a challenge, and gives a mark for [`Self::has_answered`].
     ///
-    /// Only the acknowledgement of this very probe shows that the network works both ways. One of an
-    /// earlier item can come from a peer that has since gone deaf.
+    /// Only the echo of this very challenge shows that the network carries large packets both ways. An
+    /// acknowledgement is small, and that of an earlier item can come from a peer that has since gone deaf.
     pub fn challenge(self: &Rc<Self>, peer: NodeId) -> u64 {
-        // A link may pass small packets and drop large ones. The receiver takes this for `dark::WAITING`,
-        // and ignores it since it names no slot.
-        self.send(peer, crate::Channel(0), bytes::Bytes::from_static(&[0; 20_000]));
-        let mark = self.ask(peer, |link| link.sequence.pushed()).unwrap_or(0);
-        self.push(peer, Item::Probe, |_| {});
+        let mark = self.ask(peer, |link| link.challenges).unwrap_or(0);
+        self.push(peer, Item::Challenge, |link| link.challenges += 1);
         mark
     }
 
     pub fn has_answered(&self, peer: NodeId, mark: u64) -> bool {
-        self.ask(peer, |link| link.sequence.acknowledged() > mark).unwrap_or(false)
+        self.ask(peer, |link| link.echoes > mark).unwrap_or(false)
     }
 
     /// For how long `peer` has owed an acknowledgement.

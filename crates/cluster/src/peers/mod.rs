@@ -152,7 +152,8 @@ impl Peers {
             }
             return;
         }
-        self.me.count(|stats| stats.messages_sent += u64::from(item != Item::Probe));
+        self.me
+            .count(|stats| stats.messages_sent += u64::from(!matches!(item, Item::Probe | Item::Challenge)));
         self.reach(to, |link| {
             also(link);
             if let Some(path) = critical_path::current() {
@@ -190,7 +191,7 @@ impl Peers {
             let next = link.borrow_mut().inbox.pop_front_if(|(view, _)| *view <= self.me.views.number());
             let Some((_, item)) = next else { break };
             let (channel, call, payload) = match item {
-                Item::Probe => continue,
+                Item::Probe | Item::Challenge | Item::Echo => continue,
                 Item::Message { channel: PATHS, payload } => {
                     link.borrow_mut().next_path = Some(payload);
                     continue;

@@ -41,10 +41,6 @@ impl Sequence {
         self.unacknowledged.push_back(item);
     }
 
-    pub fn acknowledged(&self) -> u64 {
-        self.acknowledged
-    }
-
     pub fn pushed(&self) -> u64 {
         self.acknowledged + self.unacknowledged.len() as u64
     }

@@ -37,7 +37,25 @@ fn restart_the_ended(farm: &Rc<Farm>, nodes: usize, one_in: u64) {
     }
 }
 
+/// Makes something slow or lossy, or well again.
+fn hamper(farm: &Farm, nodes: usize) {
+    let [host, other] = [(); 2].map(|()| farm.host(random() as usize % nodes));
+    match random() % 8 {
+        0 => sim::set_link_delay(host, farm.disk.host(), ms(random() % 1500)),
+        1 => farm.disk.set_faults(Faults { latency_us: random() as u32 % 900_000, ..farm.disk.faults() }),
+        2 => farm.disk.set_faults(Faults { stall_every_ms: 4000, stall_ms: 2200, ..farm.disk.faults() }),
+        3 if host != other => sim::drop_large_packets(host, other, 1500),
+        4 | 5 => farm.disk.set_faults(Faults { latency_us: 0, stall_every_ms: 0, ..farm.disk.faults() }),
+        _ => sim::set_link_delay(host, farm.disk.host(), ms(0)),
+    }
+}
+
 async fn storm() {
+    storm_with(|_, _| {}).await;
+}
+
+/// `besides` is done after each strike.
+async fn storm_with(besides: fn(&Farm, usize)) {
     let nodes = 2 + random() as usize % 7;
     let farm = Farm::start((nodes as u64 + random() % 3) as u16, nodes).await;
     farm.chatter.set(Some(ms(50)));
@@ -54,12 +72,14 @@ async fn storm() {
     for _ in 0..60 {
         sleep(ms(random() % pick(&[10, 300, 2000]))).await;
         strike(&farm, nodes);
+        besides(&farm, nodes);
     }
 
     sim::on_failpoint(|_, _| None);
     sim::mend_all();
     farm.disk.set_faults(Faults::default());
     (0..nodes).for_each(|index| farm.host(index).resume());
+    (0..nodes).for_each(|index| sim::set_link_delay(farm.host(index), farm.disk.host(), ms(0)));
     // Those who were fenced, or told to leave, have yet to end. After that, everyone gets in.
     sleep(ms(10_000)).await;
     mount_everywhere(&farm, nodes).await;
@@ -93,6 +113,11 @@ fn every_storm_of_faults_ends_in_a_whole_cluster() {
     ] {
         assert!(reached.contains_key(path), "no seed reached: {path}");
     }
+}
+
+#[test]
+fn so_does_every_storm_with_slow_nodes_a_slow_or_stuttering_disk_and_lost_large_packets() {
+    simulate(100, async || storm_with(hamper).await);
 }
 
 /// More slots change than the view's head can hold, so its pages are rewritten amid the faults.

@@ -14,5 +14,6 @@ mod messages;
 mod outages;
 mod partitions;
 mod recovery;
+mod slowness;
 mod tenant;
 mod void_leases;

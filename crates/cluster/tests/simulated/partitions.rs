@@ -185,3 +185,24 @@ fn a_cut_that_widens_during_a_survey_costs_the_largest_side_nobody() {
         }
     });
 }
+
+#[test]
+fn a_node_whose_large_packets_are_lost_goes_alone_whichever_way_they_are_lost() {
+    simulate(48, async || {
+        let farm = cut(6, |_, _| false).await;
+        let (faulty, ways) = (random() as usize % 6, pick(&[[true, false], [false, true], [true, true]]));
+        let healthy: Vec<_> = (0..6).filter(|index| *index != faulty).collect();
+        for other in &healthy {
+            for ((from, to), _) in
+                [(faulty, *other), (*other, faulty)].into_iter().zip(ways).filter(|it| it.1)
+            {
+                sim::drop_large_packets(farm.host(from), farm.host(to), pick(&[1500, 8000]));
+            }
+        }
+        let other = pick(&healthy);
+        let (from, to) = if ways[0] { (faulty, other) } else { (other, faulty) };
+        let large = Bytes::from(vec![0; 100_000]);
+        farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel(40), large));
+        assert_eq!(survivors(&farm, 5).await, healthy);
+    });
+}

@@ -31,7 +31,9 @@ use std::time::Duration;
 pub(crate) use executor::{Join, Timer, spawn_here};
 pub use host::{Fault, Host, on_failpoint};
 pub(crate) use host::{at_exit, failpoint};
-pub use network::{Network, break_connections, cut, mend, mend_all, set_link_delay, set_network};
+pub use network::{
+    Network, break_connections, cut, drop_large_packets, mend, mend_all, set_link_delay, set_network,
+};
 use world::{World, with};
 pub(crate) use world::{is_running, try_with};
 

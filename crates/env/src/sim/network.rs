@@ -140,6 +140,8 @@ pub(super) struct Wires {
     pub(super) ports_used: u16,
     cuts: FxHashSet<(Host, Host)>,
     delays_ns: FxHashMap<(Host, Host), u64>,
+    /// The largest write that gets through, on the links that have such a limit.
+    write_bytes_max: FxHashMap<(Host, Host), usize>,
     /// Ends whose next segment met a cut or a machine that is off.
     stalled: Vec<EndId>,
 }
@@ -193,7 +195,14 @@ impl World {
         if !self.reaches(from, to) {
             return self.wires.stalled.push(id);
         }
-        while let Some((_, segment)) = self.end(id).in_flight.pop_front_if(|(arrival, _)| *arrival <= now) {
+        let bytes_max = self.wires.write_bytes_max.get(&(from, to)).copied().unwrap_or(usize::MAX);
+        while let Some((arrival, segment)) =
+            self.end(id).in_flight.pop_front_if(|(arrival, _)| *arrival <= now)
+        {
+            if matches!(&segment, Segment::Data(data) if data.len() > bytes_max) {
+                self.end(id).in_flight.push_front((arrival, segment));
+                return self.wires.stalled.push(id);
+            }
             let receiver = self.end(id.peer());
             match (segment, receiver.state) {
                 (Segment::Data(data), State::Open) => receiver.received.extend(&data),
@@ -290,18 +299,25 @@ pub fn cut(from: Host, to: Host) {
     with(|world| world.wires.cuts.insert((from, to)));
 }
 
-/// Undoes [`cut`]. What was held back arrives.
+/// Holds up each connection from `from` to `to` at its first write of more than `bytes`, as a wrong MTU does.
+pub fn drop_large_packets(from: Host, to: Host, bytes: usize) {
+    with(|world| world.wires.write_bytes_max.insert((from, to), bytes));
+}
+
+/// Undoes [`cut`] and [`drop_large_packets`]. What was held back arrives.
 pub fn mend(from: Host, to: Host) {
     with(|world| {
         world.wires.cuts.remove(&(from, to));
+        world.wires.write_bytes_max.remove(&(from, to));
         world.retransmit();
     });
 }
 
-/// Undoes every [`cut`].
+/// Mends every link.
 pub fn mend_all() {
     with(|world| {
         world.wires.cuts.clear();
+        world.wires.write_bytes_max.clear();
         world.retransmit();
     });
 }

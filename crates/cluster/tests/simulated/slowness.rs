@@ -1,0 +1,157 @@
+//! A slow node, a slow disk and a disk that stutters. Each may cost time, but every wait must end.
+
+use std::rc::Rc;
+
+use allmend_cluster::Standing::{Active, Void};
+use allmend_disk::Faults;
+use allmend_env::sim::{self, Host};
+use allmend_env::{random, sleep};
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+async fn start(controllers: u16, nodes: usize) -> Rc<Farm> {
+    let farm = Farm::format_array(8, controllers).await;
+    farm.chatter.set(Some(ms(100)));
+    farm.mount_all(0..nodes).await;
+    sleep(ms(random() % 500)).await;
+    farm
+}
+
+fn slow_disk(farm: &Farm, latency_ms: u32) {
+    let jitter_us = pick(&[0, latency_ms * 200]);
+    farm.disk.set_faults(Faults { latency_us: latency_ms * 1000, jitter_us, ..Faults::default() });
+}
+
+/// Waits until a call on that machine may be answered.
+async fn answer(farm: &Farm, index: usize) {
+    let node = farm.node(index);
+    let call = farm.host(index).spawn(async move { node.lease().await });
+    until("a call is answered", || call.is_finished()).await;
+    call.await.unwrap();
+}
+
+#[test]
+fn a_disk_that_is_slower_than_a_lease_answers_every_call_and_gets_nobody_fenced() {
+    simulate(12, async || {
+        let farm = start(pick(&[1, 2]), 4).await;
+        slow_disk(&farm, pick(&[300, 600, 900, 2000]));
+        for _ in 0..30 {
+            sleep(ms(3000)).await;
+            answer(&farm, random() as usize % 4).await;
+        }
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn a_suspect_clears_itself_however_slow_the_disk() {
+    simulate(12, async || {
+        let farm = start(1, 3).await;
+        let (sleeper, latency_ms) = (farm.node(2).me(), pick(&[300, 600, 900]));
+        slow_disk(&farm, latency_ms);
+        sleep(ms(3000)).await;
+        farm.host(2).pause();
+        until("it is suspected", || !farm.all_see(sleeper, Some(Active))).await;
+        sleep(ms(random() % (6 * u64::from(latency_ms)))).await;
+        farm.host(2).resume();
+        until("it is back", || farm.all_see(sleeper, Some(Active))).await;
+        answer(&farm, 2).await;
+        assert_eq!(farm.members().len(), 3);
+    });
+}
+
+#[test]
+fn a_void_node_answers_no_call_until_it_has_cleared_itself_though_it_beats() {
+    simulate(8, async || {
+        let farm = start(1, 3).await;
+        let sleeper = farm.node(2);
+        farm.host(2).pause();
+        until("it is void", || farm.all_see(sleeper.me(), Some(Void))).await;
+        let void_in = farm.node(0).view().number.min(farm.node(1).view().number);
+        slow_disk(&farm, pick(&[0, 300, 600]));
+        let call = farm.host(2).spawn(async move { sleeper.lease().await.map(|()| sleeper.view().number) });
+        farm.host(2).resume();
+        until("a call is answered", || call.is_finished()).await;
+        assert!(call.await.unwrap() > void_in);
+    });
+}
+
+#[test]
+fn a_node_that_stays_too_slow_for_a_lease_is_fenced_and_takes_nobody_with_it() {
+    simulate(16, async || {
+        let farm = start(pick(&[1, 2]), 4).await;
+        let index = random() as usize % 4;
+        let (slow, witness) = (farm.node(index).me(), farm.node((index + 1) % 4));
+        sim::set_link_delay(farm.host(index), farm.disk.host(), ms(pick(&[600, 800, 1500])));
+        until("it is gone", || witness.view().standing(slow).is_none()).await;
+        sim::set_link_delay(farm.host(index), farm.disk.host(), ms(0));
+        sleep(ms(20_000)).await;
+        assert_eq!(farm.members().len(), 3);
+    });
+}
+
+#[test]
+fn a_node_that_is_slow_only_for_a_while_or_only_a_little_keeps_its_mount() {
+    simulate(12, async || {
+        let farm = start(1, 4).await;
+        let (delay_ms, spell_ms) = pick(&[(600, 8000), (300, 30_000)]);
+        for _ in 0..3 {
+            sim::set_link_delay(farm.host(1), farm.disk.host(), ms(delay_ms));
+            sleep(ms(spell_ms)).await;
+            sim::set_link_delay(farm.host(1), farm.disk.host(), ms(0));
+            sleep(ms(2000)).await;
+        }
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn a_slow_node_that_is_cut_off_from_its_peers_is_fenced() {
+    simulate(32, async || {
+        let farm = start(1, 4).await;
+        let index = random() as usize % 4;
+        let (slow, witness) = (farm.node(index).me(), farm.node((index + 1) % 4));
+        sim::set_link_delay(farm.host(index), farm.disk.host(), ms(pick(&[200, 350, 450, 490, 600])));
+        for other in (0..4).filter(|other| *other != index).map(|other| farm.host(other)) {
+            sim::cut(farm.host(index), other);
+            sim::cut(other, farm.host(index));
+        }
+        until("it is gone", || witness.view().standing(slow).is_none()).await;
+        sim::set_link_delay(farm.host(index), farm.disk.host(), ms(0));
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members().len(), 3);
+    });
+}
+
+#[test]
+fn a_dead_node_is_recovered_within_thirty_seconds_of_a_stuttering_disks_work() {
+    simulate(12, async || {
+        let farm = start(1, 4).await;
+        let (stall_every_ms, stall_ms) = pick(&[(4000, 2200), (5000, 3000), (3000, 2100)]);
+        farm.disk.set_faults(Faults { stall_every_ms, stall_ms, ..Faults::default() });
+        sleep(ms(pick(&[0, 6000, 60_000]))).await;
+        let dead = farm.node(0).me();
+        pick(&[Host::kill, Host::pause, Host::power_off])(farm.host(0));
+        sleep(ms(30_000) * stall_every_ms / (stall_every_ms - stall_ms)).await;
+        assert!(farm.all_see(dead, None), "it has not been recovered");
+        assert!((1..4).all(|index| farm.latest(index).is_member()));
+    });
+}
+
+/// Without the whole grace, the others' patience would end before it is back.
+#[test]
+fn a_second_outage_leaves_a_node_as_long_to_reconnect_as_the_first() {
+    simulate(8, async || {
+        let farm = start(1, 4).await;
+        farm.disk.stall(ms(4000));
+        sleep(ms(4500)).await;
+        farm.disk.crash();
+        sleep(ms(4000)).await;
+        sim::cut(farm.host(0), farm.disk.host());
+        farm.disk.restart();
+        sleep(ms(7200)).await;
+        sim::mend_all();
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members().len(), 4);
+    });
+}
