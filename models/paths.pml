@@ -8,6 +8,10 @@
  * any step: that needs no code, since only safety is checked. A write that the disk has accepted cannot be
  * aborted, so a preemption removes the key at once and then waits.
  *
+ * With -DSLOT the node has a slot, and the array may lose a registration that has no command in flight. A path that
+ * finds no older registration may then still take the key, if the control sector has no fencer's note. And a path that
+ * has been registered is vetted: it carries and drains nothing until it has found no note there.
+ *
  * No write may land after the fence has been recorded, nor after the node has taken it to be over.
  *
  * Each of these takes out one rule, and must give a counterexample:
@@ -16,6 +20,9 @@
  *   -DNO_DRAIN          a write in doubt is sent again at once
  *   -DNO_FENCER_NOTE    a fencer trusts its preemption though another has begun
  *   -DNO_RESET          a missing key is taken for proof
+ * and with -DSLOT:
+ *   -DNO_EARLY_NOTE     a fencer leaves its note only after it has preempted
+ *   -DNO_VETTING        a path carries writes as soon as it has the key
  */
 
 #define PATHS  2
@@ -37,9 +44,17 @@ bool accepted[PATHS];           /* a write that is past recall */
 byte late_from[PATHS];          /* a change of key that was in flight on a lost connection */
 byte late_to[PATHS];
 bool has_rival;                 /* the note in the control sector */
+bool is_noted;
 bool is_recorded;
 
+#ifdef SLOT
+#define MAY_BE_FENCED (is_noted || has_rival)
+#else
+#define MAY_BE_FENCED true
+#endif
+
 /* The node. */
+bool is_unvetted[PATHS];
 bool is_up[PATHS] = true;
 bool is_admitted[PATHS];
 bool is_draining[PATHS];
@@ -84,6 +99,10 @@ active [PATHS] proctype controller() provided (!IS_OVER) {
     do
     :: atomic { on_wire[p] -> accepted[p] = key[p] != NONE; on_wire[p] = false }
     :: atomic { accepted[p] -> assert(!is_recorded && !is_stale[p]); accepted[p] = false }
+#ifdef SLOT
+    :: atomic { key[p] != NONE && !on_wire[p] && !accepted[p] && late_to[p] == NONE -> key[p] = NONE }
+    :: atomic { is_unvetted[p] && is_up[p] && (is_admitted[p] || is_draining[p]) && !MAY_BE_FENCED -> is_unvetted[p] = false }
+#endif
     /* Some other write is refused. */
     :: atomic { key[p] == NONE && (is_admitted[p] || is_draining[p]) -> is_admitted[p] = false; is_draining[p] = false }
     :: atomic { late_to[p] != NONE ->
@@ -93,7 +112,7 @@ active [PATHS] proctype controller() provided (!IS_OVER) {
     /* A login ends what is left of the path's old session. */
     :: atomic { !is_up[p] && !accepted[p] -> on_wire[p] = false; late_from[p] = NONE; late_to[p] = NONE;
                 is_up[p] = true; has_written[p] = false; key_in_doubt[p] = false }
-    :: atomic { is_up[p] && (is_admitted[p] || is_draining[p]) && !is_fenced && !is_sent ->
+    :: atomic { is_up[p] && (is_admitted[p] || is_draining[p]) && !is_unvetted[p] && !is_fenced && !is_sent ->
                 on_wire[p] = true; is_sent = true; has_written[p] = true;
                 covers[OTHER] = is_admitted[OTHER] }
 #ifdef NO_DRAIN
@@ -117,7 +136,7 @@ inline admit() {
 }
 
 #define NEEDS_ADMISSION(p) (is_up[p] && !is_fenced && !is_admitted[p] && !is_draining[p])
-#define MAY_DRAIN(p)       (is_up[p] && !is_fenced && (is_draining[p] || is_admitted[p] && !is_up[1 - p]))
+#define MAY_DRAIN(p)       (is_up[p] && !is_fenced && (is_draining[p] || is_admitted[p] && !is_unvetted[p] && !is_up[1 - p]))
 
 active proctype registrar() provided (!IS_OVER) {
     byte p, took, victim;
@@ -138,7 +157,10 @@ next:
 #else
             change_key(ANY, CANDIDATE);
 #ifndef NO_PROOF
-            atomic { if :: !VOUCHES(OTHER) -> is_fenced = true; goto next :: else fi };
+            atomic { if :: !VOUCHES(OTHER) && MAY_BE_FENCED -> is_fenced = true; goto next :: else fi };
+#endif
+#if defined(SLOT) && !defined(NO_VETTING)
+            is_unvetted[p] = true;
 #endif
             change_key(CANDIDATE, KEY);
             atomic { admit() }
@@ -180,7 +202,12 @@ active proctype rival() provided (!IS_OVER) {
 active proctype fencer() provided (!IS_OVER) {
     byte took, victim;
     bool good, is_proved;
-    atomic { has_joined -> victim = KEY; is_proved = true };
+    atomic {
+        has_joined -> victim = KEY; is_proved = true;
+#if defined(SLOT) && !defined(NO_EARLY_NOTE)
+        is_noted = true
+#endif
+    };
     do
     :: victim != NONE ->
         preempt(victim);
@@ -188,6 +215,9 @@ active proctype fencer() provided (!IS_OVER) {
                  victim = (key[0] != NONE -> key[0] : key[1]) }
     :: else -> break
     od;
+#ifdef NO_EARLY_NOTE
+    is_noted = true;
+#endif
     if
 #if defined(NO_RESET)
     :: true -> is_recorded = true

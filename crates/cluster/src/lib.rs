@@ -15,6 +15,7 @@ mod duty;
 mod error;
 mod exclusive;
 mod fence;
+mod full_table;
 mod heartbeat;
 mod join;
 mod lag;

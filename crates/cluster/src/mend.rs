@@ -14,8 +14,9 @@ use allmend_format::{InSector, Protocols, Slot, Superblock};
 use bytes::Bytes;
 
 use crate::fence::fence_all_but;
+use crate::full_table::register_among_the_dead;
 use crate::mounted::refuse_if_anybody_lives;
-use crate::registrant::{register_key, withdraw};
+use crate::registrant::withdraw;
 use crate::slots::{self, Reading};
 use crate::{Error, Exclusive, Result, Timing, mkfs, view_store};
 
@@ -42,8 +43,11 @@ type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
 impl Mending {
     /// Registers `disk` and looks for damage. It changes no sector.
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        let mut mending =
-            Self { disk: disk.clone(), key: register_key(disk, Timing::default()).await?, damaged: None };
+        let mut mending = Self {
+            disk: disk.clone(),
+            key: register_among_the_dead(disk, superblock, Timing::default()).await?,
+            damaged: None,
+        };
         let refusal = async {
             let (roster, controls) = examine(disk, superblock).await?;
             let is_damaged = roster.is_none() || controls.iter().any(|(_, control)| control.is_none());

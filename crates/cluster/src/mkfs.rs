@@ -60,6 +60,8 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let control = Control { generation: 1, ..Control::default() };
     let controls = superblock.possible_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
+    // Until that write, a node of the old volume could take the loss of its key for the array's doing.
+    fence_all_but(disk, &[sentinel]).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
 }
 

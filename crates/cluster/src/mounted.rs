@@ -96,7 +96,7 @@ pub(crate) async fn refuse_if_anybody_lives(
 }
 
 /// For how long the owner of `key` may be silent, beyond what is usual.
-fn patience(key: ReservationKey) -> Duration {
+pub(crate) fn patience(key: ReservationKey) -> Duration {
     key.patience().unwrap_or_default()
 }
 
@@ -105,7 +105,7 @@ fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
 }
 
 /// Calls `node`. Without the volume's secret, whatever takes the connection counts as an answer.
-async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
+pub(crate) async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
     let call = async {
         match superblock {
             Some(superblock) => Visit::open(superblock, node, address).await.map(drop),

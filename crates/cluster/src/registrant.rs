@@ -16,6 +16,7 @@ use allmend_format::{NodeId, Sector, Superblock};
 use tokio::sync::{Mutex, Notify, watch};
 
 use crate::clock::WatchClock;
+use crate::full_table::register_among_the_dead;
 use crate::lease::Lease;
 use crate::view_store::ViewStore;
 use crate::{Error, Result, Stats, Stopped, Timing};
@@ -82,7 +83,7 @@ impl Registrant {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let key = register_key(disk, timing).await?;
+        let key = register_among_the_dead(disk, superblock, timing).await?;
         failpoint("cluster.join.after_register").await;
         Self::start(disk, superblock, name, timing, key).await
     }

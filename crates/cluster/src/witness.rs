@@ -15,31 +15,38 @@ use crate::registrant::Registrant;
 
 /// For the tenant of a slot. A fencer leaves its note there before it touches the key, so no fence is missed.
 pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Rc<Witness> {
-    heed(me, me.superblock.control_offset(node.slot), node.slot.0, move |control: Control| {
-        control.tenant_if(node).is_some_and(|tenant| !tenant.fenced && tenant.fencers == Fencers::None)
-    })
+    let witness =
+        in_sector(me, me.superblock.control_offset(node.slot), node.slot.0, move |control: Control| {
+            control.tenant_if(node).is_some_and(|tenant| !tenant.fenced && tenant.fencers == Fencers::None)
+        });
+    heed(me, Witness { precedes_preemption: true, ..witness })
 }
 
 /// For the holder of the slot lock of `dead`, which passes to another before that one replays.
 pub(crate) fn of_slot_lock(me: &Registrant, dead: NodeId) -> Rc<Witness> {
     let key = me.key;
-    heed(me, me.superblock.control_offset(dead.slot), dead.slot.0, move |control: Control| {
-        control.tenant_if(dead).and_then(|tenant| tenant.recoverer).is_some_and(|holder| holder.key == key)
-    })
+    let witness =
+        in_sector(me, me.superblock.control_offset(dead.slot), dead.slot.0, move |control: Control| {
+            control
+                .tenant_if(dead)
+                .and_then(|tenant| tenant.recoverer)
+                .is_some_and(|holder| holder.key == key)
+        });
+    heed(me, witness)
 }
 
 /// For one who has the volume to itself. Nobody mounts while the view says so.
 pub(crate) fn of_exclusive_hold(me: &Registrant) -> Rc<Witness> {
     let key = me.key;
-    heed(me, me.superblock.view_area().start, 0, move |head: Head| head.exclusive == Some(key))
+    heed(me, in_sector(me, me.superblock.view_area().start, 0, move |head: Head| head.exclusive == Some(key)))
 }
 
-fn heed<T: InSector>(
+fn in_sector<T: InSector>(
     me: &Registrant,
     offset: u64,
     index: u16,
     stands: impl Fn(T) -> bool + 'static,
-) -> Rc<Witness> {
+) -> Witness {
     let volume = me.superblock.volume;
     let testify = move |sector: &Sector| match T::decode(sector, volume, index).map(&stands) {
         Some(true) => Testimony::Unfenced,
@@ -47,7 +54,11 @@ fn heed<T: InSector>(
         None if T::is_of_another_volume(sector, volume) => Testimony::Fenced,
         None => Testimony::Unclear,
     };
-    let witness = Rc::new(Witness { offset, testify: Box::new(testify) });
+    Witness { offset, testify: Box::new(testify), precedes_preemption: false }
+}
+
+fn heed(me: &Registrant, witness: Witness) -> Rc<Witness> {
+    let witness = Rc::new(witness);
     if !planted(Bug::NoFencing) {
         me.disk.heed(&witness);
     }

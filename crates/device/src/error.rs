@@ -19,6 +19,11 @@ pub enum Error {
     /// The disk does not know the command, or finds fault with it.
     #[error("the disk rejected a command ({0})")]
     Rejected(String),
+    /// The disk's table of registrations is full.
+    #[error(
+        "the disk has too many registrations to take another; unmount a node, or raise the array's limit"
+    )]
+    TooManyRegistrations,
     /// The caller asked for something that cannot be sent.
     #[error("invalid request to the disk: {0}")]
     Invalid(String),

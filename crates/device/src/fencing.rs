@@ -12,6 +12,9 @@ pub struct Witness {
     pub offset: u64,
     /// What its contents mean.
     pub testify: Box<Testify>,
+    /// Whether a fence shows there before the key is touched. If it shows none, a key that the array has lost may be
+    /// registered again.
+    pub precedes_preemption: bool,
 }
 
 type Testify = dyn Fn(&[u8; SECTOR_BYTES]) -> Testimony;
@@ -62,8 +65,12 @@ pub struct Capabilities {
 /// These commands are always urgent, since recovery waits on them.
 #[async_trait(?Send)]
 pub trait Fencing {
-    /// Registers `key`, to last through a loss of power. A second call fails, whatever became of the first.
+    /// Registers `key`, to last through a loss of power. A second call fails, unless the disk has rejected the first.
     async fn register(&self, key: u64) -> Result<()>;
+
+    /// Makes room in a full table, by taking one of the registrations of `dead_key` away. It needs no key, and is no
+    /// fence. False if that key has none, or if the disk does not allow it.
+    async fn free_registration(&self, dead_key: u64) -> Result<bool>;
 
     /// The key that this handle registered, or tried to, whether or not it still has it.
     fn registered_key(&self) -> Option<u64>;

@@ -428,3 +428,14 @@ fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
         });
     });
 }
+
+#[test]
+fn a_command_that_takes_minutes_ends() {
+    simulate(4, async || {
+        let delay_ms = pick(&[35_000, 100_000]);
+        let array = new_array(pick(&[1, 2]), Faults { unmap_delay_ms: delay_ms, ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let unmap = allmend_env::timeout(ms(3 * u64::from(delay_ms)), disk.unmap(0, 1 << 20)).await;
+        unmap.expect("it is sent again and again").unwrap();
+    });
+}

@@ -45,7 +45,8 @@ const WITH_ANOTHER_PATH_UP: Patience = Patience {
     ping_after: Duration::from_millis(400),
     give_up_after: Duration::from_secs(1),
 };
-/// A target that answers pings but sits on a command this long has lost it.
+/// A target that answers pings but sits on a command this long has lost it, or is slow. So each time that a command
+/// is given up, its next attempt gets twice as long.
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(30);
 const LOGOUT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Neither a tick nor a command for this long means that this process was paused, and may have been fenced.
@@ -372,7 +373,10 @@ impl Connection<'_> {
         if self.flights.is_empty() && distance(self.cmd_sn, self.max_cmd_sn) >= 0 {
             self.heard = self.counted;
         }
-        if self.flights.values().any(|flight| self.counted - flight.sent_counted > COMMAND_TIME_MAX) {
+        let time_max =
+            |flight: &Flight| COMMAND_TIME_MAX.saturating_mul(2u32.saturating_pow(flight.command.timeouts));
+        if self.flights.values().any(|flight| self.counted - flight.sent_counted > time_max(flight)) {
+            self.flights.values_mut().for_each(|flight| flight.command.timeouts += 1);
             return Err(io::Error::other("a command timed out"));
         }
         let silence = self.counted - self.heard;

@@ -59,7 +59,9 @@ pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, vi
         left = keys.iter().copied().filter(|&key| family(key) == victim && key != own_key).collect();
         left.sort_unstable();
         left.dedup();
-        if !left.is_empty() && !keys.contains(&own_key) {
+        // A fencer that is draining a path of its own has, for the moment, only a variant of its key.
+        let stands = keys.contains(&own_key) || (family(own_key) != victim && vouch_for(&keys, own_key));
+        if !left.is_empty() && !stands {
             return Err(Error::Fenced);
         }
     }
@@ -117,4 +119,32 @@ pub(crate) fn read_reservation() -> Request {
 /// Whether the answer to [`read_reservation`] shows the reservation that fences.
 pub(crate) fn is_fence(answer: &[u8]) -> bool {
     number(answer, 4, 4) != 0 && number(answer, 21, 1) & 0x0f == FENCE as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::wire::scsi::Sense;
+
+    #[test]
+    fn a_fencer_that_is_draining_a_path_of_its_own_goes_on_until_the_victims_last_key_is_gone() {
+        let (fencer, victim) = (1, 2);
+        let listed = RefCell::new(vec![draining(fencer, 0), victim, draining(victim, 1)]);
+        let send = async |request: Request| {
+            let mut listed = listed.borrow_mut();
+            listed.retain(|key| *key != number(&request.data_out, 8, 8));
+            let words = [listed.len() as u64 * 8].into_iter().chain(listed.iter().copied());
+            Reply {
+                result: Ok(words.flat_map(u64::to_be_bytes).collect()),
+                reissued: false,
+                sense: Sense::NONE,
+            }
+        };
+        assert_eq!(evict(send, fencer, victim).now_or_never(), Some(Ok(false)));
+        assert_eq!(listed.take(), [draining(fencer, 0)]);
+    }
 }

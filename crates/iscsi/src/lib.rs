@@ -13,6 +13,7 @@
 //! ```
 
 mod alua;
+mod aside;
 mod connect;
 mod connection;
 mod disk;

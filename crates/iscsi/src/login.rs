@@ -90,10 +90,16 @@ impl Portal {
         Portal::new(vec![address], self.target.get().cloned(), self.options.clone())
     }
 
+    /// The same portal, with an ISID of its own.
+    pub fn twin(&self) -> Portal {
+        let options = Options { on_open_disk: None, ..self.options.clone() };
+        Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options)
+    }
+
     /// The same portal, as another initiator's path would log in to it.
     pub fn posing_as(&self, initiator_name: String, isid: u64) -> Portal {
-        let options = Options { initiator_name, on_open_disk: None, ..self.options.clone() };
-        Portal { isid, ..Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options) }
+        let twin = self.twin();
+        Portal { isid, options: Options { initiator_name, ..twin.options }, ..twin }
     }
 
     pub fn isid(&self) -> u64 {

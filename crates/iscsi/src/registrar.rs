@@ -3,7 +3,8 @@
 //! SCSI would let a fenced initiator register again. So a path first registers as a candidate, and takes the
 //! node's key only if it then still finds an older registration of the family (see `keys`). Each later change
 //! of its key is conditional on the key before. Hence, **once a list of the keys has shown none of the family,
-//! no path of this node writes again.**
+//! no path of this node writes again,** unless the volume shows that nobody has begun to fence it. That counts only
+//! for a node that was short of a path, whose last registration the array may have lost.
 //!
 //! A write that was in flight on a lost path may land at any time. To *drain* it, the node fences its own
 //! other paths from one that works. `journal/multipath.md` has the argument, and `models/paths.pml` checks it.
@@ -23,6 +24,9 @@ use crate::{Error, Result, keys};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The pause before a path is tried again whose registration the disk has rejected, as when its table is full.
 const REJECTED_PAUSE: Duration = Duration::from_secs(2);
+
+/// A draining path that has not logged in again by then gives up its drain, so that another can take over.
+const RELOGIN_MAX: Duration = Duration::from_secs(1);
 
 /// A drain that takes longer is logged, since callers have waited for it.
 const SLOW_DRAIN: Duration = Duration::from_secs(1);
@@ -158,10 +162,15 @@ impl Registrar {
             let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
             is_wanted_gone && is_out && doubts.drain_at <= now()
         };
-        let working =
-            find(&|path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable);
+        let is_working =
+            |path: &Path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable;
+        // A path that came after a fence had begun could take a key, and its held writes, from under the fencer.
+        let drainer = find(&|path| is_working(path) && self.session.is_vetted(path));
+        if let Some(path) = drainer.filter(|_| find(&must_go).is_some()) {
+            return Some(Step::Drain(path));
+        }
+        let working = find(&is_working);
         match working {
-            Some(path) if find(&must_go).is_some() => Some(Step::Drain(path)),
             Some(path)
                 if is_leaving && find(&|path| path.may_be_registered() && !path.is_admitted()).is_none() =>
             {
@@ -196,7 +205,9 @@ impl Registrar {
             return self.register(path).await;
         }
         let listed = self.read_keys(path).await?;
-        if !keys::vouch_for(&listed, *key) {
+        if !keys::vouch_for(&listed, *key)
+            && !(self.is_short_of_a_path() && session.is_unfenced(path).await?)
+        {
             self.conclude_fenced();
             return Ok(());
         }
@@ -237,7 +248,7 @@ impl Registrar {
     /// Registers `path` as a candidate, proves that the node has not been fenced, and gives it the node's key.
     async fn register(&self, path: &Path) -> Result<()> {
         let (key, candidate, login) = (self.key, keys::candidate(self.key), path.logins.get());
-        let is_first = self.is(&Standing::Founding);
+        let (is_first, is_short) = (self.is(&Standing::Founding), self.is_short_of_a_path());
         failpoint("iscsi.admit.before_register").await;
         if !path.is_in_login(login) {
             return Err(Error::Closed);
@@ -248,10 +259,17 @@ impl Registrar {
         path.registration.set(Registration::Unknown);
         failpoint("iscsi.admit.after_register").await;
         if !is_first && !keys::vouch_for(&self.read_keys(path).await?, key) {
-            reached("a candidate found that its node had been fenced");
-            let _ = self.change_key(path, candidate, 0).await;
-            self.conclude_fenced();
-            return Ok(());
+            // A fence that begins after this reading finds the candidate, and removes it.
+            if !(is_short && self.session.is_unfenced(path).await?) {
+                reached("a candidate found that its node had been fenced");
+                let _ = self.change_key(path, candidate, 0).await;
+                self.conclude_fenced();
+                return Ok(());
+            }
+            reached("a node had lost its last registration");
+            tracing::warn!(
+                "the disk has lost this node's last registration; its slot shows no fence, so it goes on"
+            );
         }
         failpoint("iscsi.admit.after_proof").await;
         if !path.is_in_login(login) || !self.change_key(path, candidate, key).await? {
@@ -260,7 +278,7 @@ impl Registrar {
         if is_first {
             self.session.standing.replace(Standing::Registered);
         }
-        // The registration that vouched for it may be one that the array has brought back.
+        // What vouched for it may be a key that the array has brought back, or one that a fencer has taken since.
         self.session.require_vetting(path);
         note_as_of(path, login, Registration::Admitted { since: now() });
         Ok(())
@@ -316,7 +334,11 @@ impl Registrar {
         failpoint("iscsi.drain.after_preempt").await;
         if !(are_covered && is_proved) && others().any(|other| other.doubts.borrow().oldest.is_some()) {
             reached("a drain needed a reset");
-            session.reset_unit(async || session.ask(path, Request::reset()).await).await?;
+            tokio::select! {
+                biased;
+                reset = session.reset_unit() => reset?,
+                error = self.keep_draining(path) => return Err(error),
+            }
         }
         for other in others() {
             other.registration.set(Registration::Absent);
@@ -335,6 +357,28 @@ impl Registrar {
         Ok(())
     }
 
+    /// Lets `path` carry on under its draining key after each new login, which a reset calls for. It changes no
+    /// key, and ends only if the path is lost or no longer has that one.
+    async fn keep_draining(&self, path: &Path) -> Error {
+        let session = &self.session;
+        while session.until(|| !path.is_draining()).await {
+            if timeout(RELOGIN_MAX, session.until(|| path.is_up())).await != Ok(true) {
+                break;
+            }
+            let login = path.logins.get();
+            match self.read_keys(path).await {
+                Ok(listed) if listed.contains(&keys::draining(self.key, path.number)) => {
+                    note_as_of(path, login, Registration::Draining);
+                    session.update();
+                }
+                Ok(_) => return Error::Fenced,
+                Err(_) if path.is_in_login(login) => break,
+                Err(_) => {}
+            }
+        }
+        Error::Closed
+    }
+
     async fn unregister(&mut self, path: &Path) -> Result<()> {
         self.has_tried_to_leave = true;
         path.registration.set(Registration::Unknown);
@@ -350,6 +394,15 @@ impl Registrar {
             self.session.standing.replace(Standing::Keyless);
         }
         Ok(())
+    }
+
+    /// Whether one controller's loss could have taken all the node's registrations. If every path had one, only a
+    /// preemption explains that none has.
+    fn is_short_of_a_path(&self) -> bool {
+        let had_the_key = |path: &Rc<Path>| {
+            matches!(path.registration.get(), Registration::Admitted { .. } | Registration::Questioned { .. })
+        };
+        !self.has_tried_to_leave && !self.session.paths.borrow().iter().all(had_the_key)
     }
 
     fn conclude_fenced(&self) {

@@ -6,12 +6,15 @@
 //! in again, and looks for the reservation and its own fence before it sends anything.
 //!
 //! The fence does not rest on this. An array may refuse, as one does that has a secret for each initiator.
+//!
+//! The same login is the only way to remove a registration without having one, which a full table calls for.
 
 use std::time::Duration;
 
 use allmend_env::{reached, spawn, timeout};
 use futures::future::join_all;
 
+use crate::aside::Aside;
 use crate::keys;
 use crate::queue::Request;
 use crate::session::Session;
@@ -59,6 +62,26 @@ pub(crate) async fn end_sessions(session: &Session, status: &[u8], victim: u64) 
         }
     }
     let _ = timeout(PATIENCE, join_all(logins)).await;
+}
+
+/// Logs in as one of the paths that `status` lists under the family of `dead`, and gives up its registration.
+///
+/// The login ends that path's commands, so a fencer who later finds only the other paths misses no write.
+pub(crate) async fn unregister_one(session: &Session, status: &[u8], dead: u64) -> bool {
+    let (listed, paths) = (parse(status), session.paths.borrow().clone());
+    // The reservation would go with the last registration.
+    for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == dead && listed.len() > 1) {
+        // At any other controller that name has no registration, and the command is refused.
+        for path in paths.iter().filter(|path| path.is_up()) {
+            let portal = path.portal.posing_as(nexus.initiator_name.clone(), nexus.isid);
+            if let Some(aside) = Aside::open(session, path, portal).await
+                && aside.ask(keys::change_key(nexus.key, 0)).await.result.is_ok()
+            {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 /// The whole descriptors in `status` that name an iSCSI initiator port.

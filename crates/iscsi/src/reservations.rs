@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::disk::Initiator;
 use crate::queue::{Reply, Request};
-use crate::registrar::{Registrar, Standing};
+use crate::registrar::{Registrar, Registration, Standing};
 use crate::session::{Fence, Session};
 use crate::wire::number;
 use crate::wire::scsi::action;
@@ -22,11 +22,17 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 impl Fencing for Initiator {
     async fn register(&self, key: u64) -> Result<()> {
         let key = keys::family(key);
-        if key == 0 || self.shared.key.get().is_some() {
+        let session = &self.shared.session.0;
+        let was_rejected = matches!(*session.standing.borrow(), Standing::Rejected(_));
+        if key == 0 || (self.shared.key.get().is_some() && !was_rejected) {
             return Err(Error::Invalid("a session registers once, and not with key 0".to_owned()));
         }
         self.shared.key.set(Some(key));
-        let session = &self.shared.session.0;
+        for path in session.paths.borrow().iter() {
+            if matches!(path.registration.get(), Registration::Rejected { .. }) {
+                path.registration.set(Registration::Absent);
+            }
+        }
         session.standing.replace(Standing::Founding);
         allmend_env::spawn(Registrar::run(session.clone(), key));
         if let Standing::Rejected(error) = session.pass_through(Standing::Founding).await? {
@@ -35,6 +41,11 @@ impl Fencing for Initiator {
         let are_admitted = || !session.paths.borrow().iter().any(|path| path.awaits_admission());
         let _ = allmend_env::timeout(ADMISSION_TIMEOUT, session.until(are_admitted)).await;
         Ok(())
+    }
+
+    async fn free_registration(&self, dead_key: u64) -> Result<bool> {
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        Ok(reinstate::unregister_one(&self.shared.session.0, &status, keys::family(dead_key)).await)
     }
 
     fn registered_key(&self) -> Option<u64> {

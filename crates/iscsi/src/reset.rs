@@ -2,6 +2,9 @@
 //!
 //! It ends every command that the disk has accepted, from all nodes, which then log in again and resend
 //! theirs. So it is kept for the rare case, and callers that come together share one.
+//!
+//! Its answer waits for every write that the array holds, and the connection that sent it can carry nothing
+//! meanwhile. So it is sent on a session of its own, and this node's heartbeats go on like everybody else's.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -9,11 +12,16 @@ use std::time::Duration;
 use allmend_env::{now, sleep};
 use tokio::sync::Mutex;
 
-use crate::queue::{Lane, Reply, Request};
-use crate::session::Session;
+use crate::alua::Access;
+use crate::aside::Aside;
+use crate::queue::Request;
+use crate::session::{Fence, Session};
+use crate::wire::scsi::{Cdb, op};
 use crate::{Error, Result};
 
+/// The pause after a refusal, and that after a lost connection.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const RESEND_PAUSE: Duration = Duration::from_millis(20);
 
 /// One session's resets.
 #[derive(Default)]
@@ -27,13 +35,13 @@ pub(crate) struct Resets {
 
 impl Session {
     /// Returns once no command that the disk had accepted before this call can still take effect.
-    pub async fn reset_unit(&self, send: impl AsyncFn() -> Reply) -> Result<()> {
+    pub async fn reset_unit(&self) -> Result<()> {
         tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
         let (began, bound) = (now(), self.resets.command_timeout.get());
         // An array may refuse only while it fails over, or is being reset by another node.
         for attempt in 0.. {
-            match send().await.result {
-                Ok(_) => {
+            match self.send_reset().await {
+                Ok(()) => {
                     self.stats.borrow_mut().resets += 1;
                     break;
                 }
@@ -51,13 +59,42 @@ impl Session {
         Ok(())
     }
 
-    /// The same, by any carrier. A reset that another caller begins after this call will do.
+    /// Sends a reset to the best controller that is up, until one answers.
+    async fn send_reset(&self) -> Result<()> {
+        let best = || {
+            let paths = self.paths.borrow();
+            let ready = paths.iter().filter(|path| path.is_up() && path.access.get() != Access::Unavailable);
+            ready.min_by_key(|path| (!self.is_carrier(path), path.access.get())).cloned()
+        };
+        while self.until(|| best().is_some() || self.fence.get() == Fence::Lost).await {
+            let path = best().filter(|_| self.fence.get() != Fence::Lost).ok_or(Error::Fenced)?;
+            let reply = match Aside::open(self, &path, path.portal.twin()).await {
+                Some(aside) => aside.ask(Request::reset()).await,
+                // The array may have no room for another session.
+                None => self.ask(&path, Request::reset()).await,
+            };
+            match reply.result {
+                Err(Error::Closed) => sleep(RESEND_PAUSE).await,
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    // Our own commands were aborted with the rest, perhaps in silence. Only a new one is told.
+                    for path in self.paths.borrow().iter() {
+                        drop(self.ask(path, Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0)));
+                    }
+                    return Ok(());
+                }
+            }
+        }
+        Err(Error::Closed)
+    }
+
+    /// Like [`Self::reset_unit`], but a reset that another caller begins after this call will do.
     pub async fn share_reset(&self) -> Result<()> {
         let too_early = self.resets.begun.get();
         let mut completed = self.resets.completed.lock().await;
         if *completed <= too_early {
             self.resets.begun.update(|begun| begun + 1);
-            self.reset_unit(async || self.submit(self.lun(), Lane::Urgent, Request::reset()).await).await?;
+            self.reset_unit().await?;
             *completed = self.resets.begun.get();
         }
         Ok(())

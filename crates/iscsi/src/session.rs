@@ -260,6 +260,9 @@ impl Session {
                 return self.reissue(path, command);
             }
             (_, sense_key::NOT_READY) => NOT_READY_PAUSE,
+            _ if sense == Sense::TOO_MANY_REGISTRATIONS => {
+                return command.finish(Err(Error::TooManyRegistrations));
+            }
             _ if sense == Sense::NO_SPACE => return command.finish(Err(Error::NoSpace)),
             (_, sense_key::ILLEGAL_REQUEST | sense_key::DATA_PROTECT | sense_key::MISCOMPARE) => {
                 return command.reject(sense);

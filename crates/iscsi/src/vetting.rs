@@ -46,6 +46,10 @@ impl Session {
         }
     }
 
+    pub fn is_vetted(&self, path: &Path) -> bool {
+        path.vetting.has_passed() || self.witnesses().is_empty()
+    }
+
     pub fn heed(&self, witness: &Rc<Witness>) {
         self.witnesses.borrow_mut().push(Rc::downgrade(witness));
     }
@@ -70,6 +74,18 @@ impl Session {
             }
         }
         Ok(Testimony::Unclear)
+    }
+
+    /// Whether some witness, read on `path`, proves that nobody has begun to fence this node.
+    pub async fn is_unfenced(&self, path: &Path) -> Result<bool> {
+        for witness in self.witnesses() {
+            if witness.upgrade().is_some_and(|witness| witness.precedes_preemption)
+                && self.hear(path, &witness).await? == Testimony::Unfenced
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fences this session from within, if a witness tells of a fence.

@@ -1,8 +1,9 @@
 //! An array with two controllers. A failover costs time, and no write lands after its node's replay.
 
+use allmend_cluster::Error;
 use allmend_disk::ControllerState::{Dead, Hung, Optimized, Standby, Transitioning};
 use allmend_disk::{Faults, SlowRange};
-use allmend_env::sim::{self, Fault};
+use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep};
 use allmend_format::{NodeId, SECTOR_BYTES};
 
@@ -143,5 +144,93 @@ fn the_reservation_outlasts_the_last_unmount_though_each_controller_has_lost_its
         until("all have left", || (0..3).all(|index| farm.latest(index).has_ended())).await;
         farm.check_nothing_leaks().await;
         farm.mount_all([0]).await;
+    });
+}
+
+/// Its guardian and its successor both fence it, so that only a reset proves the fence, and that waits for the write.
+#[test]
+fn one_held_write_of_a_dead_node_stops_no_other_nodes_heartbeats() {
+    simulate(12, async || {
+        let farm = Farm::format_array(8, pick(&[1, 2])).await;
+        farm.chatter.set(Some(ms(20)));
+        farm.mount_all(0..5).await;
+        hold_journal_write(&farm, farm.node(0).me(), 25_000).await;
+        farm.disk.set_faults(Faults { silent_aborts: pick(&[false, true]), ..farm.disk.faults() });
+        farm.host(0).kill();
+        farm.mount(0);
+        sleep(ms(3000)).await;
+        for _ in 0..7 {
+            let beats = || (1..5).map(|index| farm.node(index).stats().heartbeats).collect::<Vec<_>>();
+            let before = beats();
+            sleep(ms(3000)).await;
+            assert!(beats().into_iter().zip(before).all(|(now, before)| now > before), "a node has frozen");
+        }
+        assert!(resets(&farm) > 0);
+        farm.latest(0).joined().await.unwrap();
+        farm.check_nothing_leaks().await;
+        assert_eq!(farm.members().len(), 5);
+    });
+}
+
+/// Has each node drain its path to the first controller, and then lose its registration on the second.
+async fn lose_the_last_registrations(farm: &Farm, meanwhile: impl Future<Output = ()>) {
+    farm.disk.set_faults(Faults { latency_us: 30_000, ..Faults::default() });
+    sleep(ms(200)).await;
+    farm.disk.set_controller(0, Hung);
+    sleep(ms(4000)).await;
+    farm.disk.set_faults(Faults::default());
+    meanwhile.await;
+    farm.disk.set_controller(1, Dead);
+    farm.disk.lose_registrations(1);
+    sleep(ms(random() % 1000)).await;
+    (0..2).for_each(|controller| farm.disk.set_controller(controller, Optimized));
+}
+
+#[test]
+fn a_node_that_loses_its_last_registration_goes_on() {
+    let reached = simulate(16, async || {
+        let farm = two_controllers(4).await;
+        lose_the_last_registrations(&farm, async {}).await;
+        sleep(ms(10_000)).await;
+        farm.check_nothing_leaks().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (4, 0));
+    });
+    assert!(reached.contains_key("a node had lost its last registration"));
+}
+
+#[test]
+fn but_not_if_it_has_been_fenced_as_well() {
+    simulate(16, async || {
+        let farm = two_controllers(4).await;
+        let victim = farm.node(0);
+        let fence = async {
+            farm.host(0).pause();
+            until("it is gone", || farm.all_see(victim.me(), None)).await;
+        };
+        lose_the_last_registrations(&farm, fence).await;
+        farm.host(0).resume();
+        until("it has stopped", || victim.why_stopped().is_some()).await;
+        farm.check_nothing_leaks().await;
+        let journal = farm.disk.peek(farm.superblock.journal_area(victim.me().slot).start, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+        assert_eq!(farm.members(), [1, 2, 3]);
+    });
+}
+
+#[test]
+fn a_farm_that_dies_with_a_full_table_of_registrations_can_mount_again() {
+    simulate(16, async || {
+        let controllers = pick(&[1, 2]);
+        let farm = Farm::format_array(8, controllers).await;
+        farm.disk.set_faults(Faults { registrations_max: 5 * u32::from(controllers), ..Faults::default() });
+        farm.mount_all(0..4).await;
+        assert_eq!(farm.refusal(4).await, Error::Disk(allmend_iscsi::Error::TooManyRegistrations));
+        assert_eq!(farm.members().len(), 4, "the living keep their places");
+
+        let die = pick(&[Host::kill, Host::power_off]);
+        (0..4).for_each(|index| die(farm.host(index)));
+        farm.mount_all(0..pick(&[1, 4])).await;
+        farm.check_nothing_leaks().await;
+        assert_eq!(farm.replays.borrow().len(), 4);
     });
 }

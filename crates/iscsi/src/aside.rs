@@ -1,0 +1,37 @@
+//! A session for one errand, beside the node's own. It has one path, no key, and nothing else to carry.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::timeout;
+
+use crate::disk::Owned;
+use crate::login::Portal;
+use crate::path::{Path, State};
+use crate::queue::{Reply, Request};
+use crate::session::Session;
+
+const LOGIN_MAX: Duration = Duration::from_millis(2500);
+
+/// It ends when it is dropped.
+pub(crate) struct Aside {
+    session: Owned,
+    path: Rc<Path>,
+}
+
+impl Aside {
+    /// Logs in through `portal`, which leads where `beside` does. `None` unless that soon reaches the disk of `main`.
+    pub async fn open(main: &Session, beside: &Path, portal: Portal) -> Option<Aside> {
+        let session = Owned(Rc::default());
+        let _ = session.0.identity.set(main.identity.get()?.clone());
+        session.0.add_path(portal, beside.port.borrow().clone(), None);
+        let path = session.0.paths.borrow().first()?.clone();
+        let _ = timeout(LOGIN_MAX, session.0.until(|| path.state.get() != State::Untried)).await;
+        path.is_up().then_some(Aside { session, path })
+    }
+
+    /// If the connection ends first, the result is [`Error::Closed`](crate::Error::Closed).
+    pub async fn ask(&self, request: Request) -> Reply {
+        self.session.0.ask(&self.path, request).await
+    }
+}
