@@ -127,6 +127,9 @@ pub struct InitiatorReport {
     pub controller: usize,
     /// Where it last logged in from.
     pub address: String,
+    /// Where it first did. Whoever fences it logs in under its name, from elsewhere.
+    #[serde(default)]
+    pub first_address: String,
     /// Whether it is logged in.
     pub connected: bool,
     /// The key that it has, or last had. Zero if it never had one.
