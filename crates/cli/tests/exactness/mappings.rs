@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::Duration;
 
 use crate::common::{Mapping, in_parallel};
-use crate::rig::{PAGE, Rig, beside, judge, read_write, tries};
+use crate::rig::{PAGE, Rig, beside, judge_mapped, read_write, tries};
 
 /// A node, and which of the file's names is used there.
 type Place = (usize, &'static str);
@@ -57,7 +57,7 @@ impl<'a> Shared<'a> {
 /// One thread keeps changing byte 0 through a mapping, while `writer` fills in records by `pwrite`, `fsync` and
 /// `close`, and `reader` only reads.
 fn write_beside_a_mapping(writer: Place, reader: Option<Place>) {
-    judge(3, |rig| {
+    judge_mapped(3, |rig| {
         for number in 0..tries(300, 20_000) / RECORDS {
             let file = Shared::new(rig, number, 1 + RECORDS);
             let (mapping, stored) = (file.map(FIRST, 1), AtomicU8::new(0));
@@ -112,7 +112,7 @@ fn a_mapping_undoes_no_write_of_another_node() {
 #[test]
 fn stores_and_writes_that_race_through_the_same_fresh_pages_all_stay() {
     const PAGES: usize = 64;
-    judge(3, |rig| {
+    judge_mapped(3, |rig| {
         for number in 0..tries(12, 320) {
             let writer = [FIRST, OTHER_NAME, FIRST, OTHER_NODE][number % 4];
             let file = Shared::new(rig, number, PAGES * PAGE);
@@ -133,7 +133,7 @@ fn stores_and_writes_that_race_through_the_same_fresh_pages_all_stay() {
 
 #[test]
 fn two_mappings_of_one_page_do_not_undo_each_others_synced_stores() {
-    judge(3, |rig| {
+    judge_mapped(3, |rig| {
         for number in 0..tries(600, 60_000) / RECORDS {
             let places = [FIRST, [OTHER_NODE, OTHER_NAME, OTHER_NODE_AND_NAME][number / 2 % 3]];
             let file = Shared::new(rig, number, RECORDS);
@@ -153,7 +153,7 @@ fn two_mappings_of_one_page_do_not_undo_each_others_synced_stores() {
 
 #[test]
 fn a_store_is_seen_at_once_without_msync() {
-    judge(2, |rig| {
+    judge_mapped(2, |rig| {
         for (number, other) in [OTHER_NODE, OTHER_NAME, OTHER_NODE_AND_NAME].into_iter().enumerate() {
             let (file, places) = (Shared::new(rig, number, PAGE), [FIRST, other]);
             let mappings = places.map(|place| file.map(place, PAGE));
@@ -188,7 +188,7 @@ fn a_store_is_seen_at_once_without_msync() {
 
 #[test]
 fn mappings_that_count_on_one_page_without_any_call_lose_no_step() {
-    judge(3, |rig| {
+    judge_mapped(3, |rig| {
         for (number, other) in [OTHER_NODE, OTHER_NAME].into_iter().enumerate() {
             let (file, places, steps) = (Shared::new(rig, number, PAGE), [FIRST, other], tries(500, 40_000));
             let step = |_| {
@@ -216,7 +216,7 @@ fn mappings_that_count_on_one_page_without_any_call_lose_no_step() {
 fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file() {
     // More than one request holds.
     const LEN: usize = 300 * PAGE;
-    judge(2, |rig| {
+    judge_mapped(2, |rig| {
         fs::write(rig.path(0, "source"), Vec::from_iter((0..3 * LEN).map(|at| (at % 251) as u8))).unwrap();
         File::create(rig.path(0, "target")).unwrap().set_len(LEN as u64).unwrap();
         let (source, watched) =

@@ -1,8 +1,10 @@
 //! Runs a scenario on each kind of mount, and fails with the count of its wrong answers on each.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug, Display};
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,13 +12,16 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
+use rustix::mount::{MountPropagationFlags, mount_bind, mount_change};
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
-use crate::common::{Farm, Setup, in_parallel, wait_until};
+use crate::common::{Farm, Node, Outcome, Setup, in_parallel, wait_until};
 
 pub const PAGE: usize = 4096;
+
+/// What `unshare` is told for a container: processes, mounts and a `/proc` of its own.
+const CONTAINER: [&str; 3] = ["--pid", "--kill-child", "--mount-proc"];
 
 /// How the nodes are started.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,9 +29,9 @@ pub enum Kind {
     Ordinary,
     /// With nothing that is newer than Linux 5.14.
     OldestKernel,
-    /// Each in a PID namespace of its own, where requests come from process 0. Such a node may refuse to mount.
+    /// Each in a container of its own. The callers reach in from outside, so their requests come from process 0.
     PidNamespace,
-    /// The same with a `/proc` of that namespace, as in a container that exports its mount.
+    /// In one container with their callers.
     Container,
     /// Without `CAP_SYS_PTRACE`.
     NoPtrace,
@@ -45,6 +50,10 @@ const KINDS: [Kind; 7] = [
     Kind::NoHandles,
     Kind::Local,
 ];
+
+thread_local! {
+    static HAS_REPEATED: Cell<bool> = const { Cell::new(false) };
+}
 
 fn is_long() -> bool {
     std::env::var_os("ALLMEND_TEST_LONG").is_some()
@@ -99,12 +108,18 @@ impl Display for Rig {
 
 /// Plays `scenario` on so many nodes.
 pub fn judge(nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], nodes, scenario);
+}
+
+/// The same for a scenario that maps files shared, which the oldest kernel refuses.
+pub fn judge_mapped(nodes: usize, scenario: impl Fn(&Rig)) {
     judge_on(&[Kind::Ordinary], nodes, scenario);
 }
 
-/// The same, and even a short run includes nodes that cannot inspect their callers.
+/// The same as [`judge`], and even a short run includes nodes that cannot inspect their callers.
 pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_on(&[Kind::Ordinary, Kind::PidNamespace, Kind::Container, Kind::NoPtrace], nodes, scenario);
+    use Kind::*;
+    judge_on(&[Ordinary, OldestKernel, PidNamespace, Container, NoPtrace], nodes, scenario);
 }
 
 /// The same on these kinds.
@@ -115,19 +130,53 @@ pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     };
     let (mut report, mut is_exact) = (String::new(), true);
     for kind in KINDS.into_iter().filter(is_chosen) {
-        let Some(rig) = play(kind, nodes, &scenario) else {
-            report += &format!("{kind:?}: refused to mount\n");
+        if kind == Kind::Container {
+            // That run has all of the test's scenarios.
+            if HAS_REPEATED.replace(true) {
+                continue;
+            }
+            let outcome = repeat_test_in_container();
+            report += &format!("in a container:{}", outcome.output);
+            is_exact &= outcome.status.success() && outcome.output.contains(" 1 passed");
             continue;
-        };
-        report += &format!("{}, {kind:?}: {rig}\n", std::thread::current().name().unwrap_or_default());
+        }
+        let rig = play(kind, nodes, &scenario);
+        report += &format!("{}, {kind:?}: {rig}\n", test_name());
         is_exact &= rig.answers() > 0 && rig.wrong.lock().unwrap().is_empty();
     }
-    assert!(is_exact && !report.is_empty(), "\n{report}");
+    assert!(is_exact && (HAS_REPEATED.get() || !report.is_empty()), "\n{report}");
     print!("{report}");
 }
 
-/// Returns nothing if the nodes refuse to mount in a PID namespace, and say so.
-fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Option<Rig> {
+fn test_name() -> String {
+    std::thread::current().name().expect("a test's thread has its name").into()
+}
+
+/// Runs the calling test once more, as another process, with ordinary nodes.
+fn repeat_test_in_container() -> Outcome {
+    let farm = Farm::empty(setup());
+    let mut command = Command::new("unshare");
+    command.args(CONTAINER).arg(std::env::current_exe().unwrap()).args([
+        "--exact",
+        &test_name(),
+        "--nocapture",
+    ]);
+    command.env("ALLMEND_TEST_KINDS", "Ordinary").env("ALLMEND_TEST_DIR", farm.dir());
+    let test = farm.start(command);
+    // Its farms have their own time limits.
+    while test.exit_status().is_none() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Outcome { status: test.wait(), output: test.log() }
+}
+
+fn setup() -> Setup {
+    let mut setup = Setup::default();
+    setup.time_limit *= tries(1, 20) as u32;
+    setup
+}
+
+fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Rig {
     let play_on = |mounts: Vec<PathBuf>| {
         set_mode(&mounts[0], 0o755);
         let rig = Rig { mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
@@ -136,35 +185,53 @@ fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Option<Rig> {
     };
     if kind == Kind::Local {
         let dir = tempfile::tempdir().unwrap();
-        return Some(play_on(vec![dir.path().to_owned(); nodes]));
+        return play_on(vec![dir.path().to_owned(); nodes]);
     }
-    let mut setup = Setup::default();
-    setup.time_limit *= tries(1, 20) as u32;
-    let farm = Farm::with(0, setup);
-    let has_namespace = matches!(kind, Kind::PidNamespace | Kind::Container);
-    if kind == Kind::Container {
-        (0..nodes).for_each(|index| share(&farm.path(index, "")));
-    }
+    let farm = Farm::with(0, setup());
     let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |command| confine(kind, command))).collect();
-    for node in &nodes {
-        wait_until("a node to mount or end", || {
-            node.exit_status().is_some() || node.log().contains(" mounted ")
-        });
-        if has_namespace && node.exit_status().is_some() && node.log().contains("PID namespace") {
-            return None;
-        }
-        node.wait_until_mounted();
-    }
-    let rig = play_on(nodes.iter().map(|node| node.root().to_owned()).collect());
-    if has_namespace {
-        // `unshare` passes no signal on.
-        for node in &nodes {
-            unmount(node.root(), UnmountFlags::DETACH).unwrap();
-            assert!(node.wait().success(), "{}", node.log());
-        }
-    }
+    nodes.iter().for_each(|node| node.wait_until_mounted());
+    let rig = if kind == Kind::PidNamespace {
+        let roots: Vec<_> = nodes.iter().map(|node| reach_into(node)).collect();
+        let rig =
+            play_on(roots.iter().map(|root| format!("/proc/self/fd/{}/", root.as_raw_fd()).into()).collect());
+        nodes.iter().for_each(|node| stop_container(&farm, node));
+        rig
+    } else {
+        play_on(nodes.iter().map(|node| node.root().to_owned()).collect())
+    };
     farm.finish();
-    Some(rig)
+    rig
+}
+
+/// The root of a mount that only its node's container shows.
+fn reach_into(node: &Node) -> File {
+    File::open(format!("/proc/{}/root{}", node.pid(), node.root().display())).unwrap()
+}
+
+/// `unshare` passes no signal on.
+fn stop_container(farm: &Farm, node: &Node) {
+    let mut command = Command::new("nsenter");
+    command.arg(format!("--pid=/proc/{}/ns/pid_for_children", node.pid())).args(["sh", "-c", "kill 1"]);
+    farm.run_command(command);
+    assert!(node.wait().success(), "{}", node.log());
+}
+
+/// Such a node would have to guess at every caller's groups.
+#[test]
+fn a_node_refuses_to_mount_where_it_could_not_see_its_callers() {
+    let farm = Farm::new(0);
+    let refuses = |index, unshare: &[&str], reason| {
+        let node = farm.spawn(index, |command| run_through(&[&["unshare"], unshare].concat(), command));
+        Outcome { status: node.wait(), output: node.log() }.expect_refusal(reason);
+    };
+    refuses(0, &["--pid", "--kill-child"], "/proc is not that of its PID namespace");
+    share(&farm.path(1, ""));
+    refuses(
+        1,
+        &[&CONTAINER[..], &["--propagation=unchanged"]].concat(),
+        "would propagate out of its PID namespace",
+    );
+    farm.finish();
 }
 
 /// Lets what is mounted on `dir` in another mount namespace show in this one.
@@ -174,19 +241,22 @@ fn share(dir: &Path) {
     mount_change(dir, MountPropagationFlags::SHARED).unwrap();
 }
 
-/// Changes a node's command line, which is `setpriv --pdeathsig KILL PROGRAM...`.
 fn confine(kind: Kind, command: &mut Command) {
-    let before_program: &[&str] = match kind {
-        Kind::Ordinary | Kind::Local => return,
-        Kind::OldestKernel => {
-            command.arg("--oldest-kernel");
-            return;
+    match kind {
+        Kind::Ordinary | Kind::Container | Kind::Local => {}
+        Kind::OldestKernel => _ = command.arg("--oldest-kernel"),
+        Kind::PidNamespace => run_through(&[&["unshare"], &CONTAINER[..]].concat(), command),
+        Kind::NoPtrace => {
+            run_through(&["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"], command)
         }
-        Kind::PidNamespace => &["unshare", "--pid", "--fork", "--kill-child"],
-        Kind::Container => &["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=unchanged"],
-        Kind::NoPtrace => &["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"],
-        Kind::NoHandles => &["--bounding-set", "-dac_read_search", "--inh-caps", "-dac_read_search"],
-    };
+        Kind::NoHandles => {
+            run_through(&["--bounding-set", "-dac_read_search", "--inh-caps", "-dac_read_search"], command)
+        }
+    }
+}
+
+/// Changes a node's command line, which is `setpriv --pdeathsig KILL PROGRAM...`.
+fn run_through(before_program: &[&str], command: &mut Command) {
     let mut confined = Command::new(command.get_program());
     confined.args(command.get_args().take(2)).args(before_program).args(command.get_args().skip(2));
     confined.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));

@@ -10,7 +10,9 @@ use allmend_torture::calls::Way;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::common::{Farm, Mapping, contents, wait_until};
-use crate::rig::{Kind, PAGE, beside, judge, judge_confined, judge_on, read_write, stagger, tries};
+use crate::rig::{
+    Kind, PAGE, Rig, beside, judge, judge_confined, judge_mapped, judge_on, read_write, stagger, tries,
+};
 
 /// How the file comes to end one page later, or earlier.
 #[derive(Clone, Copy, Debug)]
@@ -22,13 +24,19 @@ enum Change {
     Shorten,
 }
 
+/// Every way to read that this kind of mount allows.
+fn ways(rig: &Rig) -> Vec<Way> {
+    let is_refused = |way: &Way| rig.kind == Kind::OldestKernel && matches!(way, Way::Mapping);
+    Way::all().into_iter().filter(|way| !is_refused(way)).collect()
+}
+
 /// Changes the size through `name` on `node`, and then reads the page in question on node 0.
 fn read_after_each_change(node: usize, name: &str) {
     use Change::*;
     const CHANGES: [Change; 6] = [AppendAndClose, Append, Shorten, Append, Lengthen, Allocate];
     judge_confined(2, |rig| {
         let scratch = File::create_new(rig.path(0, "scratch")).unwrap();
-        let cases = Way::all().into_iter().flat_map(|way| [(way, false), (way, true)]);
+        let cases = ways(rig).into_iter().flat_map(|way| [(way, false), (way, true)]);
         for (number, (way, is_writable)) in cases.cycle().take(tries(14, 700)).enumerate() {
             let (here, there) =
                 (rig.path(0, format!("file{number}")), rig.path(node, format!("{name}{number}")));
@@ -80,7 +88,7 @@ fn every_way_to_read_follows_a_log_that_nobody_stats() {
     judge(3, |rig| {
         File::create(rig.path(1, "log")).unwrap();
         let scratch = File::create_new(rig.path(0, "scratch")).unwrap();
-        let (reader, ways) = (File::open(rig.path(0, "log")).unwrap(), Way::all());
+        let (reader, ways) = (File::open(rig.path(0, "log")).unwrap(), ways(rig));
         let writers = [1, 2].map(|node| File::options().append(true).open(rig.path(node, "log")).unwrap());
         let rival = read_write(&rig.path(0, "log"));
         // Replies to these reads are in flight while the size changes.
@@ -172,7 +180,7 @@ fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
 #[test]
 fn a_synced_write_survives_stores_to_the_last_page_on_another_node() {
     const CUT: usize = PAGE + PAGE / 2;
-    judge(2, |rig| {
+    judge_mapped(2, |rig| {
         fs::write(rig.path(0, "file"), [0; 4 * PAGE]).unwrap();
         let (writer, file) = (read_write(&rig.path(0, "file")), read_write(&rig.path(1, "file")));
         let mapping = Mapping::new(&file, 4 * PAGE, true);
