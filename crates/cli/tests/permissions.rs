@@ -21,9 +21,9 @@ fn admits(version: u32) -> bool {
     version % 6 < 3
 }
 
-/// Has node 0 go through the modes of `dir`, while a stranger on node 1 walks through it and
+/// Has node 0 go through the modes of `dir`, while a stranger on node 1 walks through it to `path` and
 /// `bystanders` more nodes make files there. Returns how often the answer was certain, and how often wrong.
-fn race_with_modes(bystanders: usize) -> (usize, usize) {
+fn race_with_modes(path: &str, bystanders: usize) -> (usize, usize) {
     let farm = Farm::new(2 + bystanders);
     farm.shell("mkdir -m 711 0/dir 0/dir/inner");
     let root = File::open(farm.path(1, "")).unwrap();
@@ -39,7 +39,7 @@ fn race_with_modes(bystanders: usize) -> (usize, usize) {
     let enter = || {
         let oldest = done.load(SeqCst);
         entered.store(oldest, SeqCst);
-        let is_in = rustix::fs::openat(&root, "dir/inner", rustix::fs::OFlags::PATH, 0.into()).is_ok();
+        let is_in = rustix::fs::openat(&root, path, rustix::fs::OFlags::PATH, 0.into()).is_ok();
         (oldest / 3 == begun.load(SeqCst) / 3).then_some(is_in == admits(oldest))
     };
     let verdicts = in_parallel(2 + bystanders, |node| {
@@ -60,12 +60,23 @@ fn race_with_modes(bystanders: usize) -> (usize, usize) {
     (verdicts[1].len(), verdicts[1].iter().filter(|is_right| !**is_right).count())
 }
 
-#[test]
-fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
+fn expect_no_change_of_mode_missed(path: &str) {
     for bystanders in [0, 2] {
-        let (certain, wrong) = race_with_modes(bystanders);
+        let (certain, wrong) = race_with_modes(path, bystanders);
         assert!(certain > 0 && wrong == 0, "{wrong} of {certain} were wrong, with {bystanders} bystanders");
     }
+}
+
+#[test]
+fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
+    expect_no_change_of_mode_missed("dir/inner");
+}
+
+#[test]
+fn nor_does_a_check_on_the_way_to_a_dot() {
+    allmend_env::known_bug("bug-kernel-allows-without-asking", "were wrong", || {
+        expect_no_change_of_mode_missed("dir/.")
+    });
 }
 
 #[test]

@@ -302,13 +302,15 @@ fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
     });
     assert_eq!(found, Ok(()));
 
-    // The new name has an inode of its own, so what is open keeps its old path, and goes on working.
+    // Once it can be moved, it is, and what is open follows.
     farm.shell("stat 1/new/dir");
     let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
-    assert!(path.ends_with("old/dir"), "{path:?}");
     rustix::fs::statat(&open, "file", rustix::fs::AtFlags::empty()).unwrap();
     drop(open);
     farm.finish();
+    allmend_env::known_bug("bug-open-directory-keeps-its-old-path", "old/dir", move || {
+        assert!(path.ends_with("new/dir"), "{path:?}")
+    });
 }
 
 #[test]

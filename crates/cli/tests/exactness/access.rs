@@ -6,7 +6,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, lchown, symlink};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use allmend_env::known_bug;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -208,7 +210,7 @@ impl Caller {
     }
 }
 
-/// Whether the kernel allows this without asking the node. `exceptions.rs` pins each case.
+/// Whether the kernel allows this without asking the node. These are counted apart, as a known bug.
 fn is_unasked(what: &str, caller: &Caller, top: &Path) -> bool {
     let is_fifo = fs::symlink_metadata(top.join("a/x")).is_ok_and(|it| it.file_type().is_fifo());
     let overrides =
@@ -227,8 +229,11 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
     let local = tempfile::tempdir().unwrap();
     set_mode(local.path(), 0o755);
     if set(local.path(), "user.old", b"1").and(set(local.path(), ACCESS_ACL, &acl([7; 6]))).is_err() {
-        return println!("{} has no ACLs or extended attributes to compare with", local.path().display());
+        return allmend_env::skipped(
+            "the temporary directory has no ACLs or extended attributes to compare with",
+        );
     }
+    let unasked = AtomicUsize::new(0);
     judge(2, |rig| {
         for case in 0..tries(400, 20_000) {
             let rng = &mut SmallRng::seed_from_u64(case as u64);
@@ -245,6 +250,7 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             let (due, got) = (caller.make(call, &model), caller.make(call, &used));
             let (due_state, state) = (describe(&model), describe(&made));
             let is_excused = due == Err(Errno::ACCESS) && got.is_ok() && is_unasked(what, &caller, &model);
+            unasked.fetch_add(is_excused.into(), SeqCst);
             rig.check((due.is_ok() == got.is_ok() || is_excused) && due_state == state, || {
                 let changes: Vec<_> = state.iter().zip(&due_state).filter(|(is, due)| is != due).collect();
                 format!(
@@ -254,5 +260,9 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             });
             fs::remove_dir_all(model).unwrap();
         }
+    });
+    let unasked = unasked.into_inner();
+    known_bug("bug-kernel-allows-without-asking", "were allowed", move || {
+        assert!(unasked == 0, "{unasked} calls were allowed that ext4 refuses")
     });
 }

@@ -66,6 +66,7 @@ pub fn tries(short: usize, long: usize) -> usize {
 
 /// What a scenario is given: the mounts, and a place to count its answers.
 pub struct Rig {
+    pub kind: Kind,
     mounts: Vec<PathBuf>,
     answers: AtomicUsize,
     wrong: Mutex<BTreeMap<String, usize>>,
@@ -179,7 +180,7 @@ fn setup() -> Setup {
 fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Rig {
     let play_on = |mounts: Vec<PathBuf>| {
         set_mode(&mounts[0], 0o755);
-        let rig = Rig { mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
+        let rig = Rig { kind, mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
         scenario(&rig);
         rig
     };

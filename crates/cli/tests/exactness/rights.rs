@@ -6,13 +6,14 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::time::Duration;
 
+use allmend_env::known_bug;
 use rustix::fs::{
     self as sys, AtFlags, CWD, FallocateFlags, Gid, Timespec, Timestamps, UTIME_NOW, XattrFlags,
 };
 use rustix::io::{Errno, Result};
 
 use crate::common::{Farm, in_parallel};
-use crate::rig::{as_user, become_user, judge_confined, read_write, set_mode, stagger, tries};
+use crate::rig::{Kind, as_user, become_user, judge_confined, read_write, set_mode, stagger, tries};
 
 pub const USER: u32 = 7000;
 
@@ -74,6 +75,11 @@ fn act_after_chown(old: u32, new: u32) {
                 rustix::thread::set_name(thread_name).unwrap();
                 act(&file, &here)
             });
+            if rig.kind == Kind::PidNamespace && new == USER && what.ends_with("chown") {
+                let check = move || assert_eq!(outcome, Ok(()));
+                known_bug("bug-caller-from-outside-has-no-groups", "not permitted", check);
+                continue;
+            }
             let is_right = match outcome {
                 Ok(()) => new == USER,
                 Err(error) => {
