@@ -7,7 +7,7 @@
 use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
-use allmend_format::{InSector, Slot, Superblock};
+use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
 
 use crate::fence::fence_all_but;
 use crate::mounted::refuse_if_anybody_lives;
@@ -55,6 +55,11 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
         return Err(withdraw(disk, error).await);
     }
     fence_all_but(disk, &[sentinel]).await?;
+
+    // On a thin disk that has filled, these could not be written for the first time.
+    disk.write(superblock.heartbeat_offset(Slot(0)), vec![0; superblock.sector_table_bytes()].into()).await?;
+    let keepers = vec![0; usize::from(superblock.partitions()) * SECTOR_BYTES];
+    disk.write(superblock.keepers_offset(0), keepers.into()).await?;
 
     // Generation 0 is left for files that no node made.
     let control = Control { generation: 1, ..Control::default() };

@@ -161,6 +161,11 @@ impl SimDisk {
         total
     }
 
+    /// Has it refuse every write that would take [`SimDisk::mapped_bytes`] beyond `bytes`.
+    pub fn set_backing_bytes(&self, bytes: u64) {
+        self.0.store.set_backing_bytes(bytes);
+    }
+
     /// How much storage lies behind it: what was written, and not unmapped since.
     pub fn mapped_bytes(&self) -> u64 {
         self.0.store.mapped_bytes()

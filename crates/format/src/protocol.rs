@@ -29,6 +29,9 @@ impl Protocols {
     /// The first version in which a node keeps a place in line for another's wait for an advisory lock.
     pub const LINES: u16 = 5;
 
+    /// The first version in which a node can be asked to make room on a thin disk.
+    pub const RESERVES: u16 = 5;
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

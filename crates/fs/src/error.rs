@@ -97,7 +97,7 @@ impl Error {
             Self::TooLarge => libc::EFBIG,
             Self::PastEnd => libc::ENXIO,
             Self::NoAttribute => libc::ENODATA,
-            Self::NoSpace | Self::Crowded(_) => libc::ENOSPC,
+            Self::NoSpace | Self::Crowded(_) | Self::Disk(allmend_device::Error::NoSpace) => libc::ENOSPC,
             Self::TooManyAttributes => libc::E2BIG,
             // Programs such as `mv` then copy instead.
             Self::TooDeep => libc::EXDEV,

@@ -28,6 +28,9 @@ const LEAVING_MAX: Duration = Duration::from_secs(30);
 /// How long the news of a fence or of a failed journal may take to stop the node.
 const STOPPING_MAX: Duration = Duration::from_secs(5);
 
+/// How long the other nodes have to make room on a thin disk, before a replay is tried again.
+const REPLAY_PAUSE: Duration = Duration::from_millis(200);
+
 /// How to mount.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -164,6 +167,13 @@ impl Fs {
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;
         self.serve_call_ins();
+        if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
+            let tasks = [
+                env::spawn(self.clone().share_reserves()),
+                env::spawn(self.clone().unmap_free_space(unmapping)),
+            ];
+            self.life.tasks.borrow_mut().extend(tasks);
+        }
         self.life.tasks.borrow_mut().extend([
             env::spawn(self.clone().tend_pool()),
             env::spawn(self.clone().feed_waiters()),
@@ -172,7 +182,6 @@ impl Fs {
             env::spawn(self.clone().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
             env::spawn(self.clone().catch_up_on_extensions()),
-            env::spawn(self.clone().unmap_free_space(unmapping)),
         ]);
         Ok(())
     }
@@ -238,7 +247,12 @@ impl Fs {
         self.kernel.take();
         self.locks.leave().await;
         self.life.tasks.take().iter().for_each(Task::abort);
-        self.journal.close().await.inspect_err(|error| self.cluster.stop(error))?;
+        let closed = tokio::select! {
+            biased;
+            closed = self.journal.close() => closed,
+            never = self.ask_while_starved() => never,
+        };
+        closed.inspect_err(|error| self.cluster.stop(error))?;
         self.cluster.leave().await;
         Ok(())
     }
@@ -273,9 +287,19 @@ fn replayer(disk: Disk, mounted: Rc<RefCell<Weak<Fs>>>) -> Replay {
             let superblock =
                 superblock_for_replay(&disk, &mounted).await.map_err(|error| error.to_string())?;
             superblock.features.check_writable().map_err(|error| error.to_string())?;
-            let Replayed { journal_bytes, blocks } = allmend_journal::replay(&disk, &superblock, &fenced)
-                .await
-                .map_err(|error| error.to_string())?;
+            let Replayed { journal_bytes, blocks } = loop {
+                match (allmend_journal::replay(&disk, &superblock, &fenced).await, mounted.upgrade()) {
+                    (Err(allmend_journal::Error::Disk(allmend_device::Error::NoSpace)), Some(fs)) => {
+                        tracing::error!(
+                            "the thin disk has no room to replay node {}; enlarge its storage",
+                            fenced.node()
+                        );
+                        fs.ask_for_room_on_disk();
+                    }
+                    (replayed, _) => break replayed.map_err(|error| error.to_string())?,
+                }
+                env::sleep(REPLAY_PAUSE).await;
+            };
             tracing::info!(
                 "node {}: replayed {journal_bytes} bytes of journal into {blocks} blocks",
                 fenced.node()

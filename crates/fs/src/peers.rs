@@ -71,6 +71,9 @@ pub const GROW: Channel = Channel(41);
 /// This is your share of the space that was called in.
 pub const RATION: Channel = Channel(42);
 
+/// Not a question: the thin disk is full, so unmap some of your reserve.
+pub const ROOM: Channel = Channel(49);
+
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(

@@ -215,6 +215,9 @@ impl Fs {
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
             interrupt::check()?;
+            if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
+                self.expect_room_on_disk()?;
+            }
         }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         self.expect_to_fit(edits.as_mut())?;

@@ -24,8 +24,16 @@ impl Shared {
         self.ring_has_room(state) && !state.batch.is_full() && !state.would_meet_unmap()
     }
 
+    /// On a thin disk it is no more than the reserve can cover, unless checkpoints are put off on purpose.
+    fn dirty_bytes_max(&self, state: &State) -> usize {
+        match state.reserve.from.is_some() && self.config.checkpoint_at_percent < 100 {
+            true => self.config.dirty_bytes_max.min(self.largest_reserve_bytes() as usize),
+            false => self.config.dirty_bytes_max,
+        }
+    }
+
     pub(crate) fn memory_has_room(&self, state: &State) -> bool {
-        state.dirty.len() * BLOCK_BYTES <= self.config.dirty_bytes_max
+        state.dirty.len() * BLOCK_BYTES <= self.dirty_bytes_max(state)
     }
 
     pub(crate) fn needs_checkpoint(&self, state: &State) -> bool {
@@ -33,7 +41,7 @@ impl Shared {
         let over = |used: u64, limit: u64| used > limit / 100 * percent;
         !self.ring_has_room(state)
             || over(state.open - state.tail, self.ring.capacity_bytes())
-            || over((state.dirty.len() * BLOCK_BYTES) as u64, self.config.dirty_bytes_max as u64)
+            || over((state.dirty.len() * BLOCK_BYTES) as u64, self.dirty_bytes_max(state) as u64)
     }
 
     /// The task that checkpoints, and the only writer of the head.
@@ -77,6 +85,7 @@ impl Shared {
         let tail = self.send_all_home().await?;
         // Once this node has left, others may reuse whatever it has freed.
         self.until(&self.went_home, |state| !state.dirty.is_writing_forgotten(state.last_lsn)).await?;
+        self.until(&self.made_room, |state| !state.reserve.is_tending).await?;
         self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
         self.state.borrow_mut().phase = Phase::Closed;
         self.move_tail(tail);

@@ -74,6 +74,9 @@ impl Shared {
                 self.checkpoint_wanted.notify_one();
             }
         }
+        if self.lacks_reserve(state) {
+            self.reserve_wanted.notify_one();
+        }
         if state.batch.is_full() {
             self.hurry(state);
         }
@@ -146,7 +149,7 @@ impl Shared {
 
     async fn write(&self, commit: Sealed) -> Result<Sealed> {
         failpoint("journal.commit.before_write").await;
-        self.ring.write(commit.position, commit.bytes.clone()).await?;
+        self.insist(commit.bytes.len(), || self.ring.write(commit.position, commit.bytes.clone())).await?;
         failpoint("journal.commit.after_write").await;
         Ok(commit)
     }

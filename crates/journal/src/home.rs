@@ -53,7 +53,8 @@ impl Shared {
         failpoint("journal.home.before_write").await;
         let addrs: Vec<_> = blocks.iter().map(Block::addr).collect();
         blocks.retain(|block| !self.state.borrow().dirty.was_forgotten_since_taken(block.addr()));
-        let writes = join_all(runs(&blocks).map(|run| write_run(&self.ring, run))).await;
+        let write = |run| self.insist(<[Block]>::len(run) * BLOCK_BYTES, || write_run(&self.ring, run));
+        let writes = join_all(runs(&blocks).map(write)).await;
         failpoint("journal.home.after_write").await;
 
         let state = &mut *self.state.borrow_mut();

@@ -11,6 +11,8 @@ use allmend_env::failpoint;
 use allmend_format::record::{Head, Stamp};
 use allmend_format::{Block, BlockAddr, NodeId, Owner, Superblock};
 
+use futures::FutureExt;
+
 use crate::ring::Ring;
 use crate::state::{Phase, Shared, State, Stats};
 use crate::{Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
@@ -189,6 +191,44 @@ impl Journal {
     /// Notes that the disk had nothing of the ring mapped when the journal was opened.
     pub fn set_began_unmapped(&self) {
         self.shared().state.borrow_mut().spent.mapped_from = self.shared().ring.capacity_bytes();
+    }
+
+    /// Has the journal keep a reserve from now on, since the disk is thin (see `reserve`). Nobody else may unmap its ring.
+    pub fn keep_reserve(&self) {
+        let shared = self.shared();
+        let end = self.state().tail + shared.ring.capacity_bytes();
+        shared.state.borrow_mut().reserve.from = Some(end);
+        let run = shared.clone().run_reserve();
+        shared.spawn(run.map(|ended| if ended == Err(Error::Closed) { Ok(()) } else { ended }));
+    }
+
+    /// Whether a thin disk has been found full, and has not had room since. Work that needs space is then to be refused.
+    pub fn is_disk_full(&self) -> bool {
+        let reserve = &self.state().reserve;
+        reserve.from.is_some() && reserve.full_at.is_some()
+    }
+
+    /// Notes that a write of the caller's has found the disk full.
+    pub fn note_disk_full(&self) {
+        self.shared().note_disk_full();
+    }
+
+    /// Waits until [`Journal::is_disk_full`]. It is for one task.
+    pub async fn disk_full(&self) {
+        while !self.is_disk_full() {
+            self.shared().found_full.notified().await;
+        }
+    }
+
+    /// Waits until the disk is full and the reserve used up, so that the journal waits for room. It is for one task.
+    pub async fn starved(&self) {
+        self.shared().starved.notified().await;
+    }
+
+    /// Unmaps a part of the reserve, for another node that has none left.
+    pub fn share_reserve(&self) {
+        let shared = self.shared().clone();
+        allmend_env::spawn(async move { _ = shared.share_reserve().await });
     }
 
     /// Whether [`Journal::unmap_spent`] has anything to do.

@@ -29,6 +29,7 @@ mod journal;
 mod reader;
 mod release;
 mod replay;
+mod reserve;
 mod ring;
 mod salvage;
 mod scan;

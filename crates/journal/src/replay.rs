@@ -66,7 +66,14 @@ async fn replay_if(
             reached("a replay went on after losing its session");
         }
         let Some(pass) = pass? else { return Ok(replayed) };
-        write_homes(&ring, &pass.images).await?;
+        match write_homes(&ring, &pass.images).await {
+            Err(Error::Disk(DiskError::NoSpace)) => {
+                reached("a replay used a dead node's reserve");
+                ring.unmap_all(pass.free.clone()).await?;
+                write_homes(&ring, &pass.images).await?;
+            }
+            written => written?,
+        }
         replayed.journal_bytes = pass.journal_bytes;
         replayed.blocks += pass.images.len() as u64;
         if let Some(rest) = pass.rest {
@@ -84,6 +91,8 @@ async fn replay_if(
 struct Pass {
     head: Head,
     journal_bytes: u64,
+    /// The positions that hold no commit. A thin disk may have them back.
+    free: std::ops::Range<u64>,
     images: Vec<Block>,
     /// The first address that did not fit in memory.
     rest: Option<BlockAddr>,
@@ -112,7 +121,7 @@ async fn read_pass(
     };
     let end = Reader::new(ring, head.stamp, tail).read(visit).await?.certain(ring)?;
     let (images, rest) = images.finish().ok_or(ring.damaged(tail, "a block names another's home"))?;
-    Ok(Some(Pass { head, journal_bytes: end - tail, images, rest }))
+    Ok(Some(Pass { head, journal_bytes: end - tail, free: end..tail + ring.capacity_bytes(), images, rest }))
 }
 
 /// False for the image of a block that lies outside the volume, or among its control sectors.

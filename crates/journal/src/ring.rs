@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use allmend_cluster::{READ_PATIENCE, READ_PAUSE, RemappedDisk, Stretch, read_around_errors, read_steadily};
-use allmend_device::Disk;
+use allmend_device::{Disk, Error as DiskError};
 use allmend_env::{now, sleep};
 use allmend_format::record::Head;
-use allmend_format::{SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
+use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use bytes::Bytes;
 
 use crate::{Error, Result};
@@ -125,6 +125,47 @@ impl Ring {
         (bytes, async move { Ok(self.disk.raw().unmap(self.offset(position), bytes as u64).await?) })
     }
 
+    /// Unmaps `positions`, which may wrap. A disk that will not is no failure.
+    pub async fn unmap_all(&self, mut positions: Range<u64>) -> Result<()> {
+        while !positions.is_empty() {
+            let (bytes, unmap) = self.unmap(positions.start, (positions.end - positions.start) as usize);
+            match unmap.await {
+                Err(Error::Disk(DiskError::Medium(_) | DiskError::Rejected(_))) => {}
+                unmapped => unmapped?,
+            }
+            positions.start += bytes as u64;
+        }
+        Ok(())
+    }
+
+    /// Has a thin disk put storage behind `positions`, by writing there what is no commit and does not compress.
+    pub async fn map(&self, mut positions: Range<u64>) -> Result<()> {
+        while !positions.is_empty() {
+            let offset = self.offset(positions.start);
+            let bytes = self.before_wrap(positions.start, (positions.end - positions.start) as usize) as u64;
+            let words = (offset..offset + bytes).step_by(8);
+            let noise =
+                words.flat_map(|at| at.wrapping_mul(at ^ 0x9e37_79b9_7f4a_7c15).swap_bytes().to_le_bytes());
+            match self.disk.raw().write(offset, noise.collect::<Vec<_>>().into()).await {
+                // A bad sector is not worth a spare until a commit needs it.
+                Err(DiskError::Medium(_)) => {}
+                written => written?,
+            }
+            positions.start += bytes;
+        }
+        Ok(())
+    }
+
+    pub fn sector_at_or_after(&self, position: u64) -> u64 {
+        position.next_multiple_of(SECTOR_BYTES as u64)
+    }
+
+    /// The first position from `position` on at which a block of the disk begins.
+    pub fn page_at_or_after(&self, position: u64) -> u64 {
+        let offset = self.offset(position);
+        position + offset.next_multiple_of(BLOCK_BYTES as u64).min(self.area.end) - offset
+    }
+
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
         let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));
@@ -138,7 +179,7 @@ impl Ring {
     }
 }
 
-/// Gives every slot of a new volume an empty journal. It writes one sector for each.
+/// Gives every slot of a new volume an empty journal. It writes two sectors for each.
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     format_slots(disk, superblock, 0..superblock.slots).await
 }
@@ -146,6 +187,12 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
 /// Gives an empty journal to each of `slots`, which nobody may have used.
 pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16>) -> Result<()> {
     let offset = superblock.journal_head_offset(Slot(slots.start));
+    // A thin disk that has filled could not take the head's copy, and the slot would be of no use.
+    for some in slots.clone().collect::<Vec<_>>().chunks(32) {
+        let copy = |slot: &u16| superblock.journal_area(Slot(*slot)).end - SECTOR_BYTES as u64;
+        let writes = some.iter().map(|slot| disk.write(copy(slot), vec![0; SECTOR_BYTES].into()));
+        futures::future::join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
+    }
     let heads = slots.flat_map(|slot| Head::unused(superblock.volume, Slot(slot)).encode());
     Ok(disk.write(offset, heads.collect()).await?)
 }

@@ -3,7 +3,7 @@
 //! Along the ring, `tail <= durable <= open`. Commits from `durable` to `open` are on their way to the disk,
 //! and the one at `open` still gathers changes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use allmend_env::Instant;
 use allmend_format::record::Stamp;
@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::commit::Batch;
 use crate::dirty::Dirty;
+use crate::reserve::Reserve;
 use crate::ring::Ring;
 use crate::unmap::Spent;
 use crate::{Config, Error, Lsn, Result};
@@ -64,6 +65,7 @@ pub(crate) struct State {
     pub batch: Batch,
     pub dirty: Dirty,
     pub spent: Spent,
+    pub reserve: Reserve,
     /// The last transaction that was appended.
     pub last_lsn: Lsn,
     /// The last transaction in a commit that has been sent.
@@ -100,6 +102,14 @@ pub(crate) struct Shared {
     /// Signalled when there may be more room, or the phase has changed.
     pub made_room: Notify,
     pub failed: Notify,
+    /// Wakes the task that keeps the reserve.
+    pub reserve_wanted: Notify,
+    /// Signalled when a thin disk is first found full.
+    pub found_full: Notify,
+    /// Signalled when a write finds it full, and no reserve is left.
+    pub starved: Notify,
+    /// When such a write last came to be logged.
+    pub warned_at: Cell<Option<Instant>>,
 }
 
 impl Shared {
@@ -115,6 +125,10 @@ impl Shared {
             went_home: Notify::new(),
             made_room: Notify::new(),
             failed: Notify::new(),
+            reserve_wanted: Notify::new(),
+            found_full: Notify::new(),
+            starved: Notify::new(),
+            warned_at: Cell::new(None),
         }
     }
 
@@ -139,6 +153,7 @@ impl Shared {
         self.state.borrow_mut().failure.get_or_insert(error);
         self.commit_wanted.notify_one();
         self.checkpoint_wanted.notify_one();
+        self.reserve_wanted.notify_one();
         for event in [&self.committed, &self.went_home, &self.made_room, &self.failed] {
             event.notify_waiters();
         }

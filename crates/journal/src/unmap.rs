@@ -1,6 +1,6 @@
-//! Letting a thin disk have back the part of the ring that lies behind the tail.
+//! Letting a thin disk have back the part of the ring that lies behind the tail, but for its reserve.
 //!
-//! While a range is being unmapped, the ring has no room for a commit that could reach it.
+//! While a range is being unmapped or mapped, the ring has no room for a commit that could reach it.
 
 use crate::Result;
 use crate::state::{Shared, State};
@@ -15,24 +15,26 @@ const BYTES_MAX: u64 = 32 << 20;
 pub(crate) struct Spent {
     /// Nothing from the open commit to here is mapped.
     pub mapped_from: u64,
-    /// Whether a command is under way from `mapped_from` on. If its caller is cancelled, that stays so.
-    is_unmapping: bool,
+    /// Where the command that is under way begins, if there is one. If its caller is cancelled, that stays so.
+    pub busy_from: Option<u64>,
 }
 
 impl State {
     /// Whether an UNMAP that is under way could land on the open commit, if that grew by a transaction.
     pub fn would_meet_unmap(&self) -> bool {
         let end = self.open + self.batch.bytes_after_next_max() as u64;
-        self.spent.is_unmapping && end > self.spent.mapped_from
+        self.spent.busy_from.is_some_and(|from| end > from)
     }
 }
 
 impl Shared {
     /// How many bytes the next UNMAP would cover.
     pub(crate) fn spent_bytes(&self, state: &State) -> u64 {
-        let bytes =
-            (state.tail + self.ring.capacity_bytes()).saturating_sub(state.spent.mapped_from.max(state.open));
-        let is_ready = bytes >= BYTES_MIN && state.batch.is_empty() && !state.spent.is_unmapping;
+        let end = self
+            .ring
+            .sector_at_or_after(state.tail + self.ring.capacity_bytes() - self.wanted_reserve_bytes(state));
+        let bytes = end.saturating_sub(state.spent.mapped_from.max(state.open));
+        let is_ready = bytes >= BYTES_MIN && state.batch.is_empty() && state.spent.busy_from.is_none();
         if is_ready { bytes.min(BYTES_MAX) } else { 0 }
     }
 
@@ -40,13 +42,19 @@ impl Shared {
         let (from, bytes) = {
             let state = &mut *self.state.borrow_mut();
             let bytes @ 1.. = self.spent_bytes(state) else { return Ok(0) };
-            state.spent = Spent { mapped_from: state.spent.mapped_from.max(state.open), is_unmapping: true };
-            (state.spent.mapped_from, bytes)
+            (*state.spent.busy_from.insert(state.spent.mapped_from.max(state.open)), bytes)
         };
         let (bytes, unmap) = self.ring.unmap(from, bytes as usize);
         let outcome = unmap.await;
-        self.state.borrow_mut().spent = Spent { mapped_from: from + bytes as u64, is_unmapping: false };
-        self.made_room.notify_waiters();
+        self.note_unmapped(from + bytes as u64);
         outcome.map(|()| bytes as u64)
+    }
+
+    /// Ends the UNMAP that was under way, which reached as far as `end`.
+    pub(crate) fn note_unmapped(&self, end: u64) {
+        let state = &mut *self.state.borrow_mut();
+        state.spent = Spent { mapped_from: end, busy_from: None };
+        state.reserve.from = state.reserve.from.map(|from| from.max(end));
+        self.made_room.notify_waiters();
     }
 }

@@ -13,6 +13,8 @@ const PAGE_BYTES: u64 = 4096;
 
 pub(crate) struct MemoryStore {
     capacity_bytes: AtomicU64,
+    /// How much storage there is behind it.
+    backing_bytes: AtomicU64,
     serial: u64,
     pages: Mutex<BTreeMap<u64, Box<[u8]>>>,
     record: Mutex<Vec<u8>>,
@@ -22,6 +24,7 @@ impl MemoryStore {
     pub fn new(capacity_bytes: u64, serial: u64) -> MemoryStore {
         MemoryStore {
             capacity_bytes: capacity_bytes.into(),
+            backing_bytes: u64::MAX.into(),
             serial,
             pages: Mutex::default(),
             record: Mutex::default(),
@@ -30,6 +33,10 @@ impl MemoryStore {
 
     pub fn mapped_bytes(&self) -> u64 {
         held(self.pages.lock()).len() as u64 * PAGE_BYTES
+    }
+
+    pub fn set_backing_bytes(&self, bytes: u64) {
+        self.backing_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub fn enlarge(&self, capacity_bytes: u64) {
@@ -68,6 +75,10 @@ impl Store for MemoryStore {
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut pages = held(self.pages.lock());
         for (start, piece) in pages_of(offset..offset + data.len() as u64) {
+            let is_full = (pages.len() as u64 + 1) * PAGE_BYTES > self.backing_bytes.load(Ordering::Relaxed);
+            if is_full && !pages.contains_key(&start) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let page = pages.entry(start).or_insert_with(|| vec![0; PAGE_BYTES as usize].into());
             page[within(start, &piece)].copy_from_slice(&data[within(offset, &piece)]);
         }

@@ -158,6 +158,9 @@ impl Fs {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
+        if new_blocks + tree_blocks > 0 {
+            self.expect_room_on_disk()?;
+        }
         space.ensure(new_blocks + tree_blocks)?;
         self.put_in_buffer(locked, offset, data, merged).await?;
         self.change_buffer(locked, |buffer| {

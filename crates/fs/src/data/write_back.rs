@@ -208,6 +208,9 @@ impl Fs {
         // Every write must have ended before the failure of one lets their blocks go back to the pool.
         let outcomes =
             join_all(writes.iter().map(|(offset, data)| self.disk.write(*offset, data.clone()))).await;
+        if outcomes.contains(&Err(allmend_device::Error::NoSpace)) {
+            self.journal.note_disk_full();
+        }
         Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
     }
 }

@@ -21,6 +21,7 @@ mod room;
 mod runs;
 mod shortage;
 mod tend;
+mod thin;
 mod trade;
 mod unmap;
 mod usage;

@@ -38,6 +38,9 @@ const TURN: Duration = Duration::from_millis(250);
 /// How many commands are sent before a group's lock is let go.
 const COMMANDS_A_HOLD: usize = 8;
 
+/// While the disk is full nothing else can make room, so this holds whatever has been configured.
+const WHEN_FULL: Unmapping = Unmapping { period: Duration::from_millis(200), bytes_per_second: 16 << 30 };
+
 /// When free space goes back to a thin disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Unmapping {
@@ -114,11 +117,17 @@ impl Fs {
     /// Gives back, once a period, what has been free for long enough. Runs for as long as the node does.
     pub(crate) async fn unmap_free_space(self: Rc<Self>, config: Unmapping) {
         let (mut surveyed_view, mut last_change) = (0, None);
-        if config.bytes_per_second == 0 || self.disk.raw().capabilities().await.is_ok_and(|it| !it.unmap) {
-            return;
-        }
         loop {
-            env::sleep(config.period).await;
+            match config.bytes_per_second {
+                0 => self.journal.disk_full().await,
+                _ => _ = env::timeout(config.period, self.journal.disk_full()).await,
+            }
+            let config = if self.journal.is_disk_full() {
+                env::sleep(WHEN_FULL.period).await;
+                WHEN_FULL
+            } else {
+                config
+            };
             let mut pace = Pace { fs: &self, config, turn: None, owed: Duration::ZERO };
             let is_idle = last_change.replace(self.journal.last()) == Some(self.journal.last());
             match self.unmap_round(&mut pace, is_idle, &mut surveyed_view).await {
@@ -131,6 +140,10 @@ impl Fs {
     }
 
     async fn unmap_round(&self, pace: &mut Pace<'_>, is_idle: bool, surveyed_view: &mut u64) -> Result<()> {
+        // This comes first, since it needs nothing of this node's journal before it has made room.
+        if self.journal.is_disk_full() {
+            self.unmap_vacant_journals(pace).await?;
+        }
         let mut due = self.pool.age_mapped();
         self.unmap_pool(pace, due.extents).await?;
 

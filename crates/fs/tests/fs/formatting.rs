@@ -89,7 +89,7 @@ fn the_tools_spare(config: Config, away: impl Fn(&Rig, &Node), back: impl Fn(&Ri
                 sleep(Duration::from_secs(20)).await;
                 back(rig, &node);
             };
-            futures::join!(tools, formatting, returning);
+            tokio::join!(tools, formatting, returning);
             sound.into_iter().for_each(|(offset, sector)| rig.disk.poke(offset, &sector));
             node.run(async |fs| put(fs, fs.root(), "file", b"kept").await.unwrap()).await;
         });

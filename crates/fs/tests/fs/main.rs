@@ -22,5 +22,6 @@ mod seams;
 mod silent_nodes;
 mod space;
 mod thin;
+mod thin_and_full;
 mod transactions;
 mod upgrades;

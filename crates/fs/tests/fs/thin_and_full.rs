@@ -1,0 +1,147 @@
+//! A thin disk that runs out of storage refuses new work, and stops neither deletions, mounts nor recoveries.
+
+use std::time::Duration;
+
+use allmend_device::Error as DiskError;
+use allmend_env::{sleep, timeout};
+use allmend_fs::{Error, Fs, Plan, Result, WriteAt};
+
+use crate::rig::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs `test` with small journals and with large ones, and the disk 24 MiB from full once `nodes` have mounted.
+fn on_thin_disk(nodes: usize, test: impl AsyncFn(&Rig, Vec<Node>)) {
+    for (seed, journal_mib) in [(1, 4), (2, 4), (3, 64), (4, 256)] {
+        let plan = Plan { slots: Some(12), journal_bytes: Some(journal_mib * MIB) };
+        on_planned_volume(seed, plan, 64 << 30, async |rig| {
+            let mut mounted = Vec::new();
+            for _ in 0..nodes {
+                mounted.push(rig.mount().await);
+            }
+            mounted[0].run(async |fs| put(fs, fs.root(), "kept", &noise(0, MIB)).await.unwrap()).await;
+            sleep(SECOND).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+            timeout(30 * SECOND, test(rig, mounted)).await.expect("nothing waits for long");
+        });
+    }
+}
+
+fn expect_full<T: std::fmt::Debug>(outcome: Result<T>) {
+    assert!(matches!(outcome, Err(Error::Disk(DiskError::NoSpace))), "{outcome:?}");
+    assert_eq!(outcome.unwrap_err().errno(), libc::ENOSPC);
+}
+
+async fn save(fs: &Fs, name: &str, bytes: u64) -> Result<()> {
+    let file = create(fs, fs.root(), name).await?;
+    for piece in noise(1, bytes).chunks(MIB as usize) {
+        fs.write(&file, WriteAt::End, piece).await?;
+    }
+    fs.flush(&file).await
+}
+
+/// Fills the disk with data, and then takes whatever room the refusal has left, as another user of the array might.
+async fn fill(rig: &Rig, node: &Node) {
+    node.run(async |fs| expect_full(save(fs, "big", 64 * MIB).await)).await;
+    rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+}
+
+/// Makes small files until one is refused, and says how many there are.
+async fn make_files(fs: &Fs, prefix: &str, count: u64) -> u64 {
+    for number in 0..count {
+        if let refused @ Err(_) = create(fs, fs.root(), &format!("{prefix}{number}")).await {
+            expect_full(refused.map(drop));
+            return number;
+        }
+        sleep(Duration::from_micros(100)).await;
+    }
+    count
+}
+
+/// Deletes `big`, and waits until that has made room.
+async fn delete_and_go_on(node: &Node) {
+    let work = async |fs: &Fs| {
+        fs.unlink(fs.root(), b"big").await.unwrap();
+        fs.sync().await.unwrap();
+        for number in 0.. {
+            match save(fs, &format!("new{number}"), MIB).await {
+                Ok(()) => break,
+                refused => expect_full(refused),
+            }
+            sleep(SECOND / 4).await;
+        }
+        assert!(contents(fs, find(fs, fs.root(), "kept").await.unwrap()).await == noise(0, MIB));
+    };
+    node.run(work).await;
+}
+
+#[test]
+fn every_node_goes_on_and_a_deletion_makes_room() {
+    on_thin_disk(3, async |rig, nodes| {
+        fill(rig, &nodes[0]).await;
+        for (number, node) in nodes.iter().enumerate() {
+            let work = async move |fs: &Fs| {
+                make_files(fs, &format!("{number}-"), 50).await;
+                fs.sync().await.unwrap();
+            };
+            node.run(work).await;
+        }
+        delete_and_go_on(&nodes[1]).await;
+    });
+}
+
+#[test]
+fn a_node_mounts_in_a_slot_that_was_never_used_and_deletes() {
+    on_thin_disk(9, async |rig, nodes| {
+        fill(rig, &nodes[0]).await;
+        delete_and_go_on(&rig.mount().await).await;
+    });
+}
+
+#[test]
+fn a_node_mounts_and_deletes_after_all_have_left() {
+    on_thin_disk(2, async |rig, nodes| {
+        fill(rig, &nodes[0]).await;
+        for node in &nodes {
+            rig.unmount(node).await;
+        }
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        delete_and_go_on(&rig.mount().await).await;
+    });
+}
+
+#[test]
+fn a_journal_whose_homes_were_never_written_is_replayed() {
+    for does_heir_die in [false, true] {
+        on_thin_disk(2, async |rig, nodes| {
+            nodes[1].run(async |fs| save(fs, "big", 16 * MIB).await.unwrap()).await;
+            let work = async |fs: &Fs| {
+                assert_eq!(make_files(fs, "frame", 300).await, 300);
+                fs.sync().await.unwrap();
+            };
+            nodes[0].run(work).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+            nodes[..if does_heir_die { 2 } else { 1 }].iter().for_each(|node| rig.kill(node));
+            let heir = if does_heir_die { rig.mount().await } else { nodes[1].clone() };
+            let look =
+                async |fs: &Fs| fs.getattr(find(fs, fs.root(), "frame299").await.unwrap()).await.unwrap();
+            heir.run(look).await;
+            delete_and_go_on(&heir).await;
+        });
+    }
+}
+
+#[test]
+fn small_files_alone_fill_the_disk_and_can_be_deleted() {
+    on_thin_disk(2, async |_, nodes| {
+        nodes[1].run(async |fs| save(fs, "big", 12 * MIB).await.unwrap()).await;
+        let made = nodes[0].run(async |fs| make_files(fs, "frame", u64::MAX).await).await;
+        let delete = async move |fs: &Fs| {
+            for number in 0..made {
+                fs.unlink(fs.root(), format!("frame{number}").as_bytes()).await.unwrap();
+            }
+        };
+        nodes[1].run(delete).await;
+        delete_and_go_on(&nodes[0]).await;
+    });
+}

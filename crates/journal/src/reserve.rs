@@ -1,0 +1,237 @@
+//! Going on when a thin disk is full.
+//!
+//! A commit and a write to a home cannot be refused, and either may need storage that the disk has not mapped yet. So the
+//! journal keeps a *reserve*: a mapped stretch of its ring, just behind the tail, where no replay looks. Commits leave it
+//! mapped as they pass, so it has to be written only at the start, after it was used, and when dirty blocks outgrow it.
+//!
+//! When such a write finds the disk full, a piece of the reserve is unmapped and the write is sent again. From then on
+//! the disk counts as full, and the layer above takes no new work that needs space, until there has been room for the
+//! whole reserve and as much again. A write for which no reserve is left waits, and has the other nodes asked for theirs.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_device::Error as DiskError;
+use allmend_env::{self as env, Instant};
+use allmend_format::BLOCK_BYTES;
+
+use crate::state::{Phase, Shared, State};
+use crate::{Error, Result};
+
+/// The least reserve is a 32nd of the ring, within these bounds. The dirty blocks come on top.
+const BYTES_MIN: u64 = 192 << 10;
+const BYTES_MAX: u64 = 8 << 20;
+
+/// The least that is unmapped for a write, and the most that is mapped by one command.
+const PIECE_BYTES_MIN: u64 = 32 << 10;
+const PIECE_BYTES_MAX: u64 = 256 << 10;
+
+/// For this long after the disk was found full, its room is left to the writes that wait.
+const RESPITE: Duration = Duration::from_millis(500);
+
+/// The pause before a write is sent again, if no room could be made for it. Each doubles the last.
+const RETRY_MIN: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(320);
+
+/// What the journal knows of its reserve, and of the disk's room.
+#[derive(Default)]
+pub(crate) struct Reserve {
+    /// From here to the tail the ring is mapped. It is a position of the next lap. `None` if the disk is not thin.
+    pub from: Option<u64>,
+    /// When the disk was last found full, unless there has been room since.
+    pub full_at: Option<Instant>,
+    /// Set while the task that keeps the reserve has a command under way.
+    pub is_tending: bool,
+}
+
+impl Shared {
+    fn least_reserve_bytes(&self) -> u64 {
+        (self.ring.capacity_bytes() / 32).clamp(BYTES_MIN, BYTES_MAX)
+    }
+
+    pub(crate) fn largest_reserve_bytes(&self) -> u64 {
+        (self.ring.capacity_bytes() / 2).min(5 * BYTES_MAX)
+    }
+
+    /// How large the reserve should be. Every dirty block may have a home that is not mapped.
+    pub(crate) fn wanted_reserve_bytes(&self, state: &State) -> u64 {
+        let (least, dirty) = (self.least_reserve_bytes(), (state.dirty.len() * BLOCK_BYTES) as u64);
+        let wanted = (dirty + least / 2).next_multiple_of(least).min(self.largest_reserve_bytes());
+        state.reserve.from.map_or(0, |_| wanted)
+    }
+
+    /// The part of the ring that no commit can reach before it has asked for room again.
+    fn free_part(&self, state: &State) -> std::ops::Range<u64> {
+        state.open + state.batch.bytes_after_next_max() as u64..state.tail + self.ring.capacity_bytes()
+    }
+
+    /// Where the next piece would begin and end, to make the reserve `bytes` large.
+    fn next_piece(&self, state: &State, bytes: u64) -> Option<(u64, u64)> {
+        let (free, end) = (self.free_part(state), state.reserve.from?);
+        let start = free.end.saturating_sub(bytes).max(end.saturating_sub(PIECE_BYTES_MAX)).max(free.start);
+        let start = self.ring.sector_at_or_after(start);
+        (start < end).then_some((start, end))
+    }
+
+    pub(crate) fn lacks_reserve(&self, state: &State) -> bool {
+        self.next_piece(state, self.wanted_reserve_bytes(state)).is_some()
+    }
+
+    pub(crate) fn note_disk_full(&self) {
+        if self.state.borrow_mut().reserve.full_at.replace(env::now()).is_none() {
+            env::reached("a thin disk was full");
+            tracing::error!(
+                "the storage behind the thin disk is full; new files and data are refused until some are deleted, or it \
+                 is enlarged"
+            );
+            self.reserve_wanted.notify_one();
+            self.found_full.notify_one();
+        }
+    }
+
+    /// Repeats `write`, of so many `bytes`, until it does not find the disk full.
+    pub(crate) async fn insist<F>(&self, bytes: usize, write: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let mut pause = RETRY_MIN;
+        loop {
+            match write().await {
+                Err(Error::Disk(DiskError::NoSpace)) => self.note_disk_full(),
+                written => return written,
+            }
+            if Box::pin(self.use_reserve(bytes as u64)).await? {
+                continue;
+            }
+            self.starved.notify_one();
+            if pause == RETRY_MAX / 2
+                && self.warned_at.replace(Some(env::now())).is_none_or(|at| at.elapsed() > RESPITE)
+            {
+                tracing::error!(
+                    "the thin disk has no room for this node's journal, which waits; enlarge its storage"
+                );
+            }
+            env::sleep(pause).await;
+            pause = RETRY_MAX.min(2 * pause);
+            self.check()?;
+        }
+    }
+
+    /// Unmaps `bytes` of the reserve or a little more. False if it is used up, and nobody else has made room meanwhile.
+    pub(crate) async fn use_reserve(&self, bytes: u64) -> Result<bool> {
+        if self.state.borrow().spent.busy_from.is_some() {
+            return self.until(&self.made_room, |state| state.spent.busy_from.is_none()).await.map(|()| true);
+        }
+        let Some(from) = self.state.borrow().reserve.from else { return Ok(false) };
+        let start = from.max(self.free_part(&self.state.borrow()).start);
+        self.unmap_up_to(start + PIECE_BYTES_MIN.max(bytes + 2 * BLOCK_BYTES as u64)).await
+    }
+
+    /// Gives another node, or a replay, a part of the reserve.
+    pub(crate) async fn share_reserve(&self) -> Result<()> {
+        self.note_disk_full();
+        self.tend(self.use_reserve(self.least_reserve_bytes() / 8)).await
+    }
+
+    /// Unmaps the free part of the ring as far as `end`. False if nothing there is mapped.
+    async fn unmap_up_to(&self, end: u64) -> Result<bool> {
+        let (start, end) = {
+            let state = &mut *self.state.borrow_mut();
+            let free = self.free_part(state);
+            // A disk frees no part of a page.
+            let (start, end) =
+                (free.start.max(state.spent.mapped_from), free.end.min(self.ring.page_at_or_after(end)));
+            let start = self.ring.sector_at_or_after(start);
+            if start >= end {
+                return Ok(false);
+            }
+            state.spent.busy_from = Some(start);
+            (start, end)
+        };
+        env::reached("a journal gave up some of its reserve");
+        let outcome = self.ring.unmap_all(start..end).await;
+        self.note_unmapped(end);
+        outcome.map(|()| true)
+    }
+
+    /// Runs `command`, which closing the journal waits for, unless that has begun.
+    async fn tend<T>(&self, command: impl Future<Output = Result<T>>) -> Result<()> {
+        let is_free = |state: &mut State| !state.reserve.is_tending && state.spent.busy_from.is_none();
+        self.until(&self.made_room, is_free).await?;
+        if self.state.borrow().phase != Phase::Open {
+            return Err(Error::Closed);
+        }
+        self.state.borrow_mut().reserve.is_tending = true;
+        let outcome = command.await;
+        self.state.borrow_mut().reserve.is_tending = false;
+        self.made_room.notify_waiters();
+        outcome.map(drop)
+    }
+
+    /// Maps the next piece towards a reserve of `bytes`.
+    async fn map_piece(&self, bytes: u64) -> Result<()> {
+        let Some((start, end)) = self.next_piece(&self.state.borrow(), bytes) else { return Ok(()) };
+        self.state.borrow_mut().spent.busy_from = Some(start);
+        let outcome = self.ring.map(start..end).await;
+        let state = &mut *self.state.borrow_mut();
+        (state.spent.busy_from, state.spent.mapped_from) = (None, state.spent.mapped_from.min(start));
+        outcome.inspect(|()| state.reserve.from = Some(start))
+    }
+
+    /// Brings the reserve to what it should be, and `extra_bytes` more. False if the disk is found full meanwhile.
+    async fn map_reserve(&self, extra_bytes: u64) -> Result<bool> {
+        let full_at = self.state.borrow().reserve.full_at;
+        loop {
+            let bytes = self.wanted_reserve_bytes(&self.state.borrow()) + extra_bytes;
+            if self.state.borrow().reserve.full_at != full_at {
+                return Ok(false);
+            }
+            if self.next_piece(&self.state.borrow(), bytes).is_none() {
+                return Ok(true);
+            }
+            match self.tend(self.map_piece(bytes)).await {
+                Err(Error::Disk(DiskError::NoSpace)) => return Ok(false),
+                mapped => mapped?,
+            }
+        }
+    }
+
+    /// Lets the disk have whatever is mapped beyond the reserve.
+    async fn trim_reserve(&self) -> Result<()> {
+        let trim = async {
+            let keep_bytes = self.wanted_reserve_bytes(&self.state.borrow()) + BLOCK_BYTES as u64;
+            let end = self.free_part(&self.state.borrow()).end - keep_bytes;
+            self.unmap_up_to(end).await
+        };
+        self.tend(trim).await
+    }
+
+    /// The task that keeps the reserve, and finds out when a full disk has room again.
+    pub(crate) async fn run_reserve(self: Rc<Self>) -> Result<()> {
+        loop {
+            let full_at = self.state.borrow().reserve.full_at;
+            match full_at {
+                None if !self.map_reserve(0).await? => self.note_disk_full(),
+                None => self.reserve_wanted.notified().await,
+                Some(at) if at.elapsed() < RESPITE => env::sleep_until(at + RESPITE).await,
+                Some(_) => self.probe().await?,
+            }
+            self.check()?;
+        }
+    }
+
+    /// Ends the time of refusals, if the disk has room for a second reserve.
+    async fn probe(&self) -> Result<()> {
+        self.trim_reserve().await?;
+        let has_room = self.map_reserve(self.least_reserve_bytes()).await?;
+        self.trim_reserve().await?;
+        let full_at = &mut self.state.borrow_mut().reserve.full_at;
+        if has_room && full_at.is_some_and(|at| at.elapsed() >= RESPITE) {
+            tracing::info!("the thin disk has room again");
+            *full_at = None;
+        } else {
+            *full_at = Some(env::now());
+        }
+        Ok(())
+    }
+}
