@@ -39,6 +39,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a move was prepared"),
     (200, "a listing was brought up to date by its changes"),
     (200, "a growth was finished"),
+    (200, "a journal gave up some of its reserve"),
     (200, "a lost path was drained"),
     (5000, "a dead owner had left a receipt"),
     (5000, "a directory waited for a file that was moving"),

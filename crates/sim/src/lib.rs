@@ -23,6 +23,7 @@ mod scenario;
 mod setup;
 mod space;
 mod syscalls;
+mod thin;
 mod watch;
 mod wear;
 

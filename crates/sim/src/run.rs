@@ -14,7 +14,7 @@ use crate::dice::{one_in, pick_any};
 use crate::farm::Farm;
 use crate::scenario::{MIB, Scenario};
 use crate::syscalls::{end_famine, fill_volume, starve};
-use crate::{mount, setup};
+use crate::{mount, setup, thin};
 
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
 const FULL_SLACK_BLOCKS: u64 = 8;
@@ -149,6 +149,14 @@ async fn live(farm: &Rc<Farm>) {
         sleep(Duration::from_millis(20)).await;
         on_any_node(farm, "the volume is full", async |farm, mount, fs| {
             Client::new(&farm, &mount, &fs).exhaust(farm.layout().ballast).await
+        })
+        .await;
+    }
+    if farm.scenario.free_blocks.is_none() && farm.scenario.workload.is_none() && !exhausts && one_in(4) {
+        thin::fill_disk(farm).await;
+        farm.until("every node is mounted on the full disk", all_are_idle).await;
+        on_any_node(farm, "the files that filled the disk are deleted", async |farm, _, fs| {
+            thin::empty_disk(&farm, &fs).await
         })
         .await;
     }
