@@ -57,6 +57,8 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     fence_all_but(disk, &[sentinel]).await?;
 
     // On a thin disk that has filled, these could not be written for the first time.
+    let (_, lobby) = allmend_format::view::lobby_sector(superblock, ReservationKey(0));
+    disk.write(lobby, vec![0; (superblock.view_area().end - lobby) as usize].into()).await?;
     disk.write(superblock.heartbeat_offset(Slot(0)), vec![0; superblock.sector_table_bytes()].into()).await?;
     let keepers = vec![0; usize::from(superblock.partitions()) * SECTOR_BYTES];
     disk.write(superblock.keepers_offset(0), keepers.into()).await?;
