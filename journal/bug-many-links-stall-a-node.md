@@ -26,6 +26,7 @@ The other tables and loops that a user can grow:
 | The names that compete with `lost+found` in a repair | An ordered map now |
 | Tables by file, block, lock, thread, user or request | The user does not choose the number. To pick *n* that collide he must make about *n*² |
 | The directories that one name has stood for | Each had a list of all the earlier ones. Now only the last has |
+| Deleted files that are still open | A sweep of them yields now |
 | Byte-range locks, mappings, attributes, ancestors | See [long-turns.md](long-turns.md) |
 
 ## Test

@@ -16,4 +16,4 @@ A refused `rename` no longer displaces its target in the kernel. With `default_p
 
 ## Test
 
-`tests/known-bugs/users/refused_but_done.py`, and for the `rename`, `detached_mount.sh`.
+`tests/known-bugs/users/refused_but_done.py`, which is expected to fail. For the `rename`, `a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path` in `crates/cli/tests/removing.rs`.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{self as env, Instant, failpoint};
+use allmend_env::{self as env, Instant, Pace, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, Inode};
 use allmend_locks::Guard;
@@ -172,9 +172,13 @@ impl Fs {
             }
             outcome => usize::from(self.note_outcome(file, waited, outcome)),
         });
-        let left =
-            without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(0, async |sum, left| sum + left))
-                .await;
+        // Users decide how many are open, and a look at such a one waits for nothing.
+        let pace = Pace::default();
+        let count = async |sum, left| {
+            pace.step().await;
+            sum + left
+        };
+        let left = without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(0, count)).await;
         (left, away.take())
     }
 
