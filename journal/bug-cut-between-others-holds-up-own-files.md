@@ -11,7 +11,7 @@ Both answer the requester, so neither is suspected, and a node stepped back from
 
 ## Fix
 
-Of two nodes whose reports show that each reaches all but the other, the one that the verdict would evict steps back at once. That moves its partitions, which is safe at any time. The wait is now 0.9 s, most of it spent noticing the cut.
+Of two nodes whose reports show that each reaches all but the other, the one that the verdict would evict steps back at once. That moves its partitions, which is safe at any time. The wait is now 0.9 s in the simulator. On real mounts the longest in 16 cuts was 1.07 s.
 
 With several cuts at once among nodes that each reach most others, grants still wait for the verdict.
 
