@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
+use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{sleep, spawn};
 use allmend_fs::Lock;
@@ -42,6 +43,13 @@ pub enum Blow {
     /// One controller goes out of service, and may lose its registrations.
     Failover,
     StepClock,
+    /// One node's way to the disk gets slow.
+    SlowNode,
+    SlowDisk,
+    /// The disk stalls for 2.2 s in every 4.
+    StutterDisk,
+    /// One node's large packets reach no peer.
+    LoseLargePackets,
 }
 
 impl Blow {
@@ -62,6 +70,10 @@ impl Blow {
             Self::StallDisk => "disk stall",
             Self::Failover => "failover",
             Self::StepClock => "step of the time of day",
+            Self::SlowNode => "slow node",
+            Self::SlowDisk => "slow disk",
+            Self::StutterDisk => "stuttering disk",
+            Self::LoseLargePackets => "lost large packets",
         }
     }
 }
@@ -110,6 +122,7 @@ impl Farm {
         sim::set_network(Default::default());
         for mount in self.mounts.borrow().iter() {
             mount.host.resume();
+            sim::set_link_delay(mount.host, self.disk.host(), Duration::ZERO);
             if !self.hosts.contains(&mount.host) {
                 mount.tell_to_leave(self);
             }
@@ -179,7 +192,31 @@ impl Farm {
             Blow::StallDisk => self.disk.stall(outage),
             Blow::Failover => self.fail_over(outage),
             Blow::StepClock => host.step_wall_clock(pick(&[-3600, -2, 2, 3600])),
+            Blow::SlowNode => {
+                sim::set_link_delay(host, disk, up_to_ms(&[400, 1000]));
+                after(outage * 4, move || sim::set_link_delay(host, disk, Duration::ZERO));
+            }
+            Blow::SlowDisk => self.hamper_disk(outage * 2, |it| it.latency_us = pick(&[300_000, 600_000])),
+            Blow::StutterDisk => {
+                self.hamper_disk(outage * 4, |it| (it.stall_every_ms, it.stall_ms) = (4000, 2200));
+            }
+            Blow::LoseLargePackets => {
+                for peer in self.hosts.iter().copied().filter(|peer| *peer != host) {
+                    sim::drop_large_packets(host, peer, 1500);
+                    after(outage * 2, move || sim::mend(host, peer));
+                }
+            }
         }
+    }
+
+    /// Makes the disk slow in some way, for `spell` at most.
+    fn hamper_disk(self: &Rc<Self>, spell: Duration, change: impl FnOnce(&mut Faults)) {
+        let (farm, mut faults) = (self.clone(), self.disk.faults());
+        change(&mut faults);
+        self.disk.set_faults(faults);
+        after(spell, move || {
+            farm.disk.set_faults(Faults { latency_us: 0, stall_every_ms: 0, ..farm.disk.faults() });
+        });
     }
 
     fn fail_over(self: &Rc<Self>, outage: Duration) {

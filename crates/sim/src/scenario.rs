@@ -140,7 +140,7 @@ impl Scenario {
             rush_length: pick(&[3, 6, 12]),
             rest_ms: pick(&[30, 600, 600, 1500]),
             weather,
-            blows: draw_blows(weather, controllers),
+            blows: draw_blows(weather, controllers, seed % 16 == 5),
             failpoint_one_in: pick(&[None, Some(150), Some(60), Some(25)])
                 .filter(|_| weather != Weather::Outages),
             focus: if is_hot && !one_in(3) { "fs.update." } else { pick(FOCUSES) },
@@ -177,7 +177,7 @@ fn draw_journal() -> allmend_journal::Config {
     }
 }
 
-fn draw_blows(weather: Weather, controllers: u16) -> Vec<(u64, Blow)> {
+fn draw_blows(weather: Weather, controllers: u16, is_sluggish: bool) -> Vec<(u64, Blow)> {
     let outages = [(4, Blow::BreakConnections), (2, Blow::RestartDisk), (2, Blow::StallDisk)];
     let deaths = [(6, Blow::Kill), (1, Blow::PowerOff), (1, Blow::KillTwo), (3, Blow::Unmount)];
     let others = [(4, Blow::Pause), (2, Blow::Partition), (1, Blow::CutLink), (2, Blow::CutFromDisk)];
@@ -192,6 +192,11 @@ fn draw_blows(weather: Weather, controllers: u16) -> Vec<(u64, Blow)> {
     blows.push((1, if weather == Weather::Outages { Blow::BreakConnections } else { Blow::Kill }));
     if controllers > 1 && weather != Weather::Deaths {
         blows.push((blows.iter().map(|(weight, _)| weight).sum::<u64>().div_ceil(2), Blow::Failover));
+    }
+    if is_sluggish && weather == Weather::Storm {
+        let weight = blows.iter().map(|(weight, _)| weight).sum::<u64>().div_ceil(6);
+        let kinds = [Blow::SlowNode, Blow::SlowDisk, Blow::StutterDisk, Blow::LoseLargePackets];
+        blows.extend(kinds.map(|blow| (weight, blow)));
     }
     blows
 }
