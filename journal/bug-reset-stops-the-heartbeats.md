@@ -16,7 +16,7 @@ If the array refuses the second session, the reset is sent as before.
 
 ## Test
 
-`cluster/tests/simulated/failovers.rs`: `one_held_write_of_a_dead_node_stops_no_other_nodes_heartbeats`.
+`cluster/tests/simulated/failovers.rs`: `one_held_write_of_a_dead_node_stops_no_other_nodes_heartbeats`. `disk/tests/failover.rs`: `a_node_goes_on_writing_while_the_reset_of_its_own_drain_is_unanswered`.
 
 ## Cost
 

@@ -6,8 +6,8 @@
 
 use allmend_device::Disk;
 use allmend_env::{random, reached, sleep};
-use allmend_format::slot::{Control, ReservationKey};
-use allmend_format::{SECTOR_BYTES, Slot, Superblock};
+use allmend_format::slot::{Control, Heartbeat, ReservationKey};
+use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
 use futures::future::join_all;
 
 use crate::mounted::{knock, patience};
@@ -62,7 +62,11 @@ async fn key_if_dead(
 ) -> Option<ReservationKey> {
     let control = control?;
     let tenant = control.tenant.as_ref()?;
-    let heartbeat = async || disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await.ok();
+    // Its count, since a guardian's mark changes the sector too.
+    let heartbeat = async || {
+        let bytes = disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await.ok()?;
+        Heartbeat::decode(bytes.first_chunk()?, superblock.volume, slot.0).map(|it| (it.key, it.count))
+    };
     let port = async || knock(Some(superblock), control.node_in(slot), tenant.address).await;
     let wait = match port().await {
         Port::Answers => return None,

@@ -439,3 +439,39 @@ fn a_command_that_takes_minutes_ends() {
         unmap.expect("it is sent again and again").unwrap();
     });
 }
+
+/// The lost controller has forgotten the registration too, so only a reset can end the doubt. That waits for a write
+/// of another node's.
+#[test]
+fn a_node_goes_on_writing_while_the_reset_of_its_own_drain_is_unanswered() {
+    simulate(8, async || {
+        let held = Faults { unabortable_writes: true, late_writes_ms: 1, ..Faults::default() };
+        let array = new_array(2, held.clone());
+        array.set_controller(0, NonOptimized);
+        let (other, disk) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        let slow = |offset| vec![allmend_disk::SlowRange { offset, bytes: 512, delay_ms: 20_000 }];
+        let write = |disk: &Disk, offset| {
+            array.set_faults(Faults { slow_ranges: slow(offset), ..held.clone() });
+            let disk = disk.urgent();
+            spawn(async move { disk.write(offset, filled(1, 512)).await })
+        };
+        sleep(ms(1500)).await;
+        let _held = write(&other, 1 << 20);
+        sleep(ms(10)).await;
+        array.set_controller(0, Optimized);
+        sleep(ms(1500)).await;
+        let in_doubt = write(&disk, 2 << 20);
+        sleep(ms(10)).await;
+        array.set_faults(held.clone());
+        array.set_controller(0, Dead);
+        array.lose_registrations(0);
+        until("it has sent a reset", || array.counters().resets > 0).await;
+        for _ in 0..5 {
+            sleep(ms(1000)).await;
+            let beat = allmend_env::timeout(ms(2000), disk.write(0, filled(1, 512))).await;
+            beat.expect("it has frozen").unwrap();
+        }
+        assert!(!in_doubt.is_finished());
+        in_doubt.await.unwrap();
+    });
+}

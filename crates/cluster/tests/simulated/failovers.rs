@@ -219,7 +219,7 @@ fn but_not_if_it_has_been_fenced_as_well() {
 
 #[test]
 fn a_farm_that_dies_with_a_full_table_of_registrations_can_mount_again() {
-    simulate(16, async || {
+    simulate(64, async || {
         let controllers = pick(&[1, 2]);
         let farm = Farm::format_array(8, controllers).await;
         farm.disk.set_faults(Faults { registrations_max: 5 * u32::from(controllers), ..Faults::default() });
