@@ -205,9 +205,9 @@ impl Registrar {
             return self.register(path).await;
         }
         let listed = self.read_keys(path).await?;
-        if !keys::vouch_for(&listed, *key)
-            && !(self.is_short_of_a_path() && session.is_unfenced(path).await?)
-        {
+        let stands = keys::vouch_for(&listed, *key)
+            || (self.is_short_of_a_path() && session.is_unfenced(path).await?);
+        if !stands {
             self.conclude_fenced();
             return Ok(());
         }
