@@ -125,11 +125,8 @@ pub struct InitiatorReport {
     pub isid: u64,
     /// The controller that it logs in to, counted from 0.
     pub controller: usize,
-    /// Where it last logged in from.
+    /// Where it last logged in from, on the machine from which it first did.
     pub address: String,
-    /// Where it first did. Whoever fences it logs in under its name, from elsewhere.
-    #[serde(default)]
-    pub first_address: String,
     /// Whether it is logged in.
     pub connected: bool,
     /// The key that it has, or last had. Zero if it never had one.

@@ -37,8 +37,6 @@ pub(crate) struct Nexus {
 
 struct Connected {
     peer: SocketAddr,
-    /// That of the port's first session.
-    first_peer: SocketAddr,
     /// Dropping it tells the connection to end.
     hang_up: Option<oneshot::Sender<()>>,
 }
@@ -69,8 +67,10 @@ impl Nexus {
     pub fn begin_session(&self, peer: SocketAddr) -> (u64, oneshot::Receiver<()>) {
         let (hang_up, hung_up) = oneshot::channel();
         let mut connection = held(self.connection.lock());
-        let first_peer = connection.as_ref().map_or(peer, |connected| connected.first_peer);
-        *connection = Some(Connected { peer, first_peer, hang_up: Some(hang_up) });
+        // Whoever fences a node logs in under its name. The counters are still that node's, so they keep its address.
+        let peer =
+            connection.as_ref().map(|last| last.peer).filter(|last| last.ip() != peer.ip()).unwrap_or(peer);
+        *connection = Some(Connected { peer, hang_up: Some(hang_up) });
         let session = self.session.fetch_add(1, SeqCst) + 1;
         drop(connection);
         self.drain();
@@ -147,7 +147,6 @@ impl Nexus {
             isid: self.port.isid,
             controller: self.port.controller,
             address: connection.as_ref().map(|connected| connected.peer.to_string()).unwrap_or_default(),
-            first_address: connection.as_ref().map(|it| it.first_peer.to_string()).unwrap_or_default(),
             connected: hang_up.is_some_and(|hang_up| !hang_up.is_closed()),
             key: self.key.load(SeqCst),
             registered,

@@ -20,8 +20,7 @@ struct Stats {
 #[derive(Deserialize)]
 struct Session {
     isid: u64,
-    /// Not the last: a fencer logs in under its victim's name.
-    first_address: SocketAddr,
+    address: SocketAddr,
     counters: Counters,
 }
 
@@ -100,10 +99,8 @@ impl Rig {
         let (_, output) = Process::run(&mut command, &self.log("disk-stats"), PATIENCE)?;
         let stats: Stats =
             serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
-        let sessions = stats
-            .initiators
-            .into_iter()
-            .filter(|session| session.first_address.ip() == network::disk_path(node));
+        let sessions =
+            stats.initiators.into_iter().filter(|session| session.address.ip() == network::disk_path(node));
         Ok(sessions.map(|session| (session.isid, session.counters.admitted)).collect())
     }
 }
