@@ -302,15 +302,12 @@ fn a_path_leads_through_a_moved_directory_whose_old_parent_is_locked() {
     });
     assert_eq!(found, Ok(()));
 
-    // Once it can be moved, it is, and what is open follows.
-    farm.shell("stat 1/new/dir");
-    let path = fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
+    // What is open follows, and goes on working.
+    let path = || fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap();
+    wait_until("the kernel to follow", || path().ends_with("new/dir"));
     rustix::fs::statat(&open, "file", rustix::fs::AtFlags::empty()).unwrap();
     drop(open);
     farm.finish();
-    allmend_env::known_bug("bug-open-directory-keeps-its-old-path", "old/dir", move || {
-        assert!(path.ends_with("new/dir"), "{path:?}")
-    });
 }
 
 #[test]

@@ -19,6 +19,11 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// Another node has moved a directory to `place`. Says soon whether that node has waited enough for this to follow.
+    fn moved(&self, _place: crate::Place) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// Whether programs may be storing to pages of `file`, which the file system does not see.
     fn is_mapped(&self, _file: FileId) -> bool {
         false

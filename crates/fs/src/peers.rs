@@ -50,6 +50,9 @@ pub const WITHDRAW: Channel = Channel(43);
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 
+/// This directory has moved there. Have I waited enough for your kernel to follow?
+pub const MOVED: Channel = Channel(52);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

@@ -12,6 +12,8 @@ use crate::{Options, Run, run};
 /// The rare paths that a campaign must reach to count, each with the number of seeds from which on
 /// it is sure to.
 const REQUIRED: &[(u64, &str)] = &[
+    (200, "a notification waited for a directory's lock"),
+    (200, "the kernel followed a directory that had moved"),
     (200, "remount won the race"),
     (200, "remount lost the race"),
     (200, "a recoverer was replaced"),

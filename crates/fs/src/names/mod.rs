@@ -11,6 +11,7 @@ mod lineage;
 mod list;
 mod lookup;
 mod make;
+mod moves;
 mod owner;
 mod prefetch;
 mod remove;
@@ -19,6 +20,7 @@ mod scope;
 mod unnamed;
 
 pub use make::LINKS_MAX;
+pub use moves::Place;
 pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
@@ -31,5 +33,6 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     errands: owner::Errands,
+    overdue: moves::Overdue,
     pub walks: prefetch::Walks,
 }

@@ -38,6 +38,10 @@ pub struct Inode {
     pub executions: Cell<u32>,
     /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
     names: RefCell<Vec<Name>>,
+    /// The directory in which it last had a name.
+    last_parent: Cell<NodeId>,
+    /// Whether it was made for one call alone, after which the kernel may take it for dead.
+    pub is_private: Cell<bool>,
     /// The directories that had that name before it, and that the kernel may still be using under it.
     displaced: RefCell<Vec<Weak<Inode>>>,
     /// The replies that have named it, less those that the kernel has forgotten.
@@ -63,6 +67,14 @@ impl Inode {
 
     pub fn parent(&self) -> Option<NodeId> {
         self.names.borrow().last().map(|(parent, _)| *parent)
+    }
+
+    pub fn name(&self) -> Option<Name> {
+        self.names.borrow().last().cloned()
+    }
+
+    pub fn last_parent(&self) -> NodeId {
+        self.last_parent.get()
     }
 
     /// Whether the kernel would lose nothing by dropping it.
@@ -142,6 +154,8 @@ impl Inodes {
             writers: Cell::default(),
             executions: Cell::default(),
             names: RefCell::new(Vec::with_capacity(1)),
+            last_parent: Cell::new(NodeId::ROOT),
+            is_private: Cell::default(),
             displaced: RefCell::default(),
             lookups: Cell::new(1),
         });
@@ -158,6 +172,7 @@ impl Inodes {
 
     pub fn give_name(&mut self, name: Name, inode: Rc<Inode>) {
         self.take_name(&name);
+        inode.last_parent.set(name.0);
         inode.names.borrow_mut().push(name.clone());
         self.by_name.insert(name, inode);
     }
@@ -170,9 +185,15 @@ impl Inodes {
         self.give_name(name, inode);
     }
 
+    /// The directories that have their names in `parent`. This looks at every inode.
+    pub fn directories_in(&self, parent: NodeId) -> Vec<Rc<Inode>> {
+        let is_child = |inode: &&Rc<Inode>| inode.file.id.is_directory() && inode.parent() == Some(parent);
+        self.by_id.values().filter(is_child).cloned().collect()
+    }
+
     /// `name`, and the names of the directories above it.
     pub fn way_to(&self, name: &Name) -> impl Iterator<Item = Name> {
-        let above = |(parent, _): &Name| self.get(*parent)?.names.borrow().last().cloned();
+        let above = |(parent, _): &Name| self.get(*parent)?.name();
         std::iter::successors(Some(name.clone()), above).take(libc::PATH_MAX as usize)
     }
 

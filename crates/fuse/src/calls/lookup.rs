@@ -66,7 +66,13 @@ impl Adapter {
         let is_private = entry.kind == FileKind::Directory
             && self.retries.wants_private(request, name)
             && !Box::pin(self.is_kept_from(&sender, parent.file.id, entry.file)).await;
-        let inode = self.inode_for(name, &entry, request.header.uid, is_private);
+        let inode = match self.moves.offer(request.header.thread, name, entry.file) {
+            Some(offered) => {
+                self.cache.inodes.borrow().repeat(&offered);
+                offered
+            }
+            None => self.inode_for(name, &entry, request.header.uid, is_private),
+        };
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
@@ -170,6 +176,7 @@ impl Adapter {
         let attributes =
             found.attr.map_or_else(|| placeholder(found, uid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
+        inode.is_private.set(is_private);
         if !is_private {
             inodes.displace(name.clone(), inode.clone());
         }

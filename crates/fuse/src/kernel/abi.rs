@@ -96,6 +96,7 @@ pub const OPEN_FOR_EXEC: u32 = 1 << 5;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
+pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
 pub const NOTIFY_RESEND: i32 = 7;
 pub const NOTIFY_PRUNE: i32 = 9;
@@ -160,6 +161,7 @@ layouts! {
     }
     Dirent { ino: u64, next_offset: u64, name_len: u32, kind: u32 }
     InvalidateInodeOut { node: u64, offset: i64, len: i64 }
+    InvalidateEntryOut { directory: u64, name_len: u32, flags: u32 }
     PruneOut { count: u32, _padding: u32, _spare: u64 }
     StoreOut { node: u64, offset: u64, size: u32, _padding: u32 }
 }

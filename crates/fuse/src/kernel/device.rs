@@ -7,9 +7,11 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -28,7 +30,7 @@ use super::own_calls::OwnCalls;
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
-use super::{Buffer, Credentials, Kernel, Sight, SystemCall, callers};
+use super::{Buffer, Credentials, Kernel, Sight, SystemCall, Walker, callers, walker};
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
@@ -42,6 +44,8 @@ pub struct Device {
     pub board: Rc<Board>,
     own_calls: OwnCalls,
     connection: u32,
+    /// Where it is mounted.
+    path: PathBuf,
 }
 
 impl Device {
@@ -62,6 +66,7 @@ impl Device {
             board: Board::new()?,
             own_calls,
             connection,
+            path: mountpoint.path().to_owned(),
         })
     }
 
@@ -157,6 +162,10 @@ impl Kernel for Device {
 
     fn post(&self, inode: NodeId) -> Option<Posted> {
         self.board.post(inode)
+    }
+
+    fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
+        walker::start((self.path.clone(), self.connection), names).boxed_local()
     }
 
     fn page_bytes(&self) -> u64 {

@@ -15,10 +15,12 @@ pub mod procfs;
 pub mod reply;
 pub mod request;
 mod timeouts;
+mod walker;
 pub mod watchdog;
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
 
@@ -88,6 +90,9 @@ pub trait Kernel {
         None
     }
 
+    /// Prepares a walk of the node's own from the root of the mount through these directories.
+    fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>>;
+
     /// The size of a page.
     fn page_bytes(&self) -> u64 {
         4096
@@ -142,6 +147,20 @@ pub struct MappedPart {
     pub ino: u64,
     /// Where in it they begin.
     pub offset: u64,
+}
+
+/// The thread that a walk's requests will name, and the walk, which starts when it is awaited.
+pub type Walker = (u32, LocalBoxFuture<'static, Walk>);
+
+/// How a walk has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Walk {
+    /// Every name led to a directory.
+    Arrived,
+    /// A name had changed, or a lock in the kernel was taken.
+    Thwarted,
+    /// Another would do no better.
+    Impossible,
 }
 
 /// What a request does not say of its sender.

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader, PruneOut, StoreOut};
+use super::abi::{self, InvalidateEntryOut, InvalidateInodeOut, NodeId, OutHeader, PruneOut, StoreOut};
 
 /// Something for the kernel to change in its caches.
 #[derive(Clone, Debug)]
@@ -12,6 +13,9 @@ pub enum Notification {
     /// Expires the inode's attributes, and then unmaps and drops the pages that these bytes touch, writing back
     /// the dirty ones (`invalidate_inode_pages2_range`). It waits for each page's lock.
     DropPages(NodeId, Range<u64>),
+    /// Unhashes the dentry of a name in this directory, detaches what is mounted below it, and frees whatever is not in
+    /// use there. It waits for the directory's `i_rwsem` (`fuse_reverse_inval_entry`).
+    DropDentry(NodeId, Bytes),
     /// Raises `i_size` to this, which must not be zero. It then waits for the last page's lock.
     ///
     /// No notification is meant for this. But `fuse_notify_store` raises the size before it copies a last byte,
@@ -30,6 +34,11 @@ impl Notification {
                 let len = if i64::try_from(bytes.end).is_ok() { (bytes.end - bytes.start) as i64 } else { 0 };
                 let body = InvalidateInodeOut { node: inode.0, offset: bytes.start as i64, len };
                 (abi::NOTIFY_INVALIDATE_INODE, body.as_bytes().to_vec())
+            }
+            Self::DropDentry(directory, name) => {
+                let head =
+                    InvalidateEntryOut { directory: directory.0, name_len: name.len() as u32, flags: 0 };
+                (abi::NOTIFY_INVALIDATE_ENTRY, [head.as_bytes(), name, &[0]].concat())
             }
             Self::RaiseSize(inode, size) => {
                 let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };

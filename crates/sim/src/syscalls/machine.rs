@@ -10,9 +10,10 @@ use std::time::Duration;
 use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
-use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Sight};
+use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Sight, Walk, Walker};
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
 use allmend_kernel_model::{Device, Kernel, Process, Release};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
@@ -175,6 +176,19 @@ impl allmend_fuse::Kernel for Machine {
             (Err(errno), notification) => panic!("the kernel refused {notification:?}: {errno}"),
         });
         outcome.boxed_local()
+    }
+
+    fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
+        let (process, host) = (self.kernel.process(allmend_kernel_model::Credentials::default()), self.host);
+        let (thread, path) = (process.pid(), String::from_utf8_lossy(&names.join(&b'/')).into_owned());
+        let walk = async move {
+            match process.run(process.stat(path.as_str().into())).await {
+                Ok(_) => Walk::Arrived,
+                Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Walk::Thwarted,
+                Err(_) => Walk::Impossible,
+            }
+        };
+        Box::pin(async move { Some((thread, async move { host.spawn(walk).await }.boxed_local())) })
     }
 
     fn has_request(&self) -> bool {

@@ -188,7 +188,7 @@ impl Fs {
         self.commit([edit, dir_edit]).await.map(drop)
     }
 
-    pub(super) fn could_be_directory(&self, dir: FileId) -> bool {
+    pub(crate) fn could_be_directory(&self, dir: FileId) -> bool {
         dir.is_directory() && (self.is_plausible(dir) || dir == self.root())
     }
 }

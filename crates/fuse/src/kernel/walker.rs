@@ -1,0 +1,53 @@
+//! A walk of the node's own along a path of its mount, on a thread of its own.
+//!
+//! If the node is killed meanwhile, that thread waits for its reply until the `watchdog` ends the connection.
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
+use rustix::io::Errno;
+use tokio::sync::oneshot;
+
+use super::{Walk, Walker};
+
+const STACK_BYTES: usize = 128 << 10;
+
+/// See [`Kernel::walker`](super::Kernel::walker).
+pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Option<Walker> {
+    let ((introduce, introduced), (go, told_to_go), (end, ended)) =
+        (oneshot::channel(), mpsc::channel(), oneshot::channel());
+    let work = move || {
+        _ = introduce.send(rustix::thread::gettid().as_raw_pid() as u32);
+        if told_to_go.recv().is_ok() {
+            _ = end.send(walk(&mount, connection, &names).unwrap_or(Walk::Impossible));
+        }
+    };
+    std::thread::Builder::new().name("follow".into()).stack_size(STACK_BYTES).spawn(work).ok()?;
+    let walk = async move {
+        _ = go.send(());
+        ended.await.unwrap_or(Walk::Impossible)
+    };
+    Some((introduced.await.ok()?, walk.boxed_local()))
+}
+
+fn walk(mount: &Path, connection: u32, names: &[Bytes]) -> Option<Walk> {
+    let how = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let mut dir = open(mount, how, Mode::empty()).ok()?;
+    let root = statx(&dir, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    if (root.stx_dev_major, root.stx_dev_minor) != (0, connection) {
+        return None;
+    }
+    // One name at a time, since the path may be longer than a call can take.
+    for name in names {
+        match openat2(&dir, &name[..], how, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
+        {
+            Ok(next) => dir = next,
+            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Some(Walk::Thwarted),
+            Err(_) => return None,
+        }
+    }
+    Some(Walk::Arrived)
+}

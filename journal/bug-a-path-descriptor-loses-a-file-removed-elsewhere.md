@@ -1,0 +1,19 @@
+# An O_PATH descriptor does not keep a file that another node removes
+
+## How it showed
+
+A second after another node had removed the last name of a regular file, `fstat` of an `O_PATH` descriptor and opening it through `/proc` said `ESTALE`. So does changing the
+mode or the times of a FIFO or a directory that is open and has been freed.
+
+## Cause
+
+`O_PATH` sends only a lookup, so the node cannot tell such a descriptor from an inode that is merely cached.
+
+## What was tried
+
+Keeping every file until the kernel forgets it: each that another node had ever looked at then counted as open, and `unlink` said `ENOSPC` (`tests/known-bugs/names/fifo_pins.py`).
+Answering with the last known attributes would show a size that may be out of date, which is worse than the error.
+
+## Test
+
+`a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes`, in `crates/cli/tests/removing.rs`, is expected to fail.

@@ -1,0 +1,26 @@
+# A slow node follows a moved directory late
+
+## How it showed
+
+It is what is left of [the moved working directory](bug-a-moved-working-directory-kept-its-old-place.md). `..` leads to the old parent until the node has followed, and `getcwd` fails
+with `ENOENT` while it does so. That outlasts the rename in these cases:
+
+- The node is paused or cut off, takes over half a second to answer, or over two seconds to follow. It follows as soon as it can.
+- The node is renaming a directory too. The other rename then waits for only 20 ms, since each may hold the kernel's locks that the other's walk needs.
+- The renaming node dies between its commit and its message, or runs an older release. Then nobody follows.
+- The directory has left the subtree that is mounted, or the mount is no longer at its path.
+
+A directory has one dentry. So whoever enters it by its new name before the node has followed those who were in it has the right `..`, but no `getcwd` until he enters it again.
+
+## Cause
+
+No lock says which nodes have a program in a directory, since the kernel does not say that either. No request or notification lets a node refuse `..`.
+
+## What was tried
+
+Waiting for every node is exact, but then one dead node stops every rename of a directory until it is fenced, whatever it has touched. A lock that each node holds for every directory
+in its kernel's cache would confine that to the nodes that matter, and would let a survivor repeat a dead node's message. It has not been built.
+
+## Test
+
+`a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is`, in `crates/cli/tests/moving.rs`, is expected to fail.

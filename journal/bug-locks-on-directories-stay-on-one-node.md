@@ -1,0 +1,17 @@
+# A lock on a directory excludes only its own node
+
+## How it showed
+
+`flock` on one directory succeeds on two nodes at once. So does a lock by `fcntl`, and either on a FIFO or a socket.
+
+## Cause
+
+`fuse_dir_operations` has neither `flock` nor `lock`, so the kernel keeps such locks in its own tables, and sends no request.
+
+## What was tried
+
+Nothing can work in the node: no feature of the protocol turns these requests on, and it does not learn that a lock was asked for. The test shows that no request comes.
+
+## Test
+
+`a_lock_on_a_directory_excludes_other_nodes`, in `crates/cli/tests/open_bugs.rs`, is expected to fail.

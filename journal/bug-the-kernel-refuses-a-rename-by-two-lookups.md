@@ -1,0 +1,20 @@
+# The kernel refuses a rename for two files that never existed together
+
+## How it showed
+
+A rename says `EISDIR` or `ENOTDIR`, or `EEXIST` with `RENAME_NOREPLACE`, where a local file system would say `ENOENT` or succeed. Another node has changed the source and then
+the target while it ran. Nothing is changed.
+
+## Cause
+
+`do_renameat2` looks up one name and then the other, and `may_delete` compares their kinds before any request is sent.
+
+## What was tried
+
+A lookup does not say that it is a rename's. Reading the caller's stack told that, and was [given up](kernel-boundary.md) for the bugs that it bred. Checking the thread's previous name again
+at every lookup could only answer `ESTALE`, which uses up the one retry of every path walk, and which the kernel swallows when it revalidates a dentry.
+
+## Test
+
+`a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together`, in `crates/cli/tests/renaming.rs`, is expected to fail. The simulator counts such a refusal
+apart only if another node has changed a name during the call.
