@@ -10,8 +10,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
+use allmend_env::known_bug;
 use common::{Farm, wait_until};
-use rustix::fs::{self as sys, CWD, RenameFlags, inotify};
+use rustix::fs::{self as sys, CWD, OFlags, RenameFlags, inotify};
 use rustix::io::Errno;
 
 fn exchange(farm: &Farm, node: usize, one: &str, other: &str) {
@@ -182,4 +183,62 @@ fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
     }
     drop(job);
     farm.finish();
+}
+
+/// Has `node` remove a file of its own, and waits until that is freed, and so all that it has removed before.
+fn await_sweep(farm: &Farm, node: usize) {
+    farm.shell(&format!("touch {node}/decoy"));
+    let decoy = sys::open(farm.path(1 - node, "decoy"), OFlags::PATH, 0.into()).unwrap();
+    fs::remove_file(farm.path(node, "decoy")).unwrap();
+    wait_until("a sweep", || sys::fstat(&decoy).is_err());
+}
+
+fn reopen(place: &impl AsRawFd) -> Result<String, Option<i32>> {
+    fs::read_to_string(format!("/proc/self/fd/{}", place.as_raw_fd())).map_err(|error| error.raw_os_error())
+}
+
+#[test]
+fn an_open_fifo_can_be_looked_at_after_any_node_has_removed_it() {
+    let farm = Farm::new(2);
+    for remover in [0, 1] {
+        farm.shell("mkfifo -m 640 0/fifo");
+        let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+        fs::remove_file(farm.path(remover, "fifo")).unwrap();
+        await_sweep(&farm, remover);
+        assert_eq!(sys::fstat(&fifo).map(|stat| (stat.st_nlink, stat.st_mode & 0o777)), Ok((0, 0o640)));
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_until_it_is_closed() {
+    let farm = Farm::new(2);
+    for removal in ["rm 0/file", "touch 0/new; mv 0/new 0/file"] {
+        farm.shell("printf pixels > 0/file");
+        let [place, witness] =
+            [0, 1].map(|node| sys::open(farm.path(node, "file"), OFlags::PATH, 0.into()).unwrap());
+        farm.shell(removal);
+        await_sweep(&farm, 0);
+        assert_eq!(reopen(&place).as_deref(), Ok("pixels"));
+        drop(place);
+        wait_until("the file to be freed", || sys::fstat(&witness).is_err());
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() {
+    known_bug("bug-a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
+        let farm = Farm::new(2);
+        farm.shell("printf pixels > 0/file");
+        let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+        farm.shell("rm 0/file");
+        await_sweep(&farm, 0);
+        // A sweep works on several files side by side.
+        await_sweep(&farm, 0);
+        let read = reopen(&place);
+        drop(place);
+        farm.finish();
+        assert_eq!(read.as_deref(), Ok("pixels"), "it was freed");
+    });
 }

@@ -68,6 +68,11 @@ fn a_file_that_is_replaced_under_both_attempts_is_found_however_long_each_takes(
     farm.finish();
 }
 
+fn is_freed(place: &impl AsRawFd) -> bool {
+    let path = format!("/proc/self/fd/{}", place.as_raw_fd());
+    rustix::fs::getxattr(path, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+}
+
 /// Holds each attempt of `call` at `step`, and removes `dir` under it.
 fn remove_under_each_attempt(step: &str, call: fn(PathBuf) -> std::io::Result<()>) -> Result<(), ErrorKind> {
     let farm = Farm::new(2);
@@ -77,7 +82,7 @@ fn remove_under_each_attempt(step: &str, call: fn(PathBuf) -> std::io::Result<()
     let remove = || {
         let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
         fs::remove_dir(farm.path(0, "dir")).unwrap();
-        wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
+        wait_until("the directory to be freed", || is_freed(&place));
     };
     let hold = format!("fuse.{step}.begin hold");
     let outcome = thread::scope(|scope| {
@@ -100,11 +105,12 @@ fn remove_under_each_attempt(step: &str, call: fn(PathBuf) -> std::io::Result<()
     outcome
 }
 
-/// A local file system opens one that is removed just after the lookup, too.
 #[test]
-fn a_directory_that_is_removed_under_both_attempts_is_opened_or_not_found() {
-    let outcome = remove_under_each_attempt("opendir", |dir| File::open(dir).map(drop));
-    assert!(matches!(outcome, Ok(()) | Err(ErrorKind::NotFound)), "{outcome:?}");
+fn a_directory_that_is_removed_under_both_attempts_is_not_found() {
+    assert_eq!(
+        remove_under_each_attempt("opendir", |dir| File::open(dir).map(drop)),
+        Err(ErrorKind::NotFound)
+    );
 }
 
 #[test]
@@ -142,6 +148,17 @@ fn many_threads_may_walk_through_a_moved_directory_at_once() {
     farm.finish();
 }
 
+/// `fchdir`, on a thread with a working directory of its own.
+#[allow(unsafe_code)]
+fn enter(dir: &File) -> Result<(), Errno> {
+    let enter = || {
+        // SAFETY: the descriptors stay shared.
+        unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FS) }?;
+        rustix::process::fchdir(dir).and_then(|()| rustix::process::chdir("/"))
+    };
+    thread::scope(|scope| scope.spawn(enter).join().unwrap())
+}
+
 /// The C library takes `ENOENT` for the end of the listing.
 #[test]
 fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
@@ -150,10 +167,12 @@ fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
     let open = File::open(farm.path(1, "dir")).unwrap();
     let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
     fs::remove_dir(farm.path(0, "dir")).unwrap();
-    wait_until("the directory to be freed", || rustix::fs::fstat(&place).is_err());
+    wait_until("the directory to be freed", || is_freed(&place));
     let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
     assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
     assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
+    assert_eq!(rustix::fs::fstat(&place).map(|stat| stat.st_nlink), Ok(0));
+    assert_eq!(enter(&open), Ok(()));
     assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
     drop((open, place));
     farm.finish();

@@ -13,6 +13,7 @@ use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
 use allmend_format::FileId;
+use allmend_fs::Handle;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -42,6 +43,8 @@ pub struct Inode {
     last_parent: Cell<NodeId>,
     /// Whether it was made for one call alone, after which the kernel may take it for dead.
     pub is_private: Cell<bool>,
+    /// Its file, if the kernel has gone on using it after removing its name.
+    pub kept: RefCell<Option<Handle>>,
     /// The directories that had that name before it, and that the kernel may still be using under it.
     displaced: RefCell<Vec<Weak<Inode>>>,
     /// The replies that have named it, less those that the kernel has forgotten.
@@ -156,6 +159,7 @@ impl Inodes {
             names: RefCell::new(Vec::with_capacity(1)),
             last_parent: Cell::new(NodeId::ROOT),
             is_private: Cell::default(),
+            kept: RefCell::default(),
             displaced: RefCell::default(),
             lookups: Cell::new(1),
         });

@@ -51,6 +51,19 @@ impl Sightings {
         (*turn, names[0]) = (self.lookups.get(), Some((name, sighting)));
     }
 
+    /// Whether the last that `thread` has done is to look `inode` up. If not, it has come by a descriptor or a
+    /// working directory.
+    pub fn has_just_found(&self, thread: u32, inode: NodeId) -> bool {
+        let is_last =
+            |seen: &Thread| seen.names[0].as_ref().is_some_and(|(_, it)| *it == Sighting::Shared(inode));
+        thread == 0 || self.threads.borrow().get(&thread).is_some_and(is_last)
+    }
+
+    /// `thread` has done with what it has looked up.
+    pub fn clear(&self, thread: u32) {
+        self.threads.borrow_mut().remove(&thread);
+    }
+
     /// What `thread` has found under each of `names`, for the call that it is making. That is not known of the
     /// threads outside our PID namespace, which all have the id 0.
     pub fn take<const N: usize>(&self, thread: u32, names: [&Name; N]) -> [Option<Sighting>; N] {
