@@ -266,3 +266,48 @@ fn a_permission_check_is_not_spoilt_by_another_calls_guess() {
     drop(place);
     farm.finish();
 }
+
+#[test]
+fn a_create_goes_on_when_the_directory_that_was_in_its_way_has_gone_again() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    node.set_failpoints("fuse.create.begin hold");
+    let outcome = thread::scope(|scope| {
+        let caller =
+            scope.spawn(|| File::create(farm.path(1, "name")).map(drop).map_err(|error| error.kind()));
+        node.wait_for_failpoint("fuse.create.begin");
+        farm.shell("mkdir 0/name");
+        node.set_failpoints("fuse.create.thwarted hold");
+        node.wait_for_failpoint("fuse.create.thwarted");
+        farm.shell("rmdir 0/name");
+        node.set_failpoints("");
+        caller.join().unwrap()
+    });
+    assert_eq!((outcome, node.counter("/fuse/callers_sent_back")), (Ok(()), 0));
+    farm.finish();
+}
+
+#[test]
+fn a_create_follows_the_link_that_was_in_its_way_rather_than_meet_another() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    let creates = || node.counter("/fuse/calls/create");
+    farm.shell("touch 0/target");
+    node.set_failpoints("fuse.create.begin hold");
+    let outcome = thread::scope(|scope| {
+        let caller = scope.spawn(|| fs::write(farm.path(1, "name"), "pixels").map_err(|error| error.kind()));
+        node.wait_for_failpoint("fuse.create.begin");
+        farm.shell("ln -s target 0/name");
+        node.set_failpoints("fuse.lookup.begin hold");
+        node.wait_for_failpoint("fuse.lookup.begin");
+        farm.shell("rm 0/name");
+        node.set_failpoints("fuse.create.begin hold");
+        wait_until("the second try", || creates() == 2 || caller.is_finished());
+        farm.shell("ln -s target 0/name");
+        node.set_failpoints("");
+        caller.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    assert_eq!(fs::read(farm.path(0, "target")).unwrap(), b"pixels");
+    farm.finish();
+}

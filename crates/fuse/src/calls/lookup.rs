@@ -55,11 +55,12 @@ impl Adapter {
         request: &Request,
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
-        let Found { entry, handle, is_forbidden } = match self.find(parent, name, &sender, is_retrying).await
-        {
-            Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
-            found => found?,
-        };
+        let obstacle = self.retries.obstacle(request, name);
+        let Found { entry, handle, is_forbidden } =
+            match self.find(parent, name, &sender, is_retrying, obstacle).await {
+                Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
+                found => found?,
+            };
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
             return Ok((self.isolate(&attr), Sighting::Private, entry.kind));
         }
@@ -97,11 +98,12 @@ impl Adapter {
         name: &Name,
         sender: &Sender<'_>,
         holds: bool,
+        mut if_absent: Option<allmend_fs::Entry>,
     ) -> Result<Found, Errno> {
         let mut vanished = None;
         loop {
             let entry = self.fs.lookup_for(parent.file.id, &name.1, sender).await.map_err(in_directory)?;
-            let entry = entry.ok_or(Errno::NOENT)?;
+            let entry = entry.or(if_absent.take()).ok_or(Errno::NOENT)?;
             let is_known = || self.cache.inodes.borrow().find(name, entry.file).is_some();
             let is_enough = match entry.kind {
                 FileKind::Regular => true,

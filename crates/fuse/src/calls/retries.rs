@@ -10,13 +10,16 @@
 //!
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
+//!
+//! A create is sent back if it meets a symbolic link or a FIFO, which the kernel must follow or open by itself. If the
+//! name is empty again by then, its second try finds that *obstacle* all the same, and so sends no second create.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, spawn};
-use allmend_fs::Handle;
+use allmend_fs::{Entry, Handle};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -47,6 +50,7 @@ pub struct Retries {
 struct Retry {
     since: Instant,
     target: Option<Target>,
+    obstacle: Option<(Name, Entry)>,
     /// What it has looked up last.
     found: Vec<(NodeId, Weak<Handle>)>,
 }
@@ -85,6 +89,7 @@ impl Retries {
     pub fn looked_up(&self, request: &Request, name: &Name, is_dead_end: bool) {
         let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
         let Some(retry) = threads.get_mut(&thread).filter(|_| thread != 0) else { return };
+        retry.obstacle.take_if(|(obstacle, _)| is_dead_end || obstacle == name);
         retry.target.take_if(|target| target.dead_end.as_ref().is_some_and(|dead_end| dead_end != name));
         if let Some(target) = &mut retry.target {
             target.dead_end = is_dead_end.then(|| name.clone());
@@ -95,9 +100,16 @@ impl Retries {
     pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
         let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
         let target = Some(Target { name: target.1.clone(), spared, dead_end: None });
-        let retry = Retry { since: now(), target, found: Vec::new() };
+        let retry = Retry { since: now(), target, obstacle: None, found: Vec::new() };
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
+    }
+
+    /// What the first try of the sender's create has met under `name`.
+    pub fn obstacle(&self, request: &Request, name: &Name) -> Option<Entry> {
+        let threads = self.threads.borrow();
+        let retry = threads.get(&request.header.thread).filter(|_| request.header.thread != 0)?;
+        retry.obstacle.as_ref().filter(|(obstacle, _)| obstacle == name).map(|(_, entry)| *entry)
     }
 
     /// The files that must stay open for as long as `request` takes.
@@ -121,25 +133,40 @@ impl Retries {
             return answer;
         }
         let target = ended.as_ref().and_then(|retry| retry.target.clone());
+        let obstacle = ended.as_ref().and_then(|retry| retry.obstacle.clone());
         // Only a directory whose lock is on another node can be freed although it was held.
         if ended.is_some_and(|retry| retry.found.iter().any(|(inode, _)| *inode == request.inode())) {
             return Err(Errno::NOENT);
         }
         count(&self.sent_back);
         make_room(&mut threads, |retry| retry.since);
-        threads.entry(thread).or_insert(Retry { since: now(), target, found: Vec::new() }).since = now();
+        threads.entry(thread).or_insert(Retry { since: now(), target, obstacle, found: Vec::new() }).since =
+            now();
         answer
     }
 }
 
 impl Adapter {
+    /// Sends back a create that has met `obstacle` under `name`, and keeps that open for its second try.
+    pub(super) fn send_back_to(&self, request: &Request, obstacle: (Name, Entry), handle: Handle) -> Errno {
+        self.keep_for_a_moment(Rc::new(handle));
+        let retry = Retry { since: now(), target: None, obstacle: Some(obstacle), found: Vec::new() };
+        self.retries.threads.borrow_mut().insert(request.header.thread, retry);
+        Errno::STALE
+    }
+
     /// Keeps `handle` open for the retrying sender of `request`, which is being told that it has found `inode`.
     pub(super) fn hold(&self, request: &Request, inode: NodeId, handle: Handle) {
-        let (handle, cache) = (Rc::new(handle), self.cache.clone());
+        let handle = Rc::new(handle);
         if let Some(Retry { found, .. }) = self.retries.threads.borrow_mut().get_mut(&request.header.thread) {
             found.drain(..found.len().saturating_sub(HELD_MAX - 1));
             found.push((inode, Rc::downgrade(&handle)));
         }
+        self.keep_for_a_moment(handle);
+    }
+
+    fn keep_for_a_moment(&self, handle: Rc<Handle>) {
+        let cache = self.cache.clone();
         spawn(async move {
             sleep(HOLD).await;
             // This node may have been paused.
