@@ -2,8 +2,8 @@
 
 ## How it showed
 
-Seed 70005828 of `--syscalls`. A `link` has found its source, and a rename on the same node replaces that name. Another node has given the file a second name during that rename.
-The `link` says `ENOENT`, as it rightly would without the second name. Nothing is changed.
+Seed 70005828 of `--syscalls`. A `link` has found its source, and a rename on the same node replaces that name. Another node has given the file a further name during that rename, by a link
+or a rename of its own. The `link` says `ENOENT`, as it rightly would without that name. Nothing is changed.
 
 ## Cause
 

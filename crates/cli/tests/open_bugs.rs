@@ -66,3 +66,17 @@ fn a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it() {
         assert_ne!(saved.trim(), "0", "the impostor got the frame");
     });
 }
+
+#[test]
+fn a_lock_on_a_directory_excludes_other_nodes() {
+    known_bug("bug-locks-on-directories-stay-on-one-node", "two nodes have the lock", || {
+        let farm = Farm::new(2);
+        let roots = [0, 0, 1].map(|node| File::open(farm.path(node, "")).unwrap());
+        let is_locked = roots.each_ref().map(|root| root.try_lock().is_ok());
+        let requests = farm.node(0).counter("/fuse/calls/setlk");
+        drop(roots);
+        farm.finish();
+        assert_eq!(is_locked[..2], [true, false]);
+        assert!(!is_locked[2], "two nodes have the lock, and the kernel has sent {requests} requests for it");
+    });
+}

@@ -388,3 +388,43 @@ fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
     assert_eq!(fs::metadata(farm.path(0, "other")).unwrap().nlink(), 1);
     farm.finish();
 }
+
+#[test]
+fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together() {
+    allmend_env::known_bug("bug-the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {
+        let farm = Farm::new(2);
+        farm.shell("touch 0/source");
+        farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
+        let outcome = thread::scope(|scope| {
+            let rename = scope.spawn(|| rustix::fs::rename(farm.path(1, "source"), farm.path(1, "target")));
+            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+            farm.shell("rm 0/source; mkdir 0/target");
+            farm.node(1).set_failpoints("");
+            rename.join().unwrap()
+        });
+        farm.finish();
+        assert_eq!(outcome, Err(Errno::NOENT), "it was judged by two moments");
+    });
+}
+
+/// A descriptor stands in for a call that has just looked its source up.
+#[test]
+fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
+    allmend_env::known_bug("bug-link-misses-a-file-that-has-a-name", "has a name", || {
+        let farm = Farm::new(2);
+        farm.shell("touch 0/old 0/new");
+        let old = File::open(farm.path(1, "old")).unwrap();
+        farm.node(1).set_failpoints("fuse.rename.begin hold");
+        thread::scope(|scope| {
+            scope.spawn(|| fs::rename(farm.path(1, "new"), farm.path(1, "old")).unwrap());
+            farm.node(1).wait_for_failpoint("fuse.rename.begin");
+            farm.shell("ln 0/old 0/kept");
+            farm.node(1).set_failpoints("");
+        });
+        let linked =
+            rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
+        drop(old);
+        farm.finish();
+        assert_eq!(linked, Ok(()), "the file has a name");
+    });
+}

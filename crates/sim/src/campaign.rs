@@ -12,8 +12,6 @@ use crate::{Options, Run, run};
 /// The rare paths that a campaign must reach to count, each with the number of seeds from which on
 /// it is sure to.
 const REQUIRED: &[(u64, &str)] = &[
-    (200, "a notification waited for a directory's lock"),
-    (200, "the kernel followed a directory that had moved"),
     (200, "remount won the race"),
     (200, "remount lost the race"),
     (200, "a recoverer was replaced"),
@@ -66,6 +64,8 @@ const REQUIRED: &[(u64, &str)] = &[
 
 /// The same for a campaign of system calls.
 const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
+    (200, "a notification waited for a directory's lock"),
+    (200, "the kernel followed a directory that had moved"),
     (200, "a recoverer was replaced"),
     (200, "a dirty page was written so that it could be dropped"),
     (200, "a page was locked when it was to be dropped"),

@@ -52,6 +52,8 @@ impl End {
 
 const OLD_PLACE: &str =
     "not judged: the kernel took a path from an open directory to lead below the source of a rename";
+const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another node was changing names";
+const MISCOUNTED: &str = "excepted: the kernel refused a link to a file that another node had just named";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -188,6 +190,11 @@ impl<'a> Meaning<'a> {
     fn link(&mut self, old: End, new: End) -> Result<(), Fault> {
         let file = old.found.expect("the second path is walked only then");
         match self.errno() {
+            Some(Errno::NOENT)
+                if !self.record.sent_change && self.census.rivals.may_have_miscounted(self.record) =>
+            {
+                reached(MISCOUNTED)
+            }
             Some(Errno::NOENT) => self.sees_names(names::Op::CannotLink(old.name(), file, new.directory)),
             Some(Errno::PERM) if file.is_directory() => {}
             _ => self.change_names(names::Op::Link(new.name(), file), new)?,
@@ -205,11 +212,18 @@ impl<'a> Meaning<'a> {
             _ if self.record.sent_change => {}
             Some(Errno::NOENT) if rule == Rename::Exchange && new.found.is_none() => return Ok(()),
             // `lock_rename` goes by the parents through which it has come to each directory.
-            Some(Errno::INVAL | Errno::NOTEMPTY) if self.record.is_relative => {
+            Some(Errno::INVAL | Errno::NOTEMPTY)
+                if self.record.is_relative && self.census.rivals.may_have_moved(self.record) =>
+            {
                 reached(OLD_PLACE);
                 return Ok(());
             }
-            Some(Errno::INVAL | Errno::NOTEMPTY) => return Ok(()),
+            Some(Errno::INVAL | Errno::NOTEMPTY | Errno::ISDIR | Errno::NOTDIR | Errno::EXIST)
+                if self.census.rivals.overlap(self.record) =>
+            {
+                reached(TWO_MOMENTS);
+                return Ok(());
+            }
             _ => {}
         }
         self.change_names(names::Op::Rename(old.name(), new.name(), rule), old)
@@ -231,7 +245,6 @@ impl<'a> Meaning<'a> {
         let is_onto_itself = matches!(&op, names::Op::Rename(from, to, _) if from == to);
         let op = Op::Names(self.record.plot, op);
         match refusal {
-            Some(Error::Exists | Error::NotDirectory | Error::IsDirectory) if !self.record.sent_change => {}
             Some(error) => self.ops.push((op, Outcome::Refused(error))),
             None if self.errno() == Some(Errno::ACCESS) => self.judged(end.directory, WRITE | SEARCH, false),
             None => {

@@ -10,6 +10,7 @@ mod meaning;
 mod overlap;
 mod program;
 mod record;
+mod rivals;
 mod workload;
 
 use std::cell::RefCell;
@@ -22,6 +23,7 @@ pub use self::machine::Machine;
 use self::meaning::{Fault, Meaning};
 use self::program::Program;
 use self::record::{Call, Record};
+use self::rivals::Rivals;
 pub use self::workload::Workload;
 use crate::farm::Farm;
 use crate::history::{Event, Subject};
@@ -58,6 +60,7 @@ struct Census {
     names_per_dir: u8,
     /// Whether any file may have had two names.
     has_links: bool,
+    rivals: Rivals,
 }
 
 impl Census {
@@ -107,6 +110,7 @@ impl Syscalls {
         };
         let mut census = self.census.take();
         census.names_per_dir = farm.scenario.names_per_dir;
+        census.rivals = Rivals::among(&self.records.borrow());
         census.has_links =
             self.records.borrow().iter().any(|it| matches!(it.call, Call::Link) && it.sent_change);
         census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
