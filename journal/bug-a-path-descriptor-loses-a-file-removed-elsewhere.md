@@ -1,5 +1,7 @@
 # An O_PATH descriptor does not keep a file that another node removes
 
+**Open.**
+
 ## How it showed
 
 A second after another node had removed the last name of a regular file, `fstat` of an `O_PATH` descriptor and opening it through `/proc` said `ESTALE`. So does changing the

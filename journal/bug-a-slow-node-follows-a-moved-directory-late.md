@@ -1,5 +1,7 @@
 # A slow node follows a moved directory late
 
+**Open.**
+
 ## How it showed
 
 It is what is left of [the moved working directory](bug-a-moved-working-directory-kept-its-old-place.md). `..` leads to the old parent until the node has followed, and `getcwd` fails

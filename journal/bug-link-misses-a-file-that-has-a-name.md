@@ -1,5 +1,7 @@
 # link says ENOENT of a file that has a name
 
+**Open.**
+
 ## How it showed
 
 Seed 70005828 of `--syscalls`. A `link` has found its source, and a rename on the same node replaces that name. Another node has given the file a further name during that rename, by a link

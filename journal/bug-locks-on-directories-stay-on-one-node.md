@@ -1,5 +1,7 @@
 # A lock on a directory excludes only its own node
 
+**Open.**
+
 ## How it showed
 
 `flock` on one directory succeeds on two nodes at once. So does a lock by `fcntl`, and either on a FIFO or a socket.

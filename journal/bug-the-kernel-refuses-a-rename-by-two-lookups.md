@@ -1,5 +1,7 @@
 # The kernel refuses a rename for two files that never existed together
 
+**Open.**
+
 ## How it showed
 
 A rename says `EISDIR` or `ENOTDIR`, or `EEXIST` with `RENAME_NOREPLACE`, where a local file system would say `ENOENT` or succeed. Another node has changed the source and then

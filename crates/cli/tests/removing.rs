@@ -5,9 +5,7 @@ mod common;
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::thread;
 
 use allmend_env::known_bug;
@@ -128,8 +126,9 @@ fn a_second_try_leaves_other_directories_of_the_same_name_their_paths() {
 fn an_rmdir_without_a_rival_is_not_sent_back_and_its_watchers_hear_of_it() {
     let farm = Farm::new(1);
     let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    farm.shell("mkdir 0/top");
     for round in 0..100 {
-        let dir = farm.path(0, round.to_string());
+        let dir = farm.path(0, format!("top/{round}"));
         fs::create_dir(&dir).unwrap();
         inotify::add_watch(&watcher, &dir, inotify::WatchFlags::DELETE_SELF).unwrap();
         fs::remove_dir(&dir).unwrap();
@@ -147,7 +146,7 @@ fn a_directory_is_removed_at_once_though_an_earlier_one_of_its_name_is_still_ope
     let farm = Farm::new(2);
     farm.shell("mkdir 1/dir");
     let earlier = File::open(farm.path(1, "dir")).unwrap();
-    farm.shell("rmdir 0/dir; mkdir 0/dir");
+    farm.shell("rmdir 0/dir; test ! -e 1/dir; mkdir 0/dir");
     let sent_back = farm.node(1).counter("/fuse/callers_sent_back");
     assert_eq!(sys::rmdir(farm.path(1, "dir")), Ok(()));
     assert_eq!(farm.node(1).counter("/fuse/callers_sent_back"), sent_back);
@@ -173,15 +172,18 @@ fn a_directory_can_be_renamed_after_an_exchange_has_put_it_there() {
 #[test]
 fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
     let farm = Farm::new(1);
-    farm.shell("cd 0; chmod 755 .; mkdir job mine; chown 7000:7000 mine");
-    let job = File::open(farm.path(0, "job")).unwrap();
-    for _ in 0..10 {
-        let mut rename = Command::new("mv");
-        rename.args(["-T", "mine", "job"]).current_dir(farm.path(0, "")).uid(7000).gid(7000);
-        assert!(!rename.output().unwrap().status.success());
-        assert_eq!(path_of(&job), farm.path(0, "job"));
-    }
-    drop(job);
+    farm.shell("cd 0; mkdir -m 755 top; cd top; mkdir job mine; chown 7000:7000 mine");
+    let (top, job) = (File::open(farm.path(0, "top")).unwrap(), File::open(farm.path(0, "top/job")).unwrap());
+    let rename = || {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(7000)).unwrap();
+        for _ in 0..100 {
+            sys::statat(&top, "mine", sys::AtFlags::empty()).unwrap();
+            assert_eq!(sys::renameat(&top, "mine", &top, "job"), Err(Errno::ACCESS));
+        }
+    };
+    thread::scope(|scope| scope.spawn(rename).join().unwrap());
+    assert_eq!(path_of(&job), farm.path(0, "top/job"));
+    drop((top, job));
     farm.finish();
 }
 
