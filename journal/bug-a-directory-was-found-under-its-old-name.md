@@ -21,4 +21,5 @@ No dentry has a timeout. `cache/dentries.rs` has gone, with the code that sent c
 
 ## Cost
 
-Every component of every path is a request.
+Every component of every path is a request. The median `stat` of a file five directories down took 66, 53 and 53 µs, against 15, 15 and 15 µs for `548bb41`,
+run alternately on four nodes and a machine that was busy with much else.

@@ -25,4 +25,5 @@ It does not wait for a silent node, so [a slow one follows late](bug-a-slow-node
 ## Cost
 
 A new message in version 5 of the protocol. Renaming a directory takes a round trip to every node, and up to half a second when one has just died. Files are renamed as before.
+On four nodes and a busy machine the median was 230, 216 and 150 µs, against 40, 38 and 33 µs for `548bb41`. That includes the lookups that timeouts used to spare.
 Other nodes detach what they have mounted below the directory at once, and not at their next lookup of the old name.
