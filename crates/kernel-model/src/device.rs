@@ -23,6 +23,8 @@ type End = Box<dyn FnOnce(Result<Vec<u8>>)>;
 pub(crate) struct Request {
     pub header: InHeader,
     arguments: Vec<u8>,
+    /// Whether its sender waits for it, and minds a signal meanwhile.
+    pub is_interruptible: bool,
 }
 
 impl Request {
@@ -30,7 +32,8 @@ impl Request {
     pub fn new(opcode: Opcode, nodeid: u64, arguments: &[&[u8]]) -> Self {
         let arguments = arguments.concat();
         let len = (size_of::<InHeader>() + arguments.len()) as u32;
-        Self { header: InHeader { len, opcode: opcode as u32, nodeid, ..InHeader::default() }, arguments }
+        let header = InHeader { len, opcode: opcode as u32, nodeid, ..InHeader::default() };
+        Self { header, arguments, is_interruptible: false }
     }
 }
 
@@ -55,6 +58,10 @@ pub(crate) struct Queue {
     /// They have a queue of their own, and so may pass requests or be passed.
     forgets: RefCell<VecDeque<(u64, u64)>>,
     processing: RefCell<BTreeMap<u64, End>>,
+    /// The number of the last request of each process that has been read, and that a signal can interrupt.
+    last_read: RefCell<BTreeMap<u32, u64>>,
+    /// The requests whose senders have had a signal. These go before all else.
+    interrupts: RefCell<VecDeque<u64>>,
     is_aborted: Cell<bool>,
     readers: WaitQueue,
 }
@@ -75,6 +82,18 @@ impl Queue {
         self.readers.wake_all();
     }
 
+    /// `request_wait_answer`, at a fatal signal for `pid`. A request that has been read can only be interrupted.
+    pub fn interrupt(&self, pid: u32) {
+        let is_its = |(request, _): &(Request, End)| request.is_interruptible && request.header.pid == pid;
+        let unread = self.pending.borrow().iter().position(is_its);
+        if let Some((_, end)) = unread.and_then(|index| self.pending.borrow_mut().remove(index)) {
+            return end(Err(Errno::INTR));
+        }
+        let read = self.last_read.borrow().get(&pid).copied();
+        self.interrupts.borrow_mut().extend(read.filter(|it| self.processing.borrow().contains_key(it)));
+        self.readers.wake_all();
+    }
+
     /// `fuse_abort_conn`.
     pub fn abort(&self) {
         self.is_aborted.set(true);
@@ -88,21 +107,27 @@ impl Queue {
     }
 
     fn has_request(&self) -> bool {
-        !self.pending.borrow().is_empty() || !self.forgets.borrow().is_empty()
+        !self.pending.borrow().is_empty()
+            || !self.forgets.borrow().is_empty()
+            || !self.interrupts.borrow().is_empty()
     }
 
     /// `fuse_dev_do_read`.
     fn take(&self) -> Option<Vec<u8>> {
         let has_forget = !self.forgets.borrow().is_empty();
-        let (mut request, end) =
-            if has_forget && (self.pending.borrow().is_empty() || random().is_multiple_of(3)) {
-                (self.take_forgets(), None)
-            } else {
-                self.pending.borrow_mut().pop_front().map(|(request, end)| (request, Some(end)))?
-            };
+        let (mut request, end) = if let Some(unique) = self.interrupts.borrow_mut().pop_front() {
+            (Request::new(Opcode::Interrupt, 0, &[unique.as_bytes()]), None)
+        } else if has_forget && (self.pending.borrow().is_empty() || random().is_multiple_of(3)) {
+            (self.take_forgets(), None)
+        } else {
+            self.pending.borrow_mut().pop_front().map(|(request, end)| (request, Some(end)))?
+        };
         self.last_unique.update(|unique| unique + 2);
         request.header.unique = self.last_unique.get();
         self.processing.borrow_mut().extend(end.map(|end| (request.header.unique, end)));
+        if request.is_interruptible {
+            self.last_read.borrow_mut().insert(request.header.pid, request.header.unique);
+        }
         tracing::debug!("{request}");
         Some([request.header.as_bytes(), &request.arguments].concat())
     }

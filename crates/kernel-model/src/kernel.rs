@@ -15,6 +15,7 @@ use crate::dcache::{Dcache, Dentry};
 use crate::device::{Device, Queue, Request};
 use crate::inode::{Inode, Inodes};
 use crate::process::{Credentials, Process, Thread};
+use crate::signals::Fate;
 use crate::wire::{Attr, InitIn, InitOut, Opcode, ROOT, init};
 use crate::{PAGE, Result};
 
@@ -77,7 +78,7 @@ pub struct Kernel {
     host: Host,
     /// Whether the task that is being polled waits for the processor, and not for an event.
     pub(crate) is_preempted: Cell<bool>,
-    threads: RefCell<BTreeMap<u32, Rc<Thread>>>,
+    pub(crate) threads: RefCell<BTreeMap<u32, Rc<Thread>>>,
 }
 
 impl Kernel {
@@ -152,7 +153,8 @@ impl Kernel {
 
     /// What `/proc` would say of a process.
     pub fn credentials_of(&self, pid: u32) -> Option<Credentials> {
-        Some(self.threads.borrow().get(&pid)?.credentials.get())
+        let thread = self.threads.borrow().get(&pid).cloned()?;
+        (thread.fate.get() != Fate::Reaped).then(|| thread.credentials.get())
     }
 
     /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].

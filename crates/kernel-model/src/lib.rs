@@ -14,7 +14,7 @@
 //! here and on a real mount, and compares the requests and the results.
 //!
 //! Left out are symbolic links, extended attributes, the contents of ACLs, set-ID bits, advisory locks,
-//! signals, `READDIRPLUS` and the write-back cache.
+//! signals that do not kill, `READDIRPLUS` and the write-back cache.
 
 mod attributes;
 mod dcache;
@@ -30,6 +30,7 @@ mod permission;
 mod process;
 mod read;
 mod readdir;
+mod signals;
 mod wait;
 mod walk;
 pub mod wire;

@@ -127,7 +127,8 @@ impl Process {
         self.may_delete(&place.directory, &victim, opcode == Opcode::Rmdir).await?;
         let _exclusive = victim.lock.write().await;
         let removed = self.send(opcode, place.directory.nodeid, &[&terminated(place.name)]).await;
-        removed.inspect_err(|errno| self.contradict_if(*errno == Errno::NOENT, &dentry))?;
+        removed
+            .inspect_err(|errno| self.contradict_if(matches!(*errno, Errno::NOENT | Errno::INTR), &dentry))?;
         self.kernel.directory_changed(&place.directory);
         self.note_unlinked(&dentry);
         self.kernel.preempt().await;
@@ -228,8 +229,9 @@ impl Process {
             .send(opcode, from.directory.nodeid, &[head, &terminated(from.name), &terminated(to.name)])
             .await;
         renamed.inspect_err(|errno| {
-            self.contradict_if(*errno == Errno::NOENT, old);
-            self.contradict_if(*errno == Errno::NOENT && target.is_some(), new);
+            let is_in_doubt = matches!(*errno, Errno::NOENT | Errno::INTR);
+            self.contradict_if(is_in_doubt, old);
+            self.contradict_if(is_in_doubt && target.is_some(), new);
         })?;
         kernel.invalidate_some(&source, stale::REST);
         [from, to].iter().for_each(|place| self.kernel.directory_changed(&place.directory));

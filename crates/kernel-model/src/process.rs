@@ -12,6 +12,7 @@ use zerocopy::FromBytes;
 use crate::Result;
 use crate::device::Request;
 use crate::kernel::Kernel;
+use crate::signals::Fate;
 use crate::wire::Opcode;
 
 /// Who a process is. User 0 has every capability, and the others have none.
@@ -70,6 +71,7 @@ pub struct Process {
 /// What the rest of the kernel knows of a process.
 #[derive(Default)]
 pub(crate) struct Thread {
+    pub fate: Cell<Fate>,
     pub credentials: Cell<Credentials>,
     pub is_runnable: Cell<bool>,
     pub is_in_call: Cell<bool>,
@@ -131,11 +133,17 @@ impl Process {
     pub(crate) async fn send(&self, opcode: Opcode, nodeid: u64, arguments: &[&[u8]]) -> Result<Vec<u8>> {
         use Opcode::*;
         self.kernel.preempt().await;
+        let mut request = self.request(opcode, nodeid, arguments);
+        // A `FLUSH` is forced on a process that is dying.
+        request.is_interruptible = opcode != Flush;
+        if request.is_interruptible && self.kernel.is_killed(self.pid) {
+            return Err(Errno::INTR);
+        }
         if matches!(opcode, Create | Mkdir | Link | Unlink | Rmdir | Rename | Rename2 | Setattr | Open) {
             self.trail.borrow_mut().sent_change = true;
         }
         let ((wake, woken), thread) = (oneshot::channel(), self.thread.clone());
-        self.kernel.queue.send_in_background(self.request(opcode, nodeid, arguments), move |reply| {
+        self.kernel.queue.send_in_background(request, move |reply| {
             thread.is_runnable.set(true);
             _ = wake.send(reply);
         });

@@ -75,6 +75,9 @@ const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
     (5000, "the kernel settled a rename by itself"),
 ];
 
+/// The same when their programs are killed.
+const REQUIRED_OF_KILLS: &[(u64, &str)] = &[(100, "a call was abandoned"), (100, "a change was withdrawn")];
+
 /// The sum of many runs.
 #[derive(Debug, Default)]
 pub struct Campaign {
@@ -100,7 +103,11 @@ impl Campaign {
         options: &Options,
         goes_on: impl Fn(u64, &Run, &Campaign) -> bool + Sync,
     ) -> Self {
-        let required = if options.syscalls { REQUIRED_OF_SYSCALLS } else { REQUIRED };
+        let required = match options {
+            Options { kills: true, .. } => REQUIRED_OF_KILLS,
+            Options { syscalls: true, .. } => REQUIRED_OF_SYSCALLS,
+            _ => REQUIRED,
+        };
         let (next, campaign) =
             (AtomicU64::new(seeds.start), Mutex::new(Self { required, ..Self::default() }));
         let work = || {

@@ -31,6 +31,9 @@ struct Args {
     /// Have programs make system calls, through a model of the kernel and the real FUSE adapter
     #[arg(long)]
     syscalls: bool,
+    /// With --syscalls: kill the programs in their calls, and start others in their place
+    #[arg(long, requires = "syscalls")]
+    kills: bool,
     /// Run only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -45,7 +48,7 @@ fn main() -> ExitCode {
     if let Some(seed) = args.replay {
         let run = allmend_sim::run(
             seed,
-            &Options { plant: args.plant, syscalls: args.syscalls, log: Some(args.log) },
+            &Options { plant: args.plant, syscalls: args.syscalls, kills: args.kills, log: Some(args.log) },
         );
         println!("seed {seed}, trace {:016x}: {}", run.trace, run.failure.as_deref().unwrap_or("passed"));
         return ExitCode::from(u8::from(run.failure.is_some()));
@@ -54,8 +57,10 @@ fn main() -> ExitCode {
     // Each failure gets one line here, and its replay says the rest.
     std::panic::set_hook(Box::new(|_| {}));
     let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from)).unwrap_or(1);
-    let (start, options) =
-        (Instant::now(), Options { plant: args.plant, syscalls: args.syscalls, log: None });
+    let (start, options) = (
+        Instant::now(),
+        Options { plant: args.plant, syscalls: args.syscalls, kills: args.kills, log: None },
+    );
     let campaign =
         Campaign::run(args.from..args.from + args.seeds, threads, &options, |seed, run, so_far| {
             if let Some(failure) = &run.failure {

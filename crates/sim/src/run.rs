@@ -26,6 +26,8 @@ pub struct Options {
     pub plant: Option<Bug>,
     /// Whether programs make system calls, through a model of the kernel and the real FUSE adapter.
     pub syscalls: bool,
+    /// Whether those programs are killed in their calls.
+    pub kills: bool,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }
@@ -56,8 +58,11 @@ pub fn run(seed: u64, options: &Options) -> Run {
     let mut sim = Sim::new(seed);
     options.plant.into_iter().for_each(sim::plant);
     options.log.iter().for_each(|filter| sim.print_log(filter));
-    let farm =
-        Farm::new(if options.syscalls { Scenario::draw_for_syscalls(seed) } else { Scenario::draw(seed) });
+    let farm = Farm::new(if options.syscalls {
+        Scenario::draw_for_syscalls(seed, options.kills)
+    } else {
+        Scenario::draw(seed)
+    });
     tracing::info!("{:?}", farm.scenario);
     let ended = catch_unwind(AssertUnwindSafe(|| sim.block_on(live(&farm)))).map_err(|panic| {
         let text =

@@ -88,7 +88,7 @@ pub struct Scenario {
 impl Scenario {
     /// The races at the kernel's edge need few nodes, few names and room on the volume. Half of the seeds have mild
     /// weather, since a node that is recovering races nobody.
-    pub fn draw_for_syscalls(seed: u64) -> Self {
+    pub fn draw_for_syscalls(seed: u64, kills: bool) -> Self {
         let is_hot = crate::syscalls::is_asked("hot");
         let (is_about_names, is_mild) = (one_in(2) && !is_hot, one_in(2) || is_hot);
         let suits = |it: &Self| {
@@ -96,7 +96,7 @@ impl Scenario {
         };
         let scenario = std::iter::repeat_with(|| Self::draw(seed)).find(suits).expect("the draws never end");
         Self {
-            workload: Some(Workload::draw(is_about_names)),
+            workload: Some(Workload::draw(is_about_names, kills)),
             clients_per_node: pick(&[1, 2, 2, 3]),
             growths: 0,
             wears: false,
@@ -106,6 +106,10 @@ impl Scenario {
             fixed_names: 0,
             ..scenario
         }
+    }
+
+    pub fn kills_programs(&self) -> bool {
+        self.workload.as_ref().is_some_and(|workload| workload.kill_one_in.is_some())
     }
 
     pub fn draw(seed: u64) -> Self {

@@ -22,6 +22,12 @@ fn every_promise_holds_for_system_calls_in_a_short_campaign() {
     expect_no_failure(Campaign::run(0..300, cores().min(8), &options, |_, _, _| true), "--syscalls ");
 }
 
+#[test]
+fn every_promise_holds_for_programs_that_are_killed_in_their_calls() {
+    let options = Options { syscalls: true, kills: true, ..Options::default() };
+    expect_no_failure(Campaign::run(0..200, cores().min(8), &options, |_, _, _| true), "--syscalls --kills ");
+}
+
 fn expect_no_failure(campaign: Campaign, flags: &str) {
     println!("{campaign}");
     if let Some((seed, failure)) = campaign.failures.first_key_value() {

@@ -12,10 +12,9 @@
 use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
-use allmend_fs::Interrupt;
+use allmend_fs::{FileId, Interrupt};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::Notify;
@@ -27,9 +26,6 @@ use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut, TRANSFER_LOCK_OWNER, TransferIn};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
-
-/// A call that is over sooner is not worth a look at its sender.
-const GRACE: Duration = Duration::from_millis(200);
 
 /// The calls that have had to wait, by the numbers of their requests.
 #[derive(Default)]
@@ -85,6 +81,14 @@ impl Interrupts {
 }
 
 impl Adapter {
+    /// The files whose contents an abandoned call may have changed, without every kernel having heard of it yet.
+    pub fn files_being_undone(&self) -> Vec<FileId> {
+        let is_change = |opcode| matches!(opcode, Opcode::Write | Opcode::Fallocate | Opcode::Setattr);
+        let waiting = self.interrupts.waiting.borrow();
+        let calls = waiting.values().filter(|call| call.is_abandoned.get() && is_change(call.opcode));
+        calls.filter_map(|call| self.file_of(NodeId(call.header.node))).collect()
+    }
+
     /// Finishes a `call` that has to wait. Meanwhile it watches the sender.
     pub(super) fn finish(
         self: Rc<Self>,
@@ -120,15 +124,16 @@ impl Adapter {
             waiting.interrupt.raise();
         }
         if now() >= self.interrupts.hurried_until.get() {
-            sleep(GRACE).await;
+            sleep(self.cache.kernel.grace()).await;
         }
         self.cache.kernel.killed(thread, waiting.fills_pages).await;
         waiting.interrupt.raise_and_wait().await;
     }
 
     fn abandon(&self, waiting: &Waiting) {
+        allmend_env::reached("a call was abandoned");
         count(&self.interrupts.abandoned);
-        self.interrupts.hurried_until.set(now() + GRACE);
+        self.interrupts.hurried_until.set(now() + self.cache.kernel.grace());
         waiting.is_abandoned.set(true);
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.

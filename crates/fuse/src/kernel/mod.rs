@@ -29,6 +29,9 @@ use self::board::Posted;
 use self::notification::Notification;
 use self::reply::Reply;
 
+/// A call that is over sooner is not worth a look at its sender.
+pub const GRACE: std::time::Duration = std::time::Duration::from_millis(200);
+
 /// All that the adapter can do to a kernel, or learn from it. A simulation puts a model behind this.
 pub trait Kernel {
     /// Answers the request with this number. Its sender acts on the answer when it next runs.
@@ -92,6 +95,11 @@ pub trait Kernel {
 
     /// Prepares a walk of the node's own from the root of the mount through these directories.
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>>;
+
+    /// How long a call may wait before its sender is looked at.
+    fn grace(&self) -> std::time::Duration {
+        GRACE
+    }
 
     /// The size of a page.
     fn page_bytes(&self) -> u64 {

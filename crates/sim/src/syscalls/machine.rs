@@ -100,6 +100,12 @@ impl Machine {
         self.mount.fs().is_none_or(|fs| fs.cluster().why_stopped().is_some())
     }
 
+    /// Whether any node is still finishing a change of `file` whose caller it has let go.
+    pub(super) fn is_being_undone(farm: &Farm, file: FileId) -> bool {
+        let adapter_of = |mount: &Rc<Mount>| mount.machine.borrow().as_ref()?.adapter.get()?.upgrade();
+        farm.mounts.borrow().iter().filter_map(adapter_of).any(|it| it.files_being_undone().contains(&file))
+    }
+
     fn adapter(&self) -> Rc<Adapter> {
         self.adapter.get().and_then(Weak::upgrade).expect("it lives as long as its process")
     }
@@ -231,6 +237,26 @@ impl allmend_fuse::Kernel for Machine {
 
     fn is_ours(&self, thread: u32) -> bool {
         self.own_threads.borrow().contains(&thread)
+    }
+
+    fn grace(&self) -> Duration {
+        match self.farm.upgrade().is_some_and(|farm| farm.scenario.kills_programs()) {
+            // A node gives none just after it has let another caller go.
+            true => Duration::ZERO,
+            false => allmend_fuse::GRACE,
+        }
+    }
+
+    fn killed(&self, thread: u32, _: bool) -> LocalBoxFuture<'static, ()> {
+        if !self.farm.upgrade().is_some_and(|farm| farm.scenario.kills_programs()) {
+            return Box::pin(std::future::pending());
+        }
+        let kernel = self.kernel.clone();
+        Box::pin(async move {
+            while !kernel.is_killed(thread) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        })
     }
 
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {

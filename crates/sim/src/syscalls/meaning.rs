@@ -79,10 +79,11 @@ impl<'a> Meaning<'a> {
         self.record.result.as_ref().err().copied()
     }
 
-    /// Whether it failed because its node had stopped, so that it may or may not have happened.
+    /// Whether it failed because its node had stopped or its process was killed, so that it may or may not have happened.
     fn is_unanswered(&self) -> bool {
-        self.record.has_stopped
-            && matches!(self.errno(), Some(Errno::NOTCONN | Errno::CONNABORTED | Errno::IO))
+        self.record.was_cut_short()
+            || self.record.has_stopped
+                && matches!(self.errno(), Some(Errno::NOTCONN | Errno::CONNABORTED | Errno::IO))
     }
 
     fn sees_names(&mut self, op: names::Op) {

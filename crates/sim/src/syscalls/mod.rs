@@ -22,7 +22,7 @@ pub use self::famine::{end_famine, fill_volume, starve};
 pub use self::machine::Machine;
 use self::meaning::{Fault, Meaning};
 use self::program::Program;
-use self::record::{Call, Record};
+use self::record::{Answer, Call, Reading, Record};
 use self::rivals::Rivals;
 pub use self::workload::Workload;
 use crate::farm::Farm;
@@ -32,6 +32,9 @@ use crate::model::{Ident, Kind, Outcome, Role};
 
 /// The mode that every file and directory starts with.
 pub const FIRST_MODE: u32 = 0o777;
+
+const LATE_SIZE: &str =
+    "excepted: a mapping or a splice went by the kernel just after a change was abandoned";
 
 const SECTOR: u64 = 512;
 
@@ -129,9 +132,27 @@ impl Syscalls {
             {
                 continue;
             }
+            let is_bus_error = matches!(record.result, Ok(Answer::BusError));
+            // A kill can cut a read short, or turn a fault into a bus error, and nobody lives to see it.
+            if record.was_killed
+                && (is_bus_error || matches!(record.call, Call::Read(..) | Call::Load(_) | Call::List))
+            {
+                continue;
+            }
+            if record.follows_kill
+                && (is_bus_error
+                    || matches!(
+                        record.call,
+                        Call::Load(_) | Call::Read(Reading::Splice | Reading::Async, ..)
+                    ))
+            {
+                allmend_env::reached(LATE_SIZE);
+                continue;
+            }
             match Meaning::of(&record, &census, !workload.has_stores) {
                 Ok(ops) => events.extend(ops.into_iter().map(|(op, outcome)| {
-                    let ended = Some(ended).filter(|_| !matches!(outcome, Outcome::Unanswered));
+                    let ended = Some(ended)
+                        .filter(|_| record.was_cut_short() || !matches!(outcome, Outcome::Unanswered));
                     (plot, Event { mount, op, began, ended, outcome })
                 })),
                 Err(Fault::Nameless) => _ = unjudged.insert(plot),

@@ -87,6 +87,7 @@ impl Program {
             }
             self.become_user(if one_in(4) { 0 } else { self.user });
             self.act(dice::weighted(&self.workload().activities)).await;
+            self.succeed_if_killed();
             match one_in(4) {
                 true => sleep(dice::up_to_ms(&self.workload().pauses_ms)).await,
                 false => yield_now().await,
@@ -99,6 +100,26 @@ impl Program {
         }
         self.directory = None;
         mount.clients.update(|clients| clients - 1);
+    }
+
+    /// Reaps the process if it has been killed. Another takes its place, with the same files open.
+    fn succeed_if_killed(&mut self) {
+        let (kernel, pid) = (&self.machine.kernel, self.process.pid());
+        if kernel.is_killed(pid) {
+            kernel.reap(pid);
+            self.process = kernel.process(Credentials::default());
+        }
+    }
+
+    /// Kills the process in a while, if `call` is singled out for that. Never ends.
+    async fn lie_in_wait(&self, call: &Call) -> ! {
+        let is_spared = self.farm.is_calm.get() || matches!(call, Call::Store(..) | Call::Munmap);
+        if self.workload().kill_one_in.is_some_and(|times| !is_spared && one_in(times)) {
+            sleep(dice::up_to_ms(&[1, 3, 30, 300])).await;
+            tracing::debug!("mount {} kills pid {}", self.machine.mount.number, self.process.pid());
+            self.machine.kernel.kill(self.process.pid());
+        }
+        std::future::pending().await
     }
 
     /// Reads back all that has a name, and returns how many files that is.
@@ -453,10 +474,17 @@ impl Program {
         let paths =
             Vec::from_iter(places.iter().map(|place| start(place).unwrap_or_default() + &place.spell()));
         let (pid, uid, node) = (process.pid(), process.credentials().uid, file.map(File::nodeid));
+        let is_being_undone =
+            || node.is_some_and(|nodeid| Machine::is_being_undone(farm, machine.file_of(nodeid)));
+        let follows_kill = is_being_undone();
         let under_way = (began.tick, format!("pid {pid} of user {uid}: {call:?} {paths:?} of node {node:?}"));
         tracing::debug!("mount {} calls, {}", mount.number, under_way.1);
         mount.calls_under_way.borrow_mut().insert(under_way.clone());
-        let result = process.run(Box::pin(make)).await;
+        let result = tokio::select! {
+            biased;
+            result = process.run(Box::pin(make)) => result,
+            never = self.lie_in_wait(&call) => never,
+        };
         mount.calls_under_way.borrow_mut().remove(&under_way);
         tracing::debug!("mount {} ends, {}: {result:?}", mount.number, under_way.1);
         sim::trace(result.as_ref().map_or_else(|errno| errno.raw_os_error() as u64, |_| 0));
@@ -498,6 +526,8 @@ impl Program {
             can_map: machine.release >= Release(6, 6),
             had_lease,
             has_stopped: machine.has_stopped(),
+            follows_kill: follows_kill || is_being_undone(),
+            was_killed: machine.kernel.is_killed(pid),
             result: result.clone(),
         });
         result

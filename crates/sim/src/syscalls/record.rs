@@ -30,7 +30,18 @@ pub struct Record {
     pub had_lease: bool,
     /// Whether the node had stopped when the call ended.
     pub has_stopped: bool,
+    /// Whether it began or ended while a node was still finishing a killed process's change of its open file.
+    pub follows_kill: bool,
+    /// Whether its process had been killed by then.
+    pub was_killed: bool,
     pub result: Result<Answer, Errno>,
+}
+
+impl Record {
+    /// Whether its process was let go without the true answer. By then the call had happened, or never would.
+    pub fn was_cut_short(&self) -> bool {
+        self.was_killed && matches!(self.result, Err(Errno::INTR))
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -69,6 +69,7 @@ impl Fs {
     pub(super) fn serve_withdrawals(&self) {
         self.serve(peers::WITHDRAW, async |fs, asker, errand: Errand| {
             if let Some(interrupt) = fs.directories.errands.0.borrow().get(&(asker, errand)) {
+                allmend_env::reached("a change was withdrawn");
                 interrupt.raise();
             }
         });
