@@ -203,3 +203,37 @@ fcntl.lockf(fd, fcntl.LOCK_EX); ctypes.memset(memory, 7, size); os._exit(0)";
     wait_until("its files to be closed", || farm.node(0).counter("/fuse/open") == 0);
     farm.finish();
 }
+
+#[test]
+fn a_store_becomes_durable_by_itself() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
+    let writes = || node.counter("/fuse/calls/write");
+    // Each round is over before the next begins. The kernel by itself would take half a minute for each.
+    let began = std::time::Instant::now();
+    for _ in 0..3 {
+        let before = writes();
+        mapping.set(0, b'n');
+        wait_until("the page to be sent", || writes() > before);
+    }
+    assert!(began.elapsed().as_secs() < 25);
+    node.kill();
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), b"nld");
+    farm.finish();
+}
+
+#[test]
+fn an_fsync_of_any_directory_makes_stores_durable() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    let (mapping, root) =
+        (Mapping::new(&read_write(&node.path("file")), 3, true), File::open(node.root()).unwrap());
+    mapping.set(0, b'n');
+    root.sync_all().unwrap();
+    node.kill();
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), b"nld");
+    farm.finish();
+}

@@ -372,7 +372,7 @@ impl Cache {
 
     /// Before Linux 6.16 the kernel writes back a copy of a page, and a drop does not wait for that. The copy may not
     /// even have been sent (`fuse_set_nowrite`): it waits behind a truncate, or until a syncing thread has run.
-    async fn finish_write_backs(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
+    pub async fn finish_write_backs(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
         for inode in inodes.iter().filter(|inode| inode.file.is_mapped()) {
             let (start, end) = inode.filled.bytes.get();
             let (pages, mut patience) = (inode.file.pages(), 8 * RETRY);

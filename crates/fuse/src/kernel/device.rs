@@ -152,6 +152,10 @@ impl Kernel for Device {
         self.own_calls.read_nothing(inode, bytes).boxed_local()
     }
 
+    fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.syncfs().boxed_local()
+    }
+
     fn is_ours(&self, thread: u32) -> bool {
         self.own_calls.is_ours(thread)
     }

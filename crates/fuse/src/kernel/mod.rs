@@ -79,6 +79,11 @@ pub trait Kernel {
     /// being written back (`fuse_range_is_writeback`). False if the inode cannot be reached.
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool>;
 
+    /// Ready once the kernel has queued the write-back of every dirty page. False if it could not be asked to.
+    fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether `thread` is one that makes those calls.
     fn is_ours(&self, thread: u32) -> bool;
 

@@ -71,16 +71,36 @@ impl OwnCalls {
         async { call.await.1.is_some() }
     }
 
+    /// Starts a `syncfs`, which has the kernel send every dirty page. The result is false if the mount is out of reach.
+    pub fn syncfs(&self) -> impl Future<Output = bool> + use<> {
+        let call = self.spawn(|shared| {
+            let root = shared.root_at(&shared.path).or_else(|| shared.root_elsewhere())?;
+            let root =
+                rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            // The node knows best which pages have failed.
+            _ = rustix::fs::syncfs(root);
+            Some(())
+        });
+        async { call.await.1.is_some() }
+    }
+
     fn start<T: Send + 'static, F: FnOnce(&OwnedFd) -> Option<T> + Send + 'static>(
         &self,
         inode: NodeId,
+        work: F,
+    ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
+        self.spawn(move |shared| shared.reach(inode).and_then(|file| work(&file)))
+    }
+
+    fn spawn<T: Send + 'static, F: FnOnce(&Shared) -> Option<T> + Send + 'static>(
+        &self,
         work: F,
     ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
         let (shared, (done, finished)) = (self.0.clone(), oneshot::channel());
         let call = move || {
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             shared.state().threads.insert(thread);
-            let outcome = shared.reach(inode).and_then(|file| work(&file));
+            let outcome = work(&shared);
             let mut state = shared.state();
             state.threads.remove(&thread);
             state.reached.retain(|_, file| file.strong_count() > 0);
