@@ -309,6 +309,32 @@ fn a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls() {
     assert!(allmend_fuse::is_dead(node.root()));
 }
 
+#[test]
+fn a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped() {
+    allmend_env::known_race("bug-killed-extension-is-announced-late", "sendfile found the old end", || {
+        let farm = Farm::new(2);
+        let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.write(fd, b'pixels')");
+        let file = fs::File::open(farm.path(1, "file")).unwrap();
+        // This takes the lock, which the reader's node could not give up once it is paused.
+        fs::File::options().write(true).open(farm.path(0, "file")).unwrap().set_len(0).unwrap();
+        farm.node(1).pause();
+        job.resume();
+        wait_until_in_a_call(job.pid());
+        kill(&job, Signal::KILL);
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        let sent = std::thread::scope(|scope| {
+            let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 6));
+            std::thread::sleep(Duration::from_millis(100));
+            farm.node(1).resume();
+            sent.join().unwrap()
+        });
+        assert!(
+            sent != Ok(0) || fs::read(farm.path(0, "file")).unwrap().is_empty(),
+            "sendfile found the old end"
+        );
+    });
+}
+
 /// Looks up a name, and is killed if that takes a second.
 fn lookup(farm: &Farm) -> Command {
     let mut command = Command::new("timeout");

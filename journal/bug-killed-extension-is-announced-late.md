@@ -1,0 +1,20 @@
+# A killed program's extension reaches mappings and `splice` late
+
+**Open.**
+
+## How it showed
+
+In the simulator. A program is killed in a call that has extended a file, and is reaped. `read` and `stat` show the new size everywhere. But for a moment a mapping
+or a `splice` of a file that is already open can still go by the old size.
+
+## Cause
+
+Those go by the kernel's size, and a call normally returns only once every node has raised that. A killed caller is let go without waiting.
+
+## What was tried
+
+Nothing that was kept. To raise a size can mean waiting for a read, and so for the disk. A killed program would then hang through an outage.
+
+## Test
+
+`a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped`, in `crates/cli/tests/killing.rs`, is expected to fail.
