@@ -283,6 +283,21 @@ fn a_killed_jobs_flock_ends_though_its_call_runs_on() {
 }
 
 #[test]
+fn a_flock_ends_with_its_close_though_a_read_ahead_is_under_way() {
+    let farm = Farm::new(1);
+    farm.shell("head -c 90000 /dev/urandom >0/file");
+    let prelude =
+        "import fcntl; fd, other = (os.open('file', 0) for _ in range(2)); fcntl.flock(fd, fcntl.LOCK_EX)";
+    let script = "os.posix_fadvise(fd, 0, 90000, os.POSIX_FADV_WILLNEED); os.close(fd)
+fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)";
+    let job = start(&farm, prelude, script);
+    Control::new(farm.dir().join("disk")).stall(Duration::from_secs(1)).unwrap();
+    job.resume();
+    assert!(job.wait().success(), "{}", job.log());
+    farm.finish();
+}
+
+#[test]
 fn a_killed_chmod_of_a_directory_does_its_node_no_harm() {
     let farm = Farm::new(1);
     let node = farm.node(0);

@@ -75,6 +75,11 @@ impl Drop for Locking {
 }
 
 impl Handle {
+    /// Whether a lock has ever been taken through it.
+    pub fn has_locked(&self) -> bool {
+        self.locking.get().is_some()
+    }
+
     /// Ends the locks that were taken through it, as dropping it would.
     pub fn end_locks(&self) {
         self.locking.get().inspect(|locking| locking.end());

@@ -212,6 +212,12 @@ impl Pages {
         self.write_backs.get() > 0 || self.has_fills(inode)
     }
 
+    /// Waits for the fills that have arrived so far.
+    pub async fn fills_answered(&self) {
+        let earlier = self.locked.borrow().clone();
+        self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
+    }
+
     async fn until(&self, condition: impl Fn() -> bool) {
         while !condition() {
             self.change.notified().await;

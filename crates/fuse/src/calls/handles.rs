@@ -208,6 +208,10 @@ impl Adapter {
             // It may be a copy that a child drops at `exec`, so a failure stays to be reported again.
             _ => self.confirm(&open, self.fs.flush(&open.handle)).await,
         };
+        if open.handle.has_locked() {
+            // A read-ahead keeps the kernel's file, and would hold back the `RELEASE` that ends a `flock`.
+            open.counted.inode.file.pages().fills_answered().await;
+        }
         if !self.interrupts.is_abandoned(request) {
             self.end_locks(&flush);
         }
