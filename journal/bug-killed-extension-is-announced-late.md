@@ -4,8 +4,9 @@
 
 ## How it showed
 
-In the simulator. A program is killed in a call that has extended a file, and is reaped. `read` and `stat` show the new size everywhere. But for a moment a mapping
-or a `splice` of a file that is already open can still go by the old size.
+In the simulator. A program is killed in a call that has extended a file, and is reaped. For a moment a mapping
+or a `splice` of a file that is already open can still go by the old size. Seeds 3744, 3810 and 4100 of `--kills all` once showed an old size
+or old bytes after a killed truncate, and have not been traced.
 
 ## Cause
 

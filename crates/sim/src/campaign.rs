@@ -104,7 +104,7 @@ impl Campaign {
         goes_on: impl Fn(u64, &Run, &Campaign) -> bool + Sync,
     ) -> Self {
         let required = match options {
-            Options { kills: true, .. } => REQUIRED_OF_KILLS,
+            Options { kills: Some(_), .. } => REQUIRED_OF_KILLS,
             Options { syscalls: true, .. } => REQUIRED_OF_SYSCALLS,
             _ => REQUIRED,
         };

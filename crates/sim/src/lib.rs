@@ -28,4 +28,4 @@ mod watch;
 mod wear;
 
 pub use campaign::Campaign;
-pub use run::{Options, Run, run};
+pub use run::{Kills, Options, Run, run};

@@ -31,9 +31,9 @@ struct Args {
     /// Have programs make system calls, through a model of the kernel and the real FUSE adapter
     #[arg(long)]
     syscalls: bool,
-    /// With --syscalls: kill the programs in their calls, and start others in their place
+    /// With --syscalls: kill the programs in these calls, and start others in their place
     #[arg(long, requires = "syscalls")]
-    kills: bool,
+    kills: Option<allmend_sim::Kills>,
     /// Run only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,

@@ -19,6 +19,15 @@ use crate::{mount, setup, thin};
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
 const FULL_SLACK_BLOCKS: u64 = 8;
 
+/// The calls in which programs are killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kills {
+    /// Those that look up or change names and rights.
+    Names,
+    /// Those on a file's contents too. Each leaves a change in doubt, and a few seeds have too many for the search.
+    All,
+}
+
 /// How to run a seed.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -26,8 +35,8 @@ pub struct Options {
     pub plant: Option<Bug>,
     /// Whether programs make system calls, through a model of the kernel and the real FUSE adapter.
     pub syscalls: bool,
-    /// Whether those programs are killed in their calls.
-    pub kills: bool,
+    /// In which calls those programs are killed, if in any.
+    pub kills: Option<Kills>,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }

@@ -88,7 +88,7 @@ pub struct Scenario {
 impl Scenario {
     /// The races at the kernel's edge need few nodes, few names and room on the volume. Half of the seeds have mild
     /// weather, since a node that is recovering races nobody.
-    pub fn draw_for_syscalls(seed: u64, kills: bool) -> Self {
+    pub fn draw_for_syscalls(seed: u64, kills: Option<crate::Kills>) -> Self {
         let is_hot = crate::syscalls::is_asked("hot");
         let (is_about_names, is_mild) = (one_in(2) && !is_hot, one_in(2) || is_hot);
         let suits = |it: &Self| {
@@ -109,7 +109,7 @@ impl Scenario {
     }
 
     pub fn kills_programs(&self) -> bool {
-        self.workload.as_ref().is_some_and(|workload| workload.kill_one_in.is_some())
+        self.workload.as_ref().is_some_and(|workload| workload.kills.is_some())
     }
 
     pub fn draw(seed: u64) -> Self {

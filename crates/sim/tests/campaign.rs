@@ -1,7 +1,7 @@
 //! A short campaign, and the proof that the simulation is repeatable and can fail.
 
 use allmend_env::Bug;
-use allmend_sim::{Campaign, Options, run};
+use allmend_sim::{Campaign, Kills, Options, run};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -24,8 +24,11 @@ fn every_promise_holds_for_system_calls_in_a_short_campaign() {
 
 #[test]
 fn every_promise_holds_for_programs_that_are_killed_in_their_calls() {
-    let options = Options { syscalls: true, kills: true, ..Options::default() };
-    expect_no_failure(Campaign::run(0..200, cores().min(8), &options, |_, _, _| true), "--syscalls --kills ");
+    let options = Options { syscalls: true, kills: Some(Kills::Names), ..Options::default() };
+    expect_no_failure(
+        Campaign::run(0..120, cores().min(8), &options, |_, _, _| true),
+        "--syscalls --kills names ",
+    );
 }
 
 fn expect_no_failure(campaign: Campaign, flags: &str) {

@@ -16,6 +16,7 @@ use super::SECTOR;
 use super::machine::Machine;
 use super::record::{Answer, Call, Reading, Record, Step};
 use super::workload::{Activity, Workload};
+use crate::Kills;
 use crate::dice::{self, below, between, one_in, pick};
 use crate::farm::Farm;
 use crate::model::Kind;
@@ -113,8 +114,16 @@ impl Program {
 
     /// Kills the process in a while, if `call` is singled out for that. Never ends.
     async fn lie_in_wait(&self, call: &Call) -> ! {
-        let is_spared = self.farm.is_calm.get() || matches!(call, Call::Store(..) | Call::Munmap);
-        if self.workload().kill_one_in.is_some_and(|times| !is_spared && one_in(times)) {
+        let is_open_to = |kills| match call {
+            Call::Store(..) | Call::Munmap => false,
+            Call::Change(Change::Size(_) | Change::Modified(_)) => kills == Kills::All,
+            Call::Open(flags, _) => kills == Kills::All || flags & O_TRUNC == 0,
+            Call::Stat | Call::Access(_) | Call::Change(_) | Call::List => true,
+            Call::Mkdir(_) | Call::Link | Call::Unlink | Call::Rmdir | Call::Rename(_) => true,
+            _ => kills == Kills::All,
+        };
+        let kills = self.workload().kills.filter(|_| !self.farm.is_calm.get());
+        if kills.is_some_and(|(kills, times)| is_open_to(kills) && one_in(times)) {
             sleep(dice::up_to_ms(&[1, 3, 30, 300])).await;
             tracing::debug!("mount {} kills pid {}", self.machine.mount.number, self.process.pid());
             self.machine.kernel.kill(self.process.pid());

@@ -6,6 +6,7 @@ use allmend_kernel_model::{File, Release, Settings};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 
 use super::record::Reading;
+use crate::Kills;
 use crate::dice::{one_in, pick, skewed};
 
 /// One on each side of every change that the model knows of.
@@ -70,8 +71,8 @@ pub struct Workload {
     pub depths: &'static [usize],
     pub open_modes: &'static [i32],
     pub pauses_ms: [u64; 4],
-    /// How seldom a call is singled out for a kill, if any is.
-    pub kill_one_in: Option<u64>,
+    /// The calls in which programs are killed, and how seldom one is singled out.
+    pub kills: Option<(Kills, u64)>,
     /// The nodes' kernels are drawn from these.
     releases: [Release; 2],
     preempt_one_in: u64,
@@ -79,7 +80,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn draw(is_about_names: bool, kills: bool) -> Self {
+    pub fn draw(is_about_names: bool, kills: Option<Kills>) -> Self {
         use Activity::*;
         let names = [
             (10, Stat),
@@ -133,7 +134,7 @@ impl Workload {
                 if has_stores { &[O_RDWR] } else { &[O_RDONLY, O_RDONLY, O_WRONLY, O_WRONLY | O_APPEND] },
             ]),
             pauses_ms: [1, 1, 4, pick(&[4, 60, 300])],
-            kill_one_in: kills.then(|| pick(&[1, 3, 10])),
+            kills: kills.map(|kills| (kills, pick(&[1, 3, 10]))),
             releases: [pick(releases), pick(releases)],
             preempt_one_in: pick(if is_hot { &[3, 3, 10, 10] } else { &[0, 3, 10, 50] }),
             preempt_max: Duration::from_micros(pick(&[300, 3000, 30_000, 100_000])),
