@@ -7,7 +7,7 @@
 It is what is left of [the moved working directory](bug-a-moved-working-directory-kept-its-old-place.md). `..` leads to the old parent until the node has followed, and `getcwd` fails
 with `ENOENT` while it does so. That outlasts the rename in these cases:
 
-- The node is paused or cut off, takes over half a second to answer, or over two seconds to follow. It follows as soon as it can.
+- The node is paused or cut off, takes over half a second to answer, or over two seconds to follow. It follows as soon as it can. The mover counts these as `moves_unconfirmed`.
 - The node is renaming a directory too. The other rename then waits for only 20 ms, since each may hold the kernel's locks that the other's walk needs.
 - The renaming node dies between its commit and its message, or runs an older release. Then nobody follows.
 - The directory has left the subtree that is mounted, or the mount is no longer at its path.

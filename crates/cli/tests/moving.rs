@@ -7,14 +7,10 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use allmend_env::known_bug;
 use common::{Farm, in_parallel, wait_until};
 use rustix::fs::{self as sys, AtFlags, CWD, RenameFlags};
-
-/// A rename waits at least this long for a node that has not followed.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 fn path_of(open: &File) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
@@ -31,9 +27,10 @@ fn enter(farm: &Farm, path: &str) -> File {
 /// Has node 0 make a `change`, after which `dir` must be at `path` on node 1: at once, unless the machine was too slow.
 #[track_caller]
 fn expect_move(farm: &Farm, dir: &File, path: &str, change: impl FnOnce()) {
-    let (began, path) = (Instant::now(), farm.path(1, path));
+    let unconfirmed = || farm.node(0).counter("/fuse/moves_unconfirmed");
+    let (before, path) = (unconfirmed(), farm.path(1, path));
     change();
-    if began.elapsed() >= PATIENCE {
+    if unconfirmed() > before {
         wait_until("the kernel to follow", || path_of(dir) == path);
     }
     assert_eq!(path_of(dir), path);
@@ -142,10 +139,10 @@ fn a_node_that_is_killed_in_the_middle_of_its_own_walk_really_exits() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
-    node.set_failpoints("fuse.lookup.begin hold");
+    node.set_failpoints("fuse.follow.lookup hold");
     thread::scope(|scope| {
         scope.spawn(|| rename(&farm, "old/dir", "new/dir"));
-        node.wait_for_failpoint("fuse.lookup.begin");
+        node.wait_for_failpoint("fuse.follow.lookup");
         node.kill();
     });
     drop(dir);

@@ -174,15 +174,16 @@ fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
     let farm = Farm::new(1);
     farm.shell("cd 0; mkdir -m 755 top; cd top; mkdir job mine; chown 7000:7000 mine");
     let (top, job) = (File::open(farm.path(0, "top")).unwrap(), File::open(farm.path(0, "top/job")).unwrap());
+    let due = farm.path(0, "top/job");
     let rename = || {
         rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(7000)).unwrap();
         for _ in 0..100 {
             sys::statat(&top, "mine", sys::AtFlags::empty()).unwrap();
             assert_eq!(sys::renameat(&top, "mine", &top, "job"), Err(Errno::ACCESS));
+            assert_eq!(path_of(&job), due);
         }
     };
     thread::scope(|scope| scope.spawn(rename).join().unwrap());
-    assert_eq!(path_of(&job), farm.path(0, "top/job"));
     drop((top, job));
     farm.finish();
 }

@@ -40,7 +40,8 @@ pub(crate) struct Overdue(Rc<RefCell<FxHashSet<NodeId>>>);
 
 impl Fs {
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
-    pub async fn announce_move(&self, place: &Place) {
+    /// False if one of them was silent or slow.
+    pub async fn announce_move(&self, place: &Place) -> bool {
         let (view, question) = (self.cluster.view(), peers::encode(place));
         let overdue = &self.directories.overdue.0;
         let tell = async |node: NodeId| {
@@ -48,11 +49,11 @@ impl Fs {
             for _ in 0..ASKS_MAX {
                 let mut answer = Box::pin(self.cluster.call(node, peers::MOVED, question.clone()));
                 if !is_heard || overdue.borrow().contains(&node) {
-                    return;
+                    return false;
                 }
                 match timeout(PATIENCE, &mut answer).await {
                     Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => {}
-                    Ok(_) => return,
+                    Ok(_) => return true,
                     Err(_) => {
                         reached("a node was slow to hear that a directory had moved");
                         overdue.borrow_mut().insert(node);
@@ -61,10 +62,11 @@ impl Fs {
                             _ = answer.await;
                             overdue.borrow_mut().remove(&node);
                         });
-                        return;
+                        return false;
                     }
                 }
             }
+            false
         };
         let understands = |node| self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::MOVES);
         let others = view
@@ -72,7 +74,7 @@ impl Fs {
             .iter()
             .map(|member| member.node)
             .filter(|node| *node != self.cluster.me() && understands(*node));
-        join_all(others.map(tell)).await;
+        !join_all(others.map(tell)).await.contains(&false)
     }
 
     /// Hears of moves elsewhere, and answers whether there is any point in waiting longer.

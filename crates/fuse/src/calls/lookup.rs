@@ -36,7 +36,8 @@ struct Found {
 impl Adapter {
     pub(super) async fn lookup(&self, parent: &Inode, request: &mut Request) -> Answer {
         let name = (parent.id, request.take_name()?);
-        failpoint("fuse.lookup.begin").await;
+        let is_ours = self.moves.is_walking(request.header.thread);
+        failpoint(if is_ours { "fuse.follow.lookup" } else { "fuse.lookup.begin" }).await;
         let told = self.tell_name(parent, &name, request).await;
         let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
         self.retries.looked_up(

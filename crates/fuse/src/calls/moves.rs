@@ -59,6 +59,8 @@ pub struct Moves {
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
     pub followed: Cell<u64>,
+    /// The renames here that have returned without the word of some node.
+    pub unconfirmed: Cell<u64>,
 }
 
 struct Offer {
@@ -69,12 +71,16 @@ struct Offer {
 
 impl Default for Moves {
     fn default() -> Self {
-        let (astray, settled, offers, announcing, followed) = Default::default();
-        Self { astray, settled, offers, walks: Semaphore::new(WALKS_MAX), announcing, followed }
+        let (astray, settled, offers, announcing, followed, unconfirmed) = Default::default();
+        Self { astray, settled, offers, walks: Semaphore::new(WALKS_MAX), announcing, followed, unconfirmed }
     }
 }
 
 impl Moves {
+    pub fn is_walking(&self, thread: u32) -> bool {
+        self.offers.borrow().contains_key(&thread)
+    }
+
     /// The inode to give `thread`, if it is one of ours and has found what it is after.
     pub fn offer(&self, thread: u32, name: &Name, found: FileId) -> Option<Rc<Inode>> {
         let mut offers = self.offers.borrow_mut();
@@ -104,7 +110,11 @@ impl Adapter {
     /// Has every other kernel follow the directories that a rename here has brought to these `places`.
     pub(super) async fn announce_moves(&self, places: &[Place]) {
         self.moves.announcing.update(|count| count + 1);
-        futures::future::join_all(places.iter().map(|place| self.fs.announce_move(place))).await;
+        let confirmations =
+            futures::future::join_all(places.iter().map(|place| self.fs.announce_move(place)));
+        if confirmations.await.contains(&false) {
+            count(&self.moves.unconfirmed);
+        }
         self.moves.announcing.update(|count| count - 1);
     }
 

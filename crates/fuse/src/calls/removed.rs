@@ -24,11 +24,11 @@ impl Adapter {
     /// Keeps the file of `inode`, whose name the kernel is removing, for as long as that goes on using it.
     pub(super) fn keep_while_used(&self, inode: Option<Rc<Inode>>) {
         let Some(inode) = inode.filter(|inode| !inode.file.id.is_directory()) else { return };
-        let (inode, fs, cache) = (Rc::downgrade(&inode), Rc::downgrade(&self.fs), Rc::downgrade(&self.cache));
+        let (inode, fs) = (Rc::downgrade(&inode), Rc::downgrade(&self.fs));
         spawn(async move {
             sleep(FORGOTTEN_WITHIN).await;
-            let (inode, fs, cache) = (inode.upgrade()?, fs.upgrade()?, cache.upgrade()?);
-            cache.hear_backlog().await;
+            // Nothing else is waited for: if this node has been paused, the sweep is due too.
+            let (inode, fs) = (inode.upgrade()?, fs.upgrade()?);
             // The space of an open file is due back at its last close, and a `FORGET` comes later.
             if !inode.is_forgotten() && inode.opens.get() == 0 && inode.name().is_none() {
                 let (handle, _) = fs.open(inode.file.id).await.ok()?;
