@@ -1,0 +1,297 @@
+"""Scenes: rounds with a script in place of random faults, for promises that those never reach. `check.py --scene NAME` plays one.
+
+The clients, the record and the judge are those of any round, so every other promise is checked too. What a script sees for itself, it adds
+to the record with `observe`. A scene that could not be set raises NotSet, and so never passes for one that held.
+"""
+import glob, json, os, random, re, signal, subprocess, time
+
+BLOCK, SECTOR, HEARTBEATS = 4096, 512, 161 * 4096  # docs/format.md
+ORDINARY_LOADS = "saves,logs,cells,names,publish,frames,attributes,locks"
+now = time.monotonic
+
+
+class NotSet(Exception):
+    """The volume or the disk never came into the state that the scene is about."""
+
+
+def wait_for(seconds, test):
+    end = now() + seconds
+    while not (result := test()) and now() < end:
+        time.sleep(0.05)
+    return result
+
+
+class Scene:
+    """The round without a script: faults at random."""
+    size, journal_size, loads = "1T", "16M", None
+    also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
+
+    def __init__(self, run, kinds):
+        self.run, self.kinds, self.bad, self.slow = run, kinds, [], []
+
+    def prepare(self):
+        """Before the load."""
+
+    def step(self):
+        """One fault, under load. The round repeats it until its time is up."""
+        if kind := random.choice(self.kinds or [None]):
+            self.run.strike_any(kind)
+
+    def mend(self):
+        """After the audit, with nothing mounted."""
+
+    def observe(self, promises, ok, kind, **evidence):
+        self.run.event("observed", promises=promises, ok=bool(ok), kind=kind, **evidence)
+
+    def spoil(self):
+        """Tells the disk of the bad and slow ranges. It is told again after each start."""
+        self.run.disk("faults", "bad_ranges=" + json.dumps(self.bad), "slow_ranges=" + json.dumps(self.slow))
+
+    def logged(self, pattern):
+        return [found for path in glob.glob(f"{self.run.dir}/node*.log") for found in re.findall(pattern, open(path, errors="replace").read())]
+
+    def slot(self, node):
+        return next(s for s in self.run.slots() if s["name"] == f"node{node.i}" and s["state"] != "free")
+
+    def journal(self, slot):
+        """The offset and the bytes of a slot's journal."""
+        layout = self.run.tool("inspect", "volume").stdout
+        slots, blocks, groups, root = (int(re.search(it, layout)[1]) for it in (r"(\d+) slots,", r"journals of (\d+)", r"blocks, from block (\d+)", r"root inode (\d+)"))
+        return (root + 1 + slot["slot"] * ((groups - root - 1) // slots)) * BLOCK, blocks * BLOCK
+
+    def begin(self, node, command):
+        """Starts a shell command at the top of a node's mount."""
+        return self.run.spawn("scene", "sh", "-c", f"cd {node.path} && {command}", piped=True, env=os.environ | {"LC_ALL": "C"})
+
+    def answer(self, process, seconds=30):
+        """What a command printed, or None if it is still waiting."""
+        try:
+            return process.communicate(timeout=seconds)[0].decode().strip()
+        except subprocess.TimeoutExpired:
+            return None
+
+    def ask(self, node, command):
+        return self.answer(self.begin(node, command))
+
+    def must(self, node, command):
+        if (said := self.ask(node, f"({command}) && echo done")) != "done":
+            raise NotSet(f"{command}: {said}")
+
+    def slay(self, victims, meanwhile=lambda is_recovered: None, bad=()):
+        """Makes the ranges `bad`, kills nodes at once, and mounts them again only when the survivors have recovered them.
+
+        `meanwhile` is given a function that says whether they have. It goes by the logs, since `status` needs the superblock."""
+        def recoveries(): return [len(self.logged(rf"\(node{v.i}\) is recovered")) for v in victims]
+        run, slots, before, start = self.run, [self.slot(v) for v in victims], recoveries(), now()
+        facts = dict(kind="kill", mounts=[v.name for v in victims], fatal=True)
+        run.event("strike", **facts)
+        self.bad += bad
+        self.spoil()
+        for victim in victims:
+            victim.send(signal.SIGKILL)
+        meanwhile(lambda: all(new > old for new, old in zip(recoveries(), before)))
+        for victim, slot in zip(victims, slots):
+            rise = wait_for(45, lambda: sum(s["generation"] - slot["generation"] for s in run.slots() if s["slot"] == slot["slot"]))
+            run.event("recovery", mount=victim.name, start=start, rise=rise or None)
+        for victim in victims:
+            run.ended(victim)
+            victim.mount()
+        run.event("fault", start=start, **facts)
+
+
+class Full(Scene):
+    """All nodes fill the volume at once. Then it stays over 95% full, and two nodes that hold unlinked files die at a time."""
+    size, loads, also = "1G", "fillers", {"B6": "B12", "B7": "B12", "A4": "B12"}
+
+    def prepare(self):
+        run, first = self.run, self.run.nodes[0]
+        self.must(first, "mkdir -m 777 full && fallocate -l 32M full/aside && chmod 666 full/aside && head -c 30M /dev/zero > full/slack")
+        stuffers = [run.client(node, 7070, "stuffer") for node in run.nodes]
+        if not wait_for(240, lambda: all(it.poll() is not None for it in stuffers)):
+            return self.observe("B7 S1", False, "filling the volume does not end")
+        space = os.statvfs(first.path)
+        run.event("stuffed", size=space.f_blocks * space.f_frsize, free=space.f_bfree * space.f_frsize)
+        said = self.ask(run.nodes[1], "rm full/slack")
+        self.observe("S2", said == "", "a file cannot be deleted on a full volume", said=said)
+
+    def step(self):
+        space = os.statvfs(self.run.nodes[0].path)
+        if space.f_bfree > 0.05 * space.f_blocks:
+            raise NotSet("the volume is not 95% full")
+        self.slay(random.sample(self.run.nodes, 2))
+
+
+class Replay(Scene):
+    """A node dies with a full journal of 256 MiB, which is slow to read. The others work in their own directories."""
+    journal_size, loads, also = "256M", "frames", {"F9": "B13"}
+
+    def step(self):
+        run, victim = self.run, random.choice(self.run.nodes[1:])  # The first made everybody's directories.
+        slot, home = self.slot(victim), f"own{victim.i}/churn{time.monotonic_ns()}"
+        offset, size = self.journal(slot)
+        self.must(victim, f"mkdir {home}")
+        # A checkpoint that waits for one block frees none of the ring.
+        self.slow = [dict(offset=os.stat(f"{victim.path}/{home}").st_ino * BLOCK, bytes=BLOCK, delay_ms=25000)]
+        self.spoil()
+        churners = [run.client(victim, 0, "churner", home, k) for k in range(4)]
+        wait_for(22, lambda: time.sleep(1) or max(map(run.idle, churners)) > 1.5)
+        self.slow = [dict(offset=offset, bytes=size, delay_ms=200)]
+        self.slay([victim], lambda is_recovered: [it.kill() for it in churners])
+        self.slow = []
+        self.spoil()
+        self.must(victim, f"rm -r {home}")
+        name = rf"node {slot['slot']}\.{slot['generation']}"
+        replayed, took = (max(map(int, self.logged(name + it)), default=0) for it in (r": replayed (\d+) bytes", r" .* is recovered.* replay (\d+) ms"))
+        print(f"replayed {replayed >> 20} MiB in {took} ms", flush=True)
+        self.has_been_set |= replayed > 0.9 * size and took > 5000
+
+    has_been_set = False
+
+    def mend(self):
+        if not self.has_been_set:
+            raise NotSet("no replay was of nine tenths of a journal and took 5 s")
+
+
+class BadSectors(Scene):
+    """Sectors under inodes, data and journals stop taking writes, for good. Now and then a node is killed."""
+    loads, also = ORDINARY_LOADS, {"F1": "P11", "F4": "P11", "B1": "P11", "B4": "P11"}
+
+    def step(self):
+        node = random.choice(self.run.nodes)
+        for _ in range(2 * (len(self.bad) < 16)):  # The table has room for 40 runs.
+            name = f"data/{random.choice(['written', 'lock', 'log'])}.{self.run.generation()}"
+            where = random.choice(["inode", "data", "journal"])
+            if where == "inode":
+                offset = os.stat(f"{node.path}/{random.choice([name, 'hot0', 'pub'])}").st_ino * BLOCK + random.randrange(8) * SECTOR
+            elif where == "data":
+                extent = re.search(r"from its block 0: blocks? (\d+)", self.run.tool("inspect", "inode", f"/data/written.{self.run.generation()}").stdout)
+                offset = extent and int(extent[1]) * BLOCK + random.randrange(2) * SECTOR
+            else:
+                start, size = self.journal(self.slot(node))
+                offset = start + random.randrange(size // SECTOR // 4) * SECTOR
+            if offset:
+                self.bad.append(dict(offset=offset, bytes=SECTOR, reads=False, writes=True))
+                self.run.event("spoiled", where=where, offset=offset)
+        self.spoil()
+        if random.random() < 0.3:
+            self.run.strike_any("kill")
+
+    def mend(self):
+        replaced = self.logged(r"ERROR.*spare")
+        print(f"{len(self.bad)} bad sectors, {len(replaced)} replaced", flush=True)
+        if not replaced:
+            raise NotSet("no write met a bad sector")
+
+
+class Corrupt(Scene):
+    """One bit is wrong in the inodes of two files of each directory. Their neighbours, and the load, must not notice."""
+    loads, also, DIRECTORIES = ORDINARY_LOADS, {"F1": "P12", "F4": "P12"}, 12
+
+    def prepare(self):
+        run, first, self.left = self.run, self.run.nodes[0], {}
+        self.must(first, f"for k in $(seq {self.DIRECTORIES}); do mkdir -p damage/$k; for f in removed replaced sound; do echo $f > damage/$k/$f; done; done")
+        for k in range(1, self.DIRECTORIES + 1):
+            self.left[k] = [os.stat(f"{first.path}/damage/{k}/{name}").st_ino for name in ("removed", "replaced")]
+        run.strike("restart", first)  # Now the blocks are home, and in no cache.
+        for block in sum(self.left.values(), []):
+            run.disk("flip", block * BLOCK + random.randrange(BLOCK), random.randrange(8))
+
+    def step(self):
+        if not self.left:
+            return
+        (k, blocks), (reader, root) = self.left.popitem(), random.sample(self.run.nodes, 2)
+        def expect(node, command, pattern, kind):
+            said = self.ask(node, f"cd damage/{k} && {command}")
+            self.observe("P12", said is not None and re.fullmatch(pattern, said, re.S), kind, command=command, said=said)
+        for name, block in zip(("removed", "replaced"), blocks):
+            expect(reader, f"cat {name}", ".*Input/output error", "a corrupt inode does not give EIO")
+            self.observe("P12", wait_for(5, lambda: self.logged(rf"\b{block}\b")), "no log line names a corrupt block", block=block)
+        expect(reader, "cat sound && echo *", "sound\nremoved replaced sound", "a corrupt inode harms its neighbours")
+        expect(root, "rm -f removed", "", "root cannot remove the name of a corrupt inode")
+        expect(root, """echo new > new && python3 -c 'import os; os.rename("new", "replaced")'""", "", "root cannot replace the name of a corrupt inode")
+        expect(reader, "cat replaced && echo *", "new\nreplaced sound", "the names of corrupt inodes are not as root left them")
+
+    def mend(self):
+        if self.left is not None:
+            for promise, options, code in ("K2", [], 4), ("K3", ["--repair"], 1):
+                done = self.run.tool("fsck", *options)
+                self.observe(promise, done.returncode == code, f"fsck {' '.join(options)} does not exit with {code} on a damaged volume", code=done.returncode, said=done.stdout[-1500:])
+        self.left = None
+
+
+class BadRecovery(Scene):
+    """A node dies just after it has closed a file, and its heartbeat sector, the superblock or its journal cannot be used."""
+    loads, turn = ORDINARY_LOADS, 0
+
+    def step(self):
+        (victim, reader), self.turn = random.sample(self.run.nodes, 2), self.turn + 1
+        what, slot, name = ["heartbeat", "superblock", "journal"][self.turn % 3], self.slot(victim), f"last{self.turn}"
+        offset, size = dict(heartbeat=(HEARTBEATS + slot["slot"] * SECTOR, SECTOR), superblock=(0, SECTOR), journal=self.journal(slot))[what]
+        self.must(reader, f"echo old > {name}")
+        self.must(victim, f"echo newer > {name}")
+        def meanwhile(is_recovered):
+            reading = self.begin(reader, f"cat {name}")
+            if what == "journal":
+                early = self.answer(reading, 8)
+                self.observe("P13", early in (None, "newer") and not is_recovered(), "locks are given out though their journal cannot be read", said=early)
+            else:
+                self.observe("P13", wait_for(25, is_recovered), f"a bad {what} stops a recovery", slot=slot["slot"])
+            self.bad = []
+            self.spoil()
+            said = self.answer(reading)
+            self.observe("P13 B1", said == "newer", f"a closed file reads wrong after a recovery with a bad {what}", said=said)
+        self.slay([victim], meanwhile, [dict(offset=offset, bytes=size, reads=True, writes=what != "journal")])
+
+
+class Whole(Scene):
+    """The usual faults, beside writes of 1 MiB and writes whose times are put back."""
+    loads = "whole"
+
+
+class Recoverer(Scene):
+    """A node dies, and then the one that is recovering it dies or is paused. At the last, one node outlives all the others."""
+    loads, turn = ORDINARY_LOADS, 0
+
+    def step(self):
+        run, victim, self.turn = self.run, random.choice(self.run.nodes), self.turn + 1
+        if self.turn % 3 == 0:
+            def alone(is_recovered):
+                said = self.ask(victim, f"echo frame > alone{self.turn} && ls -R data pub > /dev/null && cat alone{self.turn}")
+                self.observe("F12", said == "frame" and wait_for(30, is_recovered), "one node cannot go on alone", said=said)
+            return self.slay([node for node in run.nodes if node is not victim], alone)
+        slot, holders = self.slot(victim), {"node {slot}.{generation}".format(**self.slot(node)): node for node in run.nodes}
+        offset, size = self.journal(slot)
+        def meanwhile(is_recovered):
+            holder = wait_for(10, lambda: is_recovered() or next(s["recoverer"] for s in run.slots() if s["slot"] == slot["slot"]))
+            time.sleep(random.uniform(0, 0.5))
+            if holder in holders and not is_recovered():
+                run.strike(random.choice(["kill", "pause", "long-pause"]), holders[holder])
+                self.observe("F11", wait_for(20, is_recovered), "a recovery does not outlive its recoverer", slot=slot["slot"])
+        self.slow = [dict(offset=offset, bytes=size, delay_ms=300)]
+        self.slay([victim], meanwhile)
+        self.slow = []
+        self.spoil()
+
+
+class Operator(Scene):
+    """The tools are used on a volume under load, and one of them fences a healthy node."""
+    loads = ORDINARY_LOADS
+
+    def step(self):
+        run, victim = self.run, random.choice(self.run.nodes)
+        for promise, command, codes in [("K1", ["fsck"], [8]), ("K1", ["fsck", "--repair"], [8]), ("O1", ["mkfs", "--force"], range(1, 64)), ("K6", ["inspect", "inode", "/"], [0])]:
+            done = run.tool(*command)
+            self.observe(promise, done.returncode in codes, f"`{' '.join(command)}` does the wrong thing on a mounted volume", code=done.returncode, said=done.stderr[-300:])
+        slot, start, facts = self.slot(victim), now(), dict(kind="fence", mounts=[victim.name], fatal=True)
+        run.event("strike", **facts)
+        done = run.tool("fence", f"node{victim.i}")
+        count = run.admitted(victim)
+        rise = wait_for(45, lambda: sum(s["generation"] - slot["generation"] for s in run.slots() if s["slot"] == slot["slot"]))
+        run.event("recovery", mount=victim.name, start=start, rise=rise or None)
+        run.ended(victim)
+        writes = run.admitted(victim) - count
+        self.observe("O3", not done.returncode and rise and not writes and victim.process.returncode, "`fence` does not shut a node out", said=done.stderr[-300:], writes=writes)
+        run.event("fault", start=start, **facts)
+
+
+SCENES = {"whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}
