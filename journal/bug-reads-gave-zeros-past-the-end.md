@@ -1,5 +1,7 @@
 # Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were
 
+Open for `splice`, and for an ordinary user's mount that no path leads to.
+
 ## How it showed
 
 While one node saved over a file, a reader on another got zeros at the end or in the middle. Beside a local appender that was 4% of reads, with no fault.
@@ -28,8 +30,9 @@ locked, so a seek in a shortened file of that directory, beside its `unlink`, ca
 ## Test
 
 `exactness::sizes`, the simulator and the torture's `save_over`, none of which excuses zeros any more.
+For the rest, `a_seek_on_a_detached_mount_without_file_handles_finds_the_end` there, and `ALLMEND_SIM=splits` in the simulator.
 
 ## Cost
 
 A repeated 4 KiB `read` takes 50 to 100 µs instead of 1, and goes to the disk; there is no read-ahead for it. Before Linux 6.6 the kernel refuses every shared
-mapping of such a descriptor, with `ENODEV`. On a mount that no path leads to, seeks and last pages of files that others have shortened fail.
+mapping of such a descriptor, with `ENODEV`. On an ordinary user's mount that no path leads to, seeks and last pages of files that others have shortened fail.

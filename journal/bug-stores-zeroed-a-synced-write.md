@@ -1,5 +1,7 @@
 # A store to a file's last page turned another node's synced write into zeros
 
+Open for a punch, and for two truncates, on the machine that stores.
+
 ## How it showed
 
 One node cut a file and extended it with a synced write, while another stored to the last page through a mapping: zeros in 14 of 48 rounds. In the simulator,
@@ -15,11 +17,13 @@ was too small, or while a thread had yet to do its clearing. The wait for such a
 [The rules for the size](bug-reads-gave-zeros-past-the-end.md), and one more (`cache/truncators.rs`): no page is filled with bytes that a thread may still clear.
 The file keeps its size and its lock meanwhile, so such a fill hardly ever comes. If that wait is given up, the fill fails and nothing is lost.
 
-Left: a store to a hole that its own machine is still punching can be erased, since the kernel holds nothing against a fault there.
+Left: a store to a hole that its own machine is still punching can be erased, since the kernel holds nothing against a fault there. And if a file is cut through
+one name and at once extended through another, the second truncate holds up the write-back of its own dirty pages, which then land after both. Making it wait for the first deadlocks.
 
 ## Test
 
 `exactness::sizes::a_synced_write_survives_stores_to_the_last_page_on_another_node`, and the simulator, which now judges every store.
+For the rest, `exactness::mappings::a_store_to_a_hole_that_has_been_seen_outlasts_the_punch`.
 
 ## Cost
 

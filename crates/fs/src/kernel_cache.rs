@@ -24,6 +24,11 @@ pub trait KernelCache {
         Box::pin(async { true })
     }
 
+    /// Another node has shortened `file`, which is open here, to `size`. It may have grown again since.
+    fn shrunk(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Whether programs may be storing to pages of `file`, which the file system does not see.
     fn is_mapped(&self, _file: FileId) -> bool {
         false

@@ -53,6 +53,9 @@ pub const EXTENDED: Channel = Channel(29);
 /// This directory has moved there. Have I waited enough for your kernel to follow?
 pub const MOVED: Channel = Channel(52);
 
+/// This file has shrunk to this size.
+pub const SHRUNK: Channel = Channel(56);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

@@ -124,11 +124,11 @@ pub fn write_by_aio(file: &File, bytes: Option<&[u8]>, offset: u64) -> Result<us
     unsafe { aio(1, file, address.cast_mut(), len, offset) }
 }
 
-/// Writes `bytes` by `io_uring`.
-pub fn write_by_io_uring(file: &File, bytes: &[u8], offset: u64) -> Result<usize> {
+/// Writes `bytes` by `io_uring`, with the `flags` of `pwritev2`.
+pub fn write_by_io_uring(file: &File, bytes: &[u8], offset: u64, flags: i32) -> Result<usize> {
     let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
     // SAFETY: the bytes outlive the call.
-    unsafe { submit(&write.offset(offset).build()) }
+    unsafe { submit(&write.offset(offset).rw_flags(flags).build()) }
 }
 
 /// Runs `IOCB_CMD_PREAD`, which is 0, or `IOCB_CMD_PWRITE`, to its end.

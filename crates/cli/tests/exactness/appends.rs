@@ -1,12 +1,13 @@
 //! What one node has appended stays, whatever size another node's kernel goes by.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Write};
+use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use allmend_env::{known_bug, skipped};
 use allmend_torture::calls::{has_io_uring, write_by_aio, write_by_io_uring};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::common::{Farm, Setup, wait_until};
@@ -89,7 +90,7 @@ fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
     meet(1, &|_| assert_eq!(write_by_aio(&file, None, FAR), Err(Errno::FAULT)));
     meet(1, &|_| assert_eq!(write_by_aio(&file, Some(&bytes), FAR), Err(Errno::NOSPC)));
     if has_io_uring() {
-        meet(1, &|_| assert_eq!(write_by_io_uring(&file, &bytes, FAR), Err(Errno::NOSPC)));
+        meet(1, &|_| assert_eq!(write_by_io_uring(&file, &bytes, FAR, 0), Err(Errno::NOSPC)));
     }
     meet(0, &|len| {
         assert_eq!(rustix::io::pwrite(&file, &bytes, FAR), Err(Errno::NOSPC));
@@ -97,4 +98,45 @@ fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
     });
     drop((file, ballast));
     farm.finish();
+}
+
+#[test]
+fn an_append_goes_by_the_size_that_another_node_has_cut_the_file_to() {
+    let farm = Farm::new(2);
+    let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    log.write_all(&[1; PAGE]).unwrap();
+    read_write(&farm.path(1, "log")).set_len(1).unwrap();
+    // The truncate waits for this, but not for as long as a busy machine may take.
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    wait_until("the kernel to have the size", || {
+        statx(&log, "", flags, StatxFlags::SIZE).unwrap().stx_size == 1
+    });
+    log.write_all(b"line").unwrap();
+    assert_eq!(log.stream_position().unwrap(), 5);
+    drop(log);
+    farm.finish();
+}
+
+#[test]
+fn the_offset_after_an_overtaken_append_is_its_end() {
+    known_bug("bug-append-went-by-an-old-size", "the offset", || {
+        let farm = Farm::new(2);
+        let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+        append_during(&farm, "fuse.write.begin", b"a", || (&log).write_all(b"b").unwrap());
+        assert_eq!((&log).stream_position().unwrap(), 2, "the offset");
+    });
+}
+
+#[test]
+fn an_asynchronous_append_by_flag_goes_behind_another_nodes_append() {
+    if !has_io_uring() {
+        return skipped("io_uring is forbidden");
+    }
+    known_bug("bug-append-by-flag-overwrote-appends", "the log", || {
+        let farm = Farm::new(2);
+        let log = File::create(farm.path(0, "log")).unwrap();
+        let call = || assert_eq!(write_by_io_uring(&log, b"b", 0, libc::RWF_APPEND), Ok(1));
+        append_during(&farm, "fuse.write.begin", b"a", call);
+        assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
+    });
 }

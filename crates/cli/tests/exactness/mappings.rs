@@ -238,3 +238,26 @@ fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_fi
         });
     });
 }
+
+/// The kernel clears its pages of a hole after the node has answered, and holds nothing against a fault meanwhile.
+#[test]
+fn a_store_to_a_hole_that_has_been_seen_outlasts_the_punch() {
+    use rustix::fs::{FallocateFlags, fallocate};
+    allmend_env::known_race("bug-stores-zeroed-a-synced-write", "the store", || {
+        let farm = crate::common::Farm::new(1);
+        fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+        let file = read_write(&farm.path(0, "file"));
+        let (mapping, punch) =
+            (Mapping::new(&file, PAGE, true), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+        for _ in 0..tries(300, 30_000) {
+            std::thread::scope(|scope| {
+                scope.spawn(|| fallocate(&file, punch, 0, PAGE as u64).unwrap());
+                while mapping.get(0) != 0 {
+                    std::thread::yield_now();
+                }
+                mapping.set(0, 1);
+            });
+            assert_eq!(mapping.get(0), 1, "the store");
+        }
+    });
+}

@@ -242,7 +242,7 @@ fn share(dir: &Path) {
     mount_change(dir, MountPropagationFlags::SHARED).unwrap();
 }
 
-fn confine(kind: Kind, command: &mut Command) {
+pub fn confine(kind: Kind, command: &mut Command) {
     match kind {
         Kind::Ordinary | Kind::Container | Kind::Local => {}
         Kind::OldestKernel => _ = command.arg("--oldest-kernel"),

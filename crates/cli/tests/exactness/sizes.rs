@@ -11,7 +11,8 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::common::{Farm, Mapping, contents, wait_until};
 use crate::rig::{
-    Kind, PAGE, Rig, beside, judge, judge_confined, judge_mapped, judge_on, read_write, stagger, tries,
+    Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, stagger,
+    tries,
 };
 
 /// How the file comes to end one page later, or earlier.
@@ -232,4 +233,27 @@ fn a_create_of_a_second_name_does_not_wait_for_a_write_that_waits_for_it() {
     });
     drop(writer);
     farm.finish();
+}
+
+/// The file is shortened once no path leads to node 1's mount, where it is still open.
+fn seek_on_a_detached_mount(kind: Kind) {
+    let farm = Farm::new(1);
+    let node = farm.spawn(1, |command| confine(kind, command));
+    node.wait_until_mounted();
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+    let file = File::open(node.path("file")).unwrap();
+    rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::DETACH).unwrap();
+    read_write(&farm.path(0, "file")).set_len(1).unwrap();
+    assert_eq!((&file).seek(SeekFrom::End(0)).ok(), Some(1), "the end");
+}
+
+#[test]
+fn a_seek_on_a_detached_mount_finds_the_end_that_another_node_has_set() {
+    seek_on_a_detached_mount(Kind::Ordinary);
+}
+
+#[test]
+fn a_seek_on_a_detached_mount_without_file_handles_finds_the_end() {
+    let seek = || seek_on_a_detached_mount(Kind::NoHandles);
+    allmend_env::known_bug("bug-reads-gave-zeros-past-the-end", "the end", seek);
 }

@@ -7,17 +7,24 @@
 //! The lock may move on while an announcement is on its way. A write by the next holder can then lie past the size
 //! that some kernel has, though it extends nothing. So the lock says whether the size has been announced, and a
 //! holder that is not told so announces it with its first write.
+//!
+//! They are told that it has shrunk too, but only for the sake of an append's offset and of `RLIMIT_FSIZE`. No bytes
+//! depend on that, so it is not waited for long.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_format::{FileId, NodeId};
+use allmend_env::{spawn, timeout};
+use allmend_format::{FileId, NodeId, Protocols};
 use futures::future::join_all;
 
 use crate::inode::{Exclusive, Inode};
 use crate::{Fs, Result, peers};
 
 const CATCH_UP_BATCH: usize = 64;
+
+const SHRINKING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The other nodes that may have a file open. None can be added while its lock stays here exclusively.
 pub(crate) struct Openers {
@@ -35,16 +42,10 @@ pub struct Growth(Option<(FileId, u64, Rc<Openers>)>);
 impl Growth {
     /// To be taken before `file` is extended to `size`, so that nothing has to wait after the change.
     pub(crate) async fn prepare(fs: &Fs, file: &Exclusive, size: u64) -> Result<Self> {
-        let known = file.openers.borrow().clone();
-        let announced = if file.was_announced.get() { file.size() } else { 0 };
-        let openers = match known {
-            Some(openers) => openers,
-            None if size <= announced => return Ok(Self::default()),
-            None => {
-                let nodes = Box::pin(fs.locks.pinners(file.guard())).await?.into();
-                file.openers.borrow_mut().insert(Rc::new(Openers { nodes, size: announced.into() })).clone()
-            }
-        };
+        if file.openers.borrow().is_none() && size <= file.announced_size() {
+            return Ok(Self::default());
+        }
+        let openers = fs.openers(file).await?;
         openers.size.update(|reached| reached.min(file.size()));
         let is_followed = size > openers.size.get() && !openers.nodes.borrow().is_empty();
         Ok(Self(is_followed.then_some((file.id, size, openers))))
@@ -76,6 +77,10 @@ impl Growth {
 }
 
 impl Inode {
+    fn announced_size(&self) -> u64 {
+        if self.was_announced.get() { self.size() } else { 0 }
+    }
+
     /// The lock is ceasing to be exclusive, so other nodes can open the file.
     pub(crate) fn forget_openers(&self) {
         if let Some(openers) = self.openers.take() {
@@ -85,6 +90,41 @@ impl Inode {
 }
 
 impl Fs {
+    async fn openers(&self, file: &Exclusive) -> Result<Rc<Openers>> {
+        if let Some(known) = file.openers.borrow().clone() {
+            return Ok(known);
+        }
+        let nodes = Box::pin(self.locks.pinners(file.guard())).await?.into();
+        Ok(file
+            .openers
+            .borrow_mut()
+            .insert(Rc::new(Openers { nodes, size: file.announced_size().into() }))
+            .clone())
+    }
+
+    /// Whom to tell if `file` is given this `size`.
+    pub(crate) async fn to_tell_of_shrinking(&self, file: &Exclusive, size: u64) -> Result<Vec<NodeId>> {
+        if size >= file.size() {
+            return Ok(Vec::new());
+        }
+        let mut nodes = self.openers(file).await?.nodes.borrow().clone();
+        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::SHRINKING));
+        Ok(nodes)
+    }
+
+    /// The caller must hold no lock, since those nodes will need the file's.
+    pub(crate) async fn tell_of_shrinking(&self, nodes: Vec<NodeId>, file: FileId, size: u64) {
+        let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
+        let tell = spawn(async move {
+            let news = (file, size);
+            join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::SHRUNK, &news))).await;
+        });
+        // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
+        if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {
+            let _ = timeout(SHRINKING_PATIENCE, tell).await;
+        }
+    }
+
     /// Hears of growth elsewhere, and answers whether the file is still open here.
     pub(crate) fn serve_extensions(&self) {
         self.serve(peers::EXTENDED, async |fs, _, (file, size): (FileId, u64)| {
@@ -92,6 +132,11 @@ impl Fs {
                 kernel.extended(file, size).await;
             }
             fs.is_open(file)
+        });
+        self.serve(peers::SHRUNK, async |fs, _, (file, size): (FileId, u64)| {
+            if let Some(kernel) = fs.kernel_cache() {
+                kernel.shrunk(file, size).await;
+            }
         });
     }
 

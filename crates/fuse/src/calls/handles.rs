@@ -155,6 +155,9 @@ impl Adapter {
         let opened = self.opened(inode, handle, flags, self.mapper_for(inode, flags).await);
         drop(counted);
         self.cache.raise_unless_current(&inode.file, attr.size).await;
+        if flags as libc::c_int & libc::O_APPEND != 0 {
+            self.cache.lower_for_appends(inode, attr.size).await;
+        }
         Ok(Reply::small(opened))
     }
 

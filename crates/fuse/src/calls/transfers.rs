@@ -56,6 +56,7 @@ impl Adapter {
             expect_wanted()?;
             let is_short = data.len() < length;
             if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
+                self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !self.cache.would_be_cleared(inode, bytes.start, &data) {
                 fill.finish();

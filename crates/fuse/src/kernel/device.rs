@@ -156,6 +156,10 @@ impl Kernel for Device {
         self.own_calls.syncfs().boxed_local()
     }
 
+    fn note_waiter(&self, thread: u32) {
+        self.own_calls.note_waiter(thread);
+    }
+
     fn is_ours(&self, thread: u32) -> bool {
         self.own_calls.is_ours(thread)
     }

@@ -84,6 +84,9 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Names a caller that has a file open or mapped, and is about to wait for such calls.
+    fn note_waiter(&self, _thread: u32) {}
+
     /// Whether `thread` is one that makes those calls.
     fn is_ours(&self, thread: u32) -> bool;
 

@@ -3,7 +3,8 @@
 //! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks it up in the root
 //! directory, under a name that is too long for a real file, and so waits while a call has that directory locked.
 //!
-//! The mount is held only during a call, or it could not be unmounted. So some path must still lead to it.
+//! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, root finds
+//! it among the files of the caller that is waiting.
 
 #![allow(unsafe_code)]
 
@@ -41,6 +42,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     threads: HashSet<u32>,
+    /// The last caller that has had to wait for a size.
+    caller: u32,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
     reached: HashMap<u64, Weak<OwnedFd>>,
 }
@@ -58,6 +61,11 @@ impl OwnCalls {
 
     pub fn is_ours(&self, thread: u32) -> bool {
         self.0.state().threads.contains(&thread)
+    }
+
+    /// See [`Kernel::note_waiter`](super::Kernel::note_waiter).
+    pub fn note_waiter(&self, thread: u32) {
+        self.0.state().caller = thread;
     }
 
     /// Starts a `statx` with these flags. The result is its thread, and the size unless it has failed.
@@ -120,7 +128,10 @@ impl Shared {
     fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
-            let root = self.root_at(&self.path).or_else(|| self.root_elsewhere())?;
+            let root = self
+                .root_at(&self.path)
+                .or_else(|| self.root_elsewhere())
+                .or_else(|| self.held_by_caller())?;
             let file = Arc::new(by_handle(&root, inode).or_else(|| by_name(&root, inode))?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
@@ -130,7 +141,16 @@ impl Shared {
     fn root_at(&self, path: &Path) -> Option<OwnedFd> {
         let root = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         let attr = statx(&root, AtFlags::STATX_DONT_SYNC)?;
-        ((attr.stx_dev_major, attr.stx_dev_minor) == (0, self.connection)).then_some(root)
+        let is_plain =
+            matches!(libc::mode_t::from(attr.stx_mode) & libc::S_IFMT, libc::S_IFDIR | libc::S_IFREG);
+        (is_plain && (attr.stx_dev_major, attr.stx_dev_minor) == (0, self.connection)).then_some(root)
+    }
+
+    /// Any file of the mount does as well as its root, for a file handle.
+    fn held_by_caller(&self) -> Option<OwnedFd> {
+        let caller = self.state().caller;
+        let lists = ["fd", "map_files"].map(|list| std::fs::read_dir(format!("/proc/{caller}/{list}")));
+        lists.into_iter().flatten().flatten().find_map(|entry| self.root_at(&entry.ok()?.path()))
     }
 
     /// The mount may have been moved, or bound elsewhere and then detached.
@@ -149,9 +169,13 @@ fn statx(file: &OwnedFd, flags: AtFlags) -> Option<Statx> {
     rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).ok()
 }
 
+fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {
+    let path = format!("/proc/self/fd/{}", place.as_raw_fd());
+    rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+}
+
 fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let file = open_to_read(file)?;
     bytes.clone().step_by(READ_BYTES_MAX).try_for_each(|offset| {
         let length = READ_BYTES_MAX.min((bytes.end - offset) as usize);
         let is_noticed = || {
@@ -166,7 +190,7 @@ fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
 
 /// It takes `CAP_DAC_READ_SEARCH`.
 fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
-    let root = rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let root = open_to_read(root)?;
     let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
     let how = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: `handle` is a whole `file_handle`, and outlives the call.

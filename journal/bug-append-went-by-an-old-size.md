@@ -1,0 +1,27 @@
+# An append went by the size from before another node's truncate
+
+Open for an append that overlaps another node's change.
+
+## How it showed
+
+After another node had emptied a log, an append under `ulimit -f` was killed by `SIGXFSZ`. Without a limit, the descriptor's offset was wrong from then on.
+
+## Cause
+
+The kernel checks the limit against `i_size` and adds the count to it, before the node hears of the write. Only growth was announced.
+
+## Fix
+
+A truncate tells the nodes that have the file open. Those that have it open for writing lower their kernel's size, as does an open with `O_APPEND`.
+
+## What was tried
+
+The reply to a write has only a count, so nothing can correct the offset of an append that another node's has overtaken. Its bytes go to the right place.
+
+## Test
+
+`exactness::appends::an_append_goes_by_the_size_that_another_node_has_cut_the_file_to`. For the rest, `the_offset_after_an_overtaken_append_is_its_end` there.
+
+## Cost
+
+A new message, in version 5 of the protocol. A truncate that shortens a file asks who has it open, and waits up to a second for them.
