@@ -156,6 +156,18 @@ fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
     assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
 }
 
+/// Such a node has no file handles with which to reach its own inodes.
+#[test]
+fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
+    let script = r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        user perl -e 'open $cut, ">", "farm/mnt/1/file" and open $held, "<", "farm/mnt/0/file" or die;
+            for (9000, 5, 70000, 0) { truncate $cut, $_; print 0 + (sysseek($held, 0, 2) or die), " " }'"#;
+    assert!(
+        with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("9000 5 70000 0 ")
+    );
+}
+
 /// Runs `script` with a volume, where `start COMMAND...` waits until the node has mounted, `crash` kills it,
 /// and `replaced` expects one mount on `own`, which works.
 fn with_remounts(script: &str) {
