@@ -220,7 +220,7 @@ fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_fi
         fs::write(rig.path(0, "source"), Vec::from_iter((0..3 * LEN).map(|at| (at % 251) as u8))).unwrap();
         File::create(rig.path(0, "target")).unwrap().set_len(LEN as u64).unwrap();
         let (source, watched) =
-            (File::open(rig.path(0, "source")).unwrap(), File::open(rig.path(1, "target")).unwrap());
+            (read_write(&rig.path(0, "source")), File::open(rig.path(1, "target")).unwrap());
         let mapping = Mapping::new(&read_write(&rig.path(0, "target")), LEN, true);
         let step = |_| {
             watched.read_at(&mut [0], 0).unwrap();

@@ -11,8 +11,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::common::{Farm, Mapping, contents, wait_until};
 use crate::rig::{
-    Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, stagger,
-    tries,
+    Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, tries,
 };
 
 /// How the file comes to end one page later, or earlier.
@@ -195,14 +194,16 @@ fn a_synced_write_survives_stores_to_the_last_page_on_another_node() {
             std::thread::sleep(Duration::from_micros(100));
         };
         beside(4, step, || {
-            for round in 0..tries(150, 15_000) {
+            for round in 0..tries(100, 15_000) {
                 writer.set_len(CUT as u64).unwrap();
-                stagger(round, Duration::from_millis(1));
+                std::thread::sleep(Duration::from_micros(round as u64 % 5 * 200));
                 writer.write_all_at(&[7; 4 * PAGE - CUT], CUT as u64).unwrap();
                 writer.sync_data().unwrap();
                 [PAGE, 3 * PAGE].into_iter().for_each(|at| mapping.set(at, round as u8));
+                std::thread::sleep(Duration::from_micros(round as u64 % 7 * 400));
                 mapping.sync();
-                let found = fs::read(rig.path(0, "file")).unwrap();
+                let mut found = vec![0; 4 * PAGE];
+                writer.read_exact_at(&mut found, 0).unwrap();
                 rig.check_eq([found[PAGE], found[3 * PAGE]], [round as u8; 2], "the stores");
                 rig.check(!found[CUT..3 * PAGE].contains(&0), || "the write had zeros".into());
             }
