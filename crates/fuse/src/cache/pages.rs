@@ -199,10 +199,6 @@ impl Pages {
         self.change.notify_waiters();
     }
 
-    pub(super) fn is_locked(&self, inode: &Inode, offset: u64) -> bool {
-        self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&offset))
-    }
-
     pub(super) fn has_fills(&self, inode: &Inode) -> bool {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
