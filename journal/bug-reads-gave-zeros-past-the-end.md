@@ -1,6 +1,6 @@
 # Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were
 
-Open for `splice`, and for an ordinary user's mount that no path leads to.
+Open for `splice`, for a mapping beside a local appender, and for an ordinary user's mount that no path leads to.
 
 ## How it showed
 
@@ -27,10 +27,14 @@ Linux 6.6, a `stat` that undid a cached write. A recall now also starts again if
 Left: `splice` takes a page and the size at different moments, which nothing here can prevent. An ordinary user's lookup waits while a call has the root directory
 locked, so a seek in a shortened file of that directory, beside its `unlink`, can end in `EIO`.
 
+A mapping has also shown a page past the end, once in some hundreds of tries, beside a local append that went by a size from before another node's truncate. The likely
+cause, not confirmed: the appender sleeps on the page that is being filled *before* it raises `i_size`, and after 50 ms that sleep counts as its receipt. The mend would
+be to treat such a write as a truncator.
+
 ## Test
 
 `exactness::sizes`, the simulator and the torture's `save_over`, none of which excuses zeros any more.
-For the rest, `a_seek_on_a_detached_mount_without_file_handles_finds_the_end` there, and `ALLMEND_SIM=splits` in the simulator.
+For the rest, `a_mapping_has_no_page_past_the_end_beside_an_appender` and `a_seek_on_a_detached_mount_without_file_handles_finds_the_end` there, and `ALLMEND_SIM=splits` in the simulator.
 
 ## Cost
 

@@ -138,8 +138,7 @@ fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_fi
 }
 
 /// Each save leaves node 0's kernel with too large a size, and its appends keep that kernel from taking a smaller one.
-#[test]
-fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
+fn look_beside_an_appender(by_mapping: bool) {
     const LINE: &[u8] = b"appended";
     judge_on(&[Kind::Ordinary, Kind::NoHandles], 2, |rig| {
         fs::write(rig.path(0, "log"), [1; 8 * PAGE]).unwrap();
@@ -158,12 +157,12 @@ fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
             }
         };
         beside(2, step, || {
-            for round in 0..tries(100, 10_000) {
+            for _ in 0..tries(100, 10_000) {
                 (&saver).write_all(&[1; 8 * PAGE]).unwrap();
                 let before = appended.load(SeqCst);
                 saver.set_len(1).unwrap();
                 let most = || (1 + LINE.len() + appended.load(SeqCst) - before) as u64;
-                if round % 2 == 0 {
+                if !by_mapping {
                     let end = (&reader).seek(SeekFrom::End(0)).unwrap();
                     rig.check(end <= most(), || "a seek found an end that had been cut off".into());
                 } else {
@@ -174,6 +173,17 @@ fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
             }
         });
     });
+}
+
+#[test]
+fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
+    look_beside_an_appender(false);
+}
+
+#[test]
+fn a_mapping_has_no_page_past_the_end_beside_an_appender() {
+    let look = || look_beside_an_appender(true);
+    allmend_env::known_race("bug-reads-gave-zeros-past-the-end", "a mapping had a page past the end", look);
 }
 
 /// Node 1 keeps storing to the page in which the file ends, while node 0 cuts it there and extends it again.
