@@ -294,4 +294,37 @@ class Operator(Scene):
         run.event("fault", start=start, **facts)
 
 
-SCENES = {"whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}
+class Slow(Scene):
+    """A node runs for only a part of the time, or the disk is slow. Neither is silent for long enough to be fenced."""
+    def step(self):
+        run, start, node = self.run, now(), random.choice(self.run.nodes)
+        if random.random() < 0.6:
+            facts, stopped, running = dict(kind="pause", mounts=[node.name], fatal=False), random.uniform(0.1, 1.2), random.uniform(0.1, 0.5)
+            run.event("strike", **facts)
+            while now() < start + 8:
+                node.send(signal.SIGSTOP), time.sleep(stopped), node.send(signal.SIGCONT), time.sleep(running)
+        else:
+            facts = dict(kind="disk-stall", mounts=[], fatal=False)
+            run.event("strike", **facts)
+            run.disk("faults", f"latency_us={random.randrange(20_000, 300_000)}"), time.sleep(5), run.disk("faults", "latency_us=0")
+        run.event("fault", start=start, **facts)
+
+
+class LostDisk(Scene):
+    """A node loses both controllers, and still answers its peers."""
+    loads = "frames,cells"
+
+    def step(self):
+        run, victim = self.run, random.choice(self.run.nodes)
+        slot, start, facts = self.slot(victim), now(), dict(kind="disk-loss", mounts=[victim.name], fatal=True)
+        run.event("strike", **facts)
+        victim.cut("10.9.0.1")
+        rise = wait_for(120, lambda: sum(s["generation"] - slot["generation"] for s in run.slots() if s["slot"] == slot["slot"]))
+        run.event("recovery", mount=victim.name, start=start, rise=rise or None)
+        self.observe("P8", now() < start + 100, "a node without its disk is not fenced after 90 s", seconds=now() - start)
+        victim.cut()
+        run.ended(victim)
+        run.event("fault", start=start, **facts)
+
+
+SCENES = {"slow": Slow, "lost-disk": LostDisk, "whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}
