@@ -1,6 +1,4 @@
-# A journal that cannot be replayed holds calls for ever
-
-**Open.**
+# A journal that could not be replayed held calls for ever
 
 ## How it showed
 
@@ -10,10 +8,15 @@
 
 The dead node's locks are withheld until its journal is replayed, and the replay is tried for ever.
 
-## What was tried
+## Fix
 
-No right answer can be given, since confirmed changes lie in the unread sectors. The calls could fail with `EIO` after some time, which would fail jobs that a passing fault only delays today. That has not been built.
+No right answer can be given, since confirmed changes lie in the unread sectors. A recoverer that has failed for 30 s tells the members (`cluster/src/blockage.rs`), and
+calls that wait for the dead node's locks then fail with `EIO` (`fs/src/blocked.rs`). The replay is still tried, and all works again once it succeeds.
 
 ## Test
 
-`a_call_ends_though_a_dead_nodes_journal_cannot_be_read`, in `crates/fs/tests/fs/open_bugs.rs`, is expected to fail.
+`a_call_ends_though_a_dead_nodes_journal_cannot_be_read` and `only_the_calls_that_need_an_unrecoverable_node_fail_and_only_until_it_is_recovered`.
+
+## Cost
+
+A fault that lasts over 30 s fails the calls that it used to delay. One new message, in version 5 of the protocol.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::watch;
 
+use crate::blockage::{Blockages, listen_for_blockages};
 use crate::dark::{self, Waits};
 use crate::duty::Duties;
 use crate::peers::Peers;
@@ -25,7 +26,7 @@ use crate::{
 
 /// This node's membership. Clones share it. It lasts until [`Cluster::stopped`] resolves.
 #[derive(Clone)]
-pub struct Cluster(Rc<Node>);
+pub struct Cluster(pub(crate) Rc<Node>);
 
 /// What the tasks of one member share.
 pub(crate) struct Node {
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub is_isolated: Cell<bool>,
     pub duties: Duties,
     pub waits: Waits,
+    pub blockages: Blockages,
     /// Whom to tell before this node comes back from being void.
     pub on_void: RefCell<Vec<Box<dyn Fn()>>>,
     /// The session as the layers above use it. Its commands do not overtake others, as those of `me` do.
@@ -80,6 +82,7 @@ impl Cluster {
                 return Err(error);
             }
         };
+        me.views.patience.take();
         let others = me.views.view().members.len().saturating_sub(1);
         tracing::info!("joined as node {id} at {address}, beside {others} others");
 
@@ -93,9 +96,11 @@ impl Cluster {
             disk,
             duties: Duties::default(),
             waits: Waits::default(),
+            blockages: Blockages::default(),
             on_void: RefCell::default(),
         });
         dark::listen_for_waiters(&node);
+        listen_for_blockages(&node);
         node.me.spawn(node.clone(), crate::watch::keep_watch);
         node.me.spawn(node.clone(), partition::take_part_in_surveys);
         node.me.spawn(node.clone(), partition::judge_surveys);

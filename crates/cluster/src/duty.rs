@@ -9,11 +9,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{reached, sleep};
+use allmend_env::{now, reached, sleep};
 use allmend_format::NodeId;
 use tokio::sync::watch;
 
 use crate::Error;
+use crate::blockage::{self, BLOCKED_AFTER, Blockage};
 use crate::cluster::Node;
 use crate::recovery::{Recovered, recover};
 use crate::silence::Silence;
@@ -64,8 +65,9 @@ impl Duty {
     /// Tries until the dead node is recovered, here or elsewhere, or until this member leaves.
     pub async fn fulfil(self, silence: Silence) {
         let (Node { me, replay, duties, .. }, dead) = (&*self.node, self.dead);
-        let mut pause = me.timing.beat;
+        let (mut pause, mut failing_since) = (me.timing.beat, None);
         while !duties.is_closed.get() {
+            let began = now();
             match recover(me, dead, silence.clone(), replay).await {
                 Ok(Recovered::Here | Recovered::Elsewhere) => return,
                 Ok(Recovered::NotYet) => {}
@@ -76,7 +78,11 @@ impl Duty {
                     // fenced, it has said so and stopped by then.
                     tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}");
                     pause = (pause * 2).min(RETRY_PAUSE_MAX);
-                    if pause == RETRY_PAUSE_MAX {
+                    let is_blocked = failing_since.get_or_insert(began).elapsed() >= BLOCKED_AFTER;
+                    if is_blocked {
+                        blockage::report(&self.node, Blockage::Recovery(dead));
+                    }
+                    if pause == RETRY_PAUSE_MAX || is_blocked {
                         duties.stuck.send_replace(Some(error));
                     }
                 }

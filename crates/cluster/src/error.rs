@@ -41,6 +41,11 @@ pub enum Error {
     DamagedControl(Slot),
     #[error("the list of members on the disk is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedView,
+    #[error(
+        "the disk cannot read sector {0}, through which the nodes coordinate; \
+         see to the disk, or stop every node and run `allmend fsck --repair`"
+    )]
+    Unreadable(u64),
     #[error("cannot replay the journal of node {node}: {cause}")]
     Replay { node: NodeId, cause: String },
     #[error(transparent)]

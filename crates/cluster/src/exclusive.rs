@@ -8,9 +8,9 @@ use std::rc::Rc;
 
 use allmend_device::{Disk, Witness};
 use allmend_env::{failpoint, reached};
-use allmend_format::slot::{Control, ReservationKey, Writer};
+use allmend_format::slot::{ReservationKey, Writer};
 use allmend_format::view::Roster;
-use allmend_format::{NodeId, Slot, Superblock};
+use allmend_format::{NodeId, Superblock};
 use futures::future::{join_all, try_join_all};
 
 use crate::fence::{fence, fence_all_but, fence_key};
@@ -19,7 +19,7 @@ use crate::mounted::refuse_if_alive;
 use crate::recovery::recover;
 use crate::registrant::{Registrant, Running};
 use crate::silence::{Silence, find_dead};
-use crate::{Error, Replay, Result, Timing, mkfs, slots, witness};
+use crate::{Error, Replay, Result, Timing, mkfs, witness};
 
 const NAME: &str = "fsck";
 
@@ -107,11 +107,8 @@ async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;
         let number = me.views.number();
-        let controls = slots::read_all(&me.disk, &me.superblock).await?;
-        let refuse = async |(slot, control): (Slot, Option<Control>)| {
-            refuse_if_alive(me, slot, &control.ok_or(Error::DamagedControl(slot))?).await
-        };
-        try_join_all(controls.into_iter().map(refuse)).await?;
+        let controls = me.all_controls().await?;
+        try_join_all(controls.iter().map(|(slot, control)| refuse_if_alive(me, *slot, control))).await?;
         // If the view's number is the same, nobody has joined since all tenants were found dead.
         let mark = |roster: &mut Roster| {
             if roster.head.number == number && roster.head.exclusive.is_none() {
@@ -133,7 +130,7 @@ async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec
 
     // Whoever registers from now on sees the mark before it writes anything that matters.
     let tenants = async || -> Result<Vec<NodeId>> {
-        let taken = me.controls().await?.into_iter().filter(|(_, control)| control.tenant.is_some());
+        let taken = me.all_controls().await?.into_iter().filter(|(_, control)| control.tenant.is_some());
         Ok(taken.map(|(slot, control)| control.node_in(slot)).collect())
     };
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;

@@ -150,7 +150,7 @@ pub(crate) async fn fence_all_but(disk: &Disk, spared: &[ReservationKey]) -> Res
 /// `target` is a node's name, a slot's number, or an incarnation such as `3.7`. The members then
 /// recover it at once; if there are none, the next mount does.
 pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) -> Result<(NodeId, String)> {
-    let (node, name) = find(slots::read_all(disk, superblock).await?, target)?;
+    let (node, name) = find(slots::read_all(disk, superblock, Duration::ZERO).await?, target)?;
     let me = Registrant::register(disk, superblock, "administrator", Timing::default()).await?;
     let order = async {
         fence(&me, node).await?;

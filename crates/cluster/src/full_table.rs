@@ -35,7 +35,7 @@ pub(crate) async fn register_among_the_dead(
 
 /// Takes a registration from some dead tenant. False if none has one.
 async fn make_room(disk: &Disk, superblock: &Superblock, timing: Timing) -> Result<bool> {
-    let controls = slots::read_all(disk, superblock).await?.into_iter();
+    let controls = slots::read_all(disk, superblock, crate::READ_PATIENCE).await?.into_iter();
     let looks = controls.map(|(slot, control)| key_if_dead(disk, superblock, timing, slot, control));
     let mut dead: Vec<_> = join_all(looks).await.into_iter().flatten().collect();
     while !dead.is_empty() {

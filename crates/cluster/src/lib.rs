@@ -7,6 +7,7 @@
 //! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch`, which decides
 //! when it runs. `docs/recovery.md` argues why it is right.
 
+mod blockage;
 mod clock;
 mod cluster;
 mod config;
@@ -43,6 +44,7 @@ mod void;
 mod watch;
 mod witness;
 
+pub use blockage::{BLOCKED_AFTER, Blockage};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};
 pub use error::{Error, Gone, Stopped};
@@ -51,7 +53,7 @@ pub use fence::{Fenced, fence_by_order};
 pub use mend::{Mended, Mending};
 pub use mkfs::{check_can_fence, check_nobody_beats, format_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
-pub use read_errors::{READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_steadily};
+pub use read_errors::{READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily};
 pub use recovery::Replay;
 pub use remap::RemappedDisk;
 pub use slots::damaged_slots;

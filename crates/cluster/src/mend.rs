@@ -18,7 +18,7 @@ use crate::full_table::register_among_the_dead;
 use crate::mounted::refuse_if_anybody_lives;
 use crate::registrant::withdraw;
 use crate::slots::{self, Reading};
-use crate::{Error, Exclusive, Result, Timing, mkfs, view_store};
+use crate::{Error, Exclusive, READ_PATIENCE, Result, Timing, mkfs, read_sectors, view_store};
 
 /// A sector that was rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,17 @@ impl Mending {
             .collect()
     }
 
-    /// Rebuilds that, and takes the volume.
+    /// Where those of the sectors to be rebuilt are that the disk cannot read.
+    pub async fn unreadable(&self, superblock: &Superblock) -> Result<Vec<u64>> {
+        let places = |mended| match mended {
+            Mended::Control(slot) => vec![superblock.control_offset(slot)],
+            Mended::View => view_store::offsets(superblock),
+        };
+        let offsets = Vec::from_iter(self.plan().into_iter().flat_map(places));
+        Ok(read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable)
+    }
+
+    /// Rebuilds that, where `superblock` now has it, and takes the volume.
     pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
         let mended = self.plan();
         if let Some(examined) = self.damaged {
@@ -126,11 +136,11 @@ async fn rebuild(
 }
 
 async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
-    let roster = match view_store::read(disk, superblock, Reading::Hint).await {
-        Err(Error::DamagedView) => None,
+    let roster = match view_store::read(disk, superblock, Reading::Hint, READ_PATIENCE).await {
+        Err(Error::DamagedView | Error::Unreadable(_)) => None,
         found => Some(found?.0),
     };
-    let mut controls = slots::read_all(disk, superblock).await?;
+    let mut controls = slots::read_all(disk, superblock, READ_PATIENCE).await?;
     // Of the two, the view has the later generation, which is the safe one to go on from.
     for (entry, (_, control)) in roster.iter().flat_map(|roster| &roster.entries).zip(&mut controls) {
         control.take_if(|control| entry.contradicts(control));

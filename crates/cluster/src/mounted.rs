@@ -15,7 +15,7 @@ use futures::future::join_all;
 
 use crate::registrant::{Registrant, our_keys};
 use crate::silence::{Port, find_dead};
-use crate::{Error, Result, Timing, Visit, read_around_errors};
+use crate::{Error, Result, Timing, Visit, read_sectors};
 
 const KNOCK_TIME: Duration = Duration::from_secs(1);
 
@@ -53,16 +53,14 @@ pub(crate) async fn refuse_if_anybody_lives(
     layout: &Superblock,
     superblock: Option<&Superblock>,
 ) -> Result<()> {
-    let read = async |offset, len| disk.read(offset, len).await;
-    let read = async |offset, len| {
-        Result::<_>::Ok(read_around_errors(&read, offset, len, Duration::ZERO).await?.bytes)
+    let read =
+        async |offsets: Vec<u64>| Result::<_>::Ok(read_sectors(disk, &offsets, Duration::ZERO).await?.bytes);
+    let slots = || (0..SLOTS_MAX).map(Slot);
+    let heartbeats = || {
+        let lobby = layout.view_area().step_by(SECTOR_BYTES);
+        read(lobby.chain(slots().map(|slot| layout.heartbeat_offset(slot))).collect())
     };
-    let (table_bytes, view) = (usize::from(SLOTS_MAX) * SECTOR_BYTES, layout.view_area());
-    let heartbeats = async || -> Result<_> {
-        let lobby = read(view.start, (view.end - view.start) as usize).await?;
-        Ok((lobby, read(layout.heartbeat_offset(Slot(0)), table_bytes).await?))
-    };
-    let table = read(layout.control_offset(Slot(0)), table_bytes).await?;
+    let table = read(slots().map(|slot| layout.control_offset(slot)).collect()).await?;
     let decode = |(slot, sector): (u16, &Sector)| {
         let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
         let control = Control::decode(sector, volume, slot)?;

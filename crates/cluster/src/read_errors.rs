@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use allmend_device::{Error, Result};
+use allmend_device::{Disk, Error, Result};
 use allmend_env::{now, reached, sleep};
 use allmend_format::SECTOR_BYTES;
 use bytes::Bytes;
@@ -14,6 +14,9 @@ use futures::future::try_join_all;
 
 /// For how long a sector is tried before it counts as unreadable.
 pub const READ_PATIENCE: Duration = Duration::from_secs(10);
+
+/// For how long a member does without a sector that all its work needs, before it stops.
+pub(crate) const MEMBER_PATIENCE: Duration = Duration::from_secs(45);
 
 /// The pause between two tries.
 pub const READ_PAUSE: Duration = Duration::from_millis(200);
@@ -29,7 +32,7 @@ const READS_MAX: u32 = 16;
 pub struct Stretch {
     /// Zeros stand in for those that it could not.
     pub bytes: Bytes,
-    /// Where on the disk those are, in rising order.
+    /// Where on the disk those are.
     pub unreadable: Vec<u64>,
 }
 
@@ -56,11 +59,25 @@ pub async fn read_around_errors(
     let part = |skip: usize| {
         Box::pin(read_around_errors(read, offset + skip as u64, step.min(len - skip), patience))
     };
-    let parts = try_join_all((0..len).step_by(step).map(part)).await?;
-    Ok(Stretch {
+    Ok(join(try_join_all((0..len).step_by(step).map(part)).await?))
+}
+
+/// Like [`read_around_errors`], for the sectors at `offsets` in that order. Neighbours share a read.
+pub async fn read_sectors(disk: &Disk, offsets: &[u64], patience: Duration) -> Result<Stretch> {
+    let read = async |offset, len| disk.read(offset, len).await;
+    let runs = offsets.chunk_by(|left, right| left + SECTOR_BYTES as u64 == *right);
+    let reads = runs.map(|run| read_around_errors(&read, run[0], run.len() * SECTOR_BYTES, patience));
+    Ok(join(try_join_all(reads).await?))
+}
+
+fn join(mut parts: Vec<Stretch>) -> Stretch {
+    if parts.len() == 1 {
+        return parts.remove(0);
+    }
+    Stretch {
         bytes: parts.iter().flat_map(|part| part.bytes.iter().copied()).collect(),
         unreadable: parts.into_iter().flat_map(|part| part.unreadable).collect(),
-    })
+    }
 }
 
 /// Repeats `read` until its bytes are sound, some are unreadable, or it has given the same twice in a row: a bit

@@ -15,7 +15,6 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result, Swap};
 use allmend_env::{failpoint, reached};
@@ -25,12 +24,10 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
+use crate::read_errors::MEMBER_PATIENCE;
 use crate::{Cluster, READ_PATIENCE, read_around_errors, read_steadily};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
-
-/// For how long a member tries to read the table. All its reads and writes wait meanwhile, and fail afterwards.
-const MEMBER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How many spares are tried for one run of bad sectors.
 const SPARE_ATTEMPTS: usize = 3;
@@ -107,6 +104,19 @@ impl RemappedDisk {
             self.write_piece(piece.start, data.split_to((piece.end - piece.start) as usize))
         };
         join_all(pieces.into_iter().map(write)).await.into_iter().collect()
+    }
+
+    /// Writes a place that could not be read. Spares replace the sectors that cannot be read even afterwards, as far
+    /// as there are spares.
+    pub async fn write_readably(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write(offset, data.clone()).await?;
+        let read = async |offset, len| self.read(offset, len).await;
+        for bad in read_around_errors(&read, offset, data.len(), Default::default()).await?.unreadable {
+            let place = self.locate(bad, SECTOR_BYTES).await?.map_or(bad, |pieces| pieces[0].start);
+            let skip = (bad - offset) as usize;
+            self.replace(place / SECTOR, data.slice(skip..skip + SECTOR_BYTES)).await?;
+        }
+        Ok(())
     }
 
     /// Where the `len` bytes at `offset` lie. `None` if they are in their own place.

@@ -2,18 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use allmend_device::Error::Medium;
 use allmend_device::{Disk, PathStatus};
 use allmend_format::slot::{Control, Recovery};
 use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, Protocols, SECTOR_BYTES, Slot, Superblock};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use serde::Serialize;
 
 use crate::slots::{self, Reading};
-use crate::{Result, Timing, view_store};
+use crate::{Result, Timing, read_sectors, view_store};
 
 /// The state of a volume's cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -97,7 +96,7 @@ pub enum SlotState {
 /// Reads the state of the cluster. If any slot is taken this lasts a moment, to see who beats.
 pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
     let before = heartbeats(disk, superblock).await?;
-    let mut controls = slots::read_all(disk, superblock).await?;
+    let mut controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
     let mut is_beating = vec![false; controls.len()];
     let (timing, began) = (Timing::default(), allmend_env::now());
     let is_taken = |control: &Option<Control>| control.as_ref().is_some_and(|it| it.tenant.is_some());
@@ -108,9 +107,9 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         let after = heartbeats(disk, superblock).await?;
         is_beating =
             before.chunks(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES)).map(|(a, b)| a != b).collect();
-        controls = slots::read_all(disk, superblock).await?;
+        controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
     }
-    let (roster, _) = view_store::read(disk, superblock, Reading::Hint).await?;
+    let (roster, _) = view_store::read(disk, superblock, Reading::Hint, Duration::ZERO).await?;
     let keys = disk.read_keys().await?;
     let describe = |((slot, control), beats)| describe(slot, control, &roster, &keys, beats);
     // The volume may have grown since the caller read its superblock.
@@ -129,14 +128,8 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
 
 /// Every slot's heartbeat sector. One that cannot be read is given as zeros, and so looks silent.
 async fn heartbeats(disk: &Disk, superblock: &Superblock) -> Result<Bytes> {
-    let read_one = async |slot| match disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await {
-        Err(Medium(_)) => Ok(vec![0; SECTOR_BYTES].into()),
-        sector => sector,
-    };
-    match disk.read(superblock.heartbeat_offset(Slot(0)), superblock.sector_table_bytes()).await {
-        Err(Medium(_)) => Ok(try_join_all(superblock.possible_slots().map(read_one)).await?.concat().into()),
-        table => Ok(table?),
-    }
+    let offsets = Vec::from_iter(superblock.possible_slots().map(|slot| superblock.heartbeat_offset(slot)));
+    Ok(read_sectors(disk, &offsets, Duration::ZERO).await?.bytes)
 }
 
 fn describe(

@@ -126,7 +126,13 @@ async fn is_dead(me: &Registrant, key: ReservationKey) -> bool {
 async fn without_the_known(me: &Registrant, mut keys: Vec<ReservationKey>) -> Result<Vec<ReservationKey>> {
     if !keys.is_empty() {
         let mut known = BTreeSet::from([me.key, me.views.roster().head.sentinel]);
-        for tenant in me.controls().await?.into_iter().filter_map(|(_, control)| control.tenant) {
+        let controls = me.controls().await?;
+        // A member whose slot cannot be read may have any of the keys.
+        let is_read = |member: NodeId| controls.iter().any(|(slot, _)| *slot == member.slot);
+        if !me.views.roster().members().all(|(member, _)| is_read(member)) {
+            return Ok(Vec::new());
+        }
+        for tenant in controls.into_iter().filter_map(|(_, control)| control.tenant) {
             known.insert(tenant.key);
             known.extend(tenant.recoverer.map(|recoverer| recoverer.key));
         }

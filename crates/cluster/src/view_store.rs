@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Disk, Swap};
+use allmend_device::{Disk, Error as DiskError, Swap};
 use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::view::{CHANGES_MAX, Entry, Head, Roster, State};
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::sync::{Mutex, Notify, watch};
 
 use crate::slots::{Reading, read_decoded};
-use crate::{Error, Result, View};
+use crate::{Error, READ_PATIENCE, Result, Stretch, View, read_sectors};
 
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 
@@ -54,11 +54,16 @@ pub(crate) struct ViewStore {
     pub audience: Cell<Audience>,
     /// How many views this node has written.
     pub writes: Cell<u64>,
+    /// For how long a coordinating sector that the disk fails is tried. A member has its heartbeat to keep, and
+    /// starts its work again in any case, so it does not wait.
+    pub patience: Cell<Duration>,
+    /// Whether the disk failed the last try at the pages. Until one succeeds, each poll is another.
+    pages_failed: Cell<bool>,
 }
 
 impl ViewStore {
     pub async fn open(disk: Disk, superblock: Superblock) -> Result<Self> {
-        let (roster, pages) = read(&disk, &superblock, Reading::Durable).await?;
+        let (roster, pages) = read(&disk, &superblock, Reading::Durable, READ_PATIENCE).await?;
         Ok(Self {
             disk,
             superblock,
@@ -72,6 +77,8 @@ impl ViewStore {
             rumour: Notify::new(),
             audience: Cell::default(),
             writes: Cell::default(),
+            patience: Cell::new(READ_PATIENCE),
+            pages_failed: Cell::default(),
         })
     }
 
@@ -130,7 +137,13 @@ impl ViewStore {
     /// Looks whether there is a newer view, at the cost of one sector.
     pub async fn poll(&self) -> Result<()> {
         let sent = now();
-        let bytes = self.disk.read(self.superblock.view_area().start, SECTOR_BYTES).await?;
+        let mut offsets = offsets(&self.superblock);
+        offsets.truncate(if self.pages_failed.get() { usize::MAX } else { 1 });
+        let Stretch { bytes, unreadable } = read_sectors(&self.disk, &offsets, Duration::ZERO).await?;
+        if let Some(offset) = unreadable.first() {
+            return Err(Error::Unreadable(offset / SECTOR_BYTES as u64));
+        }
+        self.pages_failed.update(|failed| failed && offsets.len() == 1);
         if let Some(head) = Head::decode(&bytes.as_chunks().0[0], self.superblock.volume, 0) {
             self.heard_of(head.number);
             if head.number <= self.number() {
@@ -144,7 +157,8 @@ impl ViewStore {
     pub async fn refresh(&self) -> Result<()> {
         let sent = now();
         let decode = |sectors: &[Sector]| Head::decode(&sectors[0], self.superblock.volume, 0);
-        let head = read_decoded(&self.disk, self.superblock.view_area().start, 1, Reading::Durable, decode);
+        let offset = [self.superblock.view_offset(0)];
+        let head = read_decoded(&self.disk, &offset, Reading::Durable, self.patience.get(), decode);
         match head.await?.and_then(|head| self.roster().under(head)) {
             Some(roster) => self.install(roster),
             None => return self.refresh_with_pages().await,
@@ -155,7 +169,9 @@ impl ViewStore {
 
     async fn refresh_with_pages(&self) -> Result<()> {
         let sent = now();
-        let (roster, pages) = read(&self.disk, &self.superblock, Reading::Durable).await?;
+        let read = read(&self.disk, &self.superblock, Reading::Durable, self.patience.get()).await;
+        self.pages_failed.set(matches!(read, Err(Error::Unreadable(_))));
+        let (roster, pages) = read?;
         if roster.head.number >= self.number() {
             self.pages.replace(pages);
             self.install(roster);
@@ -181,7 +197,7 @@ impl ViewStore {
     /// Like [`Self::edit`], but gives `None` after losing the race `attempts` times.
     pub async fn try_edit(&self, mut attempts: u32, change: impl Fn(&mut Roster)) -> Result<Option<bool>> {
         let _editing = self.editing.lock().await;
-        let (mut changed, mut backoff) = (false, Duration::ZERO);
+        let (mut changed, mut has_failed, mut backoff) = (false, false, Duration::ZERO);
         loop {
             let base = self.roster();
             let mut wanted = Roster::clone(&base);
@@ -189,7 +205,14 @@ impl ViewStore {
             if wanted == *base {
                 return Ok(Some(changed));
             }
-            if self.step(&base, wanted).await? {
+            let is_written = match self.step(&base, wanted).await {
+                // To compare is to read. If the fault has passed, this is like a lost race.
+                Err(Error::Disk(DiskError::Medium(_))) if !std::mem::replace(&mut has_failed, true) => {
+                    self.refresh_with_pages().await.map(|()| false)?
+                }
+                written => written?,
+            };
+            if is_written {
                 changed = true;
                 continue;
             }
@@ -234,7 +257,7 @@ impl ViewStore {
         }
 
         let [old, new] = [&base.head, &next.head].map(|head| head.encode(self.superblock.volume, 0));
-        let swap = self.disk.compare_and_write(self.superblock.view_area().start, &old, &new).await?;
+        let swap = self.disk.compare_and_write(self.superblock.view_offset(0), &old, &new).await?;
         if swap == Swap::Done {
             self.writes.set(self.writes.get() + 1);
             self.audience.set(self.audience.get().max(audience));
@@ -251,7 +274,7 @@ impl ViewStore {
         // Nothing has been awaited since `base` was taken, so none of these pages is newer than it.
         let old = self.pages.borrow().clone();
         let new = base.pages(&self.superblock);
-        let offsets = (self.superblock.view_area().start..).step_by(SECTOR_BYTES).skip(1);
+        let offsets = offsets(&self.superblock).into_iter().skip(1);
         let stale = offsets.zip(old.iter().zip(&new)).filter(|(_, (old, new))| old != new);
         let swaps = stale.map(|(offset, (old, new))| self.disk.compare_and_write(offset, old, new));
         let swaps = join_all(swaps).await.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -279,14 +302,23 @@ pub(crate) async fn read(
     disk: &Disk,
     superblock: &Superblock,
     how: Reading,
+    patience: Duration,
 ) -> Result<(Roster, Vec<Sector>)> {
     let decode = |sectors: &[Sector]| Some((Roster::decode(sectors, superblock)?, sectors[1..].to_vec()));
-    let found = read_decoded(disk, superblock.view_area().start, Roster::sectors(superblock), how, decode);
-    found.await?.ok_or(Error::DamagedView)
+    read_decoded(disk, &offsets(superblock), how, patience, decode).await?.ok_or(Error::DamagedView)
+}
+
+/// Where the head and the pages are.
+pub(crate) fn offsets(superblock: &Superblock) -> Vec<u64> {
+    (0..Roster::sectors(superblock)).map(|index| superblock.view_offset(index)).collect()
 }
 
 /// Puts `roster` in the place of whatever the disk holds. Everyone else is fenced.
 pub(crate) async fn overwrite(disk: &Disk, superblock: &Superblock, roster: &Roster) -> Result<()> {
     let sectors = [roster.head.encode(superblock.volume, 0)].into_iter().chain(roster.pages(superblock));
-    Ok(disk.write(superblock.view_area().start, sectors.flatten().collect()).await?)
+    let sectors = Vec::from_iter(offsets(superblock).into_iter().zip(sectors));
+    for run in sectors.chunk_by(|(left, _), (right, _)| left + SECTOR_BYTES as u64 == *right) {
+        disk.write(run[0].0, run.iter().flat_map(|(_, sector)| *sector).collect()).await?;
+    }
+    Ok(())
 }

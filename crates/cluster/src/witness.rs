@@ -38,7 +38,7 @@ pub(crate) fn of_slot_lock(me: &Registrant, dead: NodeId) -> Rc<Witness> {
 /// For one who has the volume to itself. Nobody mounts while the view says so.
 pub(crate) fn of_exclusive_hold(me: &Registrant) -> Rc<Witness> {
     let key = me.key;
-    heed(me, in_sector(me, me.superblock.view_area().start, 0, move |head: Head| head.exclusive == Some(key)))
+    heed(me, in_sector(me, me.superblock.view_offset(0), 0, move |head: Head| head.exclusive == Some(key)))
 }
 
 fn in_sector<T: InSector>(

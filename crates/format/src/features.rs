@@ -14,6 +14,9 @@ use crate::SuperblockError;
 /// Among the read-only features: `fsck --repair` has begun to change the volume, and has not ended.
 const UNFINISHED_REPAIR: U64 = U64::new(1);
 
+/// Among the incompatible features: a repair has moved coordinating sectors (see `moved`).
+pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
+
 /// The additions to the format that a volume uses.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
@@ -30,7 +33,7 @@ pub struct Features {
 
 impl Features {
     /// Those that this program knows.
-    pub const KNOWN: Self = Self { compatible: U64::ZERO, read_only: U64::ZERO, incompatible: U64::ZERO };
+    pub const KNOWN: Self = Self { compatible: U64::ZERO, read_only: U64::ZERO, incompatible: MOVED_SECTORS };
 
     /// Fails unless this program can make sense of a volume that has these features.
     pub fn check_readable(self) -> Result<(), SuperblockError> {

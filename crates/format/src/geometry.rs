@@ -35,6 +35,11 @@ impl Superblock {
         VIEW.start.offset()..VIEW.end().offset()
     }
 
+    /// Where sector number `index` of the view is. The head is the first, and the pages follow.
+    pub fn view_offset(&self, index: usize) -> u64 {
+        self.place_of(VIEW.start.offset() + (index * SECTOR_BYTES) as u64)
+    }
+
     /// Every slot, in order.
     pub fn all_slots(&self) -> impl Iterator<Item = Slot> + use<> {
         (0..self.slots).map(Slot)
@@ -52,7 +57,7 @@ impl Superblock {
 
     /// Where the control sector of `slot` is.
     pub fn control_offset(&self, slot: Slot) -> u64 {
-        sector_in(CONTROLS, slot)
+        self.place_of(sector_in(CONTROLS, slot))
     }
 
     /// Where the heartbeat sector of `slot` is.
@@ -72,12 +77,12 @@ impl Superblock {
 
     /// Where the sector is that says who last kept `partition` of the lock table.
     pub fn keepers_offset(&self, partition: u16) -> u64 {
-        BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64
+        self.place_of(BlockAddr(KEEPERS).offset() + u64::from(partition) * SECTOR_BYTES as u64)
     }
 
     /// Where the table of bad sectors is.
     pub fn remap_table_offset(&self) -> u64 {
-        BlockAddr(REMAP_TABLE).offset()
+        self.place_of(BlockAddr(REMAP_TABLE).offset())
     }
 
     /// The bytes that take the place of bad sectors.

@@ -15,6 +15,7 @@ pub mod inode;
 pub mod item;
 pub mod keepers;
 pub mod ledger;
+mod moved;
 pub mod node;
 mod plan;
 mod protocol;

@@ -38,6 +38,9 @@ impl Protocols {
     /// The first version in which a node hears that a file has shrunk.
     pub const SHRINKING: u16 = 5;
 
+    /// The first in which members are told that a recovery or a takeover cannot go on.
+    pub const BLOCKAGES: u16 = 5;
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

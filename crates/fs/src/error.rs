@@ -64,6 +64,8 @@ pub enum Error {
     Corrupt { block: BlockAddr, damage: Damage },
     #[error(transparent)]
     Disk(#[from] allmend_device::Error),
+    #[error("a lock cannot be had until somebody has seen to the disk; the nodes' logs say why")]
+    Blocked,
     #[error("this node has stopped")]
     Stopped,
 }
@@ -104,7 +106,9 @@ impl Error {
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
             Self::Stale | Self::Displaced | Self::LeaseVoid => libc::ESTALE,
-            Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Stopped => libc::EIO,
+            Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Blocked | Self::Stopped => {
+                libc::EIO
+            }
         }
     }
 

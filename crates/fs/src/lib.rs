@@ -14,6 +14,7 @@
 mod acl;
 mod advisory;
 mod attr;
+mod blocked;
 mod data;
 mod error;
 mod geometry;
@@ -39,6 +40,7 @@ mod types;
 mod xattr;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::{Cluster, RemappedDisk};
@@ -82,6 +84,8 @@ pub struct Fs {
     inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
     /// The cache of B+tree nodes.
     nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
+    /// The metadata blocks that have been waited for in vain, and have not been read since.
+    unreadable: RefCell<BTreeSet<BlockAddr>>,
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,

@@ -86,6 +86,12 @@ impl Fs {
             cluster.leave().await;
             return Err(error.into());
         }
+        // Or it has ended, and moved the sectors through which this node has joined.
+        if !superblock.moved_sectors().eq(cluster.superblock().moved_sectors()) {
+            let error = allmend_cluster::Error::Exclusive;
+            cluster.stop(&error);
+            return Err(error.into());
+        }
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
@@ -137,6 +143,7 @@ impl Fs {
                 FxBuildHasher,
             )),
 
+            unreadable: RefCell::default(),
             open_files: RefCell::default(),
             buffered: Default::default(),
             prefetched: Default::default(),
@@ -164,7 +171,7 @@ impl Fs {
         self.serve_advisory_locks();
         self.serve_extensions();
         self.serve_moves();
-        let guard = self.locks.lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
+        let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;
         self.serve_call_ins();

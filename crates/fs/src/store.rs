@@ -5,11 +5,12 @@
 //! lease, and that the lock has not become void. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
 //! version is current.
 
-use allmend_env::failpoint;
+use allmend_cluster::{READ_PATIENCE, READ_PAUSE};
+use allmend_env::{self as env, failpoint};
 use allmend_format::node::Child;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashMap;
 
 use crate::{Error, Fs, Result};
@@ -32,6 +33,38 @@ impl Fs {
         Ok(bytes)
     }
 
+    /// Reads a metadata block. The first time that the disk fails it, the fault is given time to pass.
+    async fn read_patiently(&self, addr: BlockAddr) -> Result<Bytes> {
+        let began = env::now();
+        loop {
+            match self.read_extent(addr.into()).await {
+                Err(error) if error.is_damage() => {
+                    if began.elapsed() >= READ_PATIENCE || self.unreadable.borrow().contains(&addr) {
+                        self.unreadable.borrow_mut().insert(addr);
+                        return Err(error);
+                    }
+                    env::sleep(READ_PAUSE).await;
+                }
+                read => return read.inspect(|_| _ = self.unreadable.borrow_mut().remove(&addr)),
+            }
+        }
+    }
+
+    /// Each block of a table, read without a lock. `None` for one that does not verify or cannot be read, which says
+    /// nothing of what it holds.
+    pub(crate) async fn read_table(&self, table: Extent) -> Result<Vec<Option<Block>>> {
+        let verify = |addr, bytes: &[u8]| Block::verify(bytes, self.superblock.seal_key, addr).ok();
+        let addrs = (0..table.blocks).map(|index| table.start + index);
+        let read_one = async |addr: BlockAddr| match self.read_extent(addr.into()).await {
+            Err(error) if error.is_damage() => Ok(None),
+            bytes => Ok(verify(addr, &bytes?)),
+        };
+        match self.read_extent(table).await {
+            Err(error) if error.is_damage() => try_join_all(addrs.map(read_one)).await,
+            bytes => Ok(addrs.zip(bytes?.chunks(BLOCK_BYTES)).map(|(addr, it)| verify(addr, it)).collect()),
+        }
+    }
+
     /// The newest image of the block at `addr`, or why it is not a block of `kind` and `owner`.
     pub(crate) async fn probe_block(
         &self,
@@ -45,7 +78,7 @@ impl Fs {
             if !matches!(found, Err(Damage::Checksum | Damage::Magic)) {
                 break;
             }
-            let bytes = self.read_extent(addr.into()).await?;
+            let bytes = self.read_patiently(addr).await?;
             if matches!(kind, BlockKind::Inode | BlockKind::Node) {
                 self.expect_not_void(owner.as_file())?;
             }

@@ -4,11 +4,11 @@ use allmend_format::remap::RemapTable;
 use allmend_format::{InSector, SECTOR_BYTES};
 
 use crate::volume::Volume;
-use crate::{Options, Problem, Report, Result, Subject, mark};
+use crate::{Options, Problem, Report, Result, Subject, mark, moving};
 
 /// Checks the table, and empties a damaged one in a repair. False if it is left damaged.
-pub(crate) async fn check_table(volume: &Volume, options: &Options, report: &mut Report) -> Result<bool> {
-    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
+pub(crate) async fn check_table(volume: &mut Volume, options: &Options, report: &mut Report) -> Result<bool> {
+    let (disk, superblock) = (volume.disk.raw().clone(), volume.superblock.clone());
     let offset = superblock.remap_table_offset();
     let decode = |bytes: &[u8]| RemapTable::read(&bytes.as_chunks().0[0], superblock.volume);
     let read = async |offset, len| disk.read(offset, len).await;
@@ -27,7 +27,12 @@ pub(crate) async fn check_table(volume: &Volume, options: &Options, report: &mut
     volume.unreadable.need(&read.unreadable);
     if options.repair {
         mark::before_changing(volume, options, &mut report.found).await?;
-        disk.write(offset, RemapTable::default().encode(superblock.volume, 0).to_vec().into()).await?;
+        moving::blank(volume, &read.unreadable).await?;
+        disk.write(
+            volume.superblock.remap_table_offset(),
+            RemapTable::default().encode(superblock.volume, 0).to_vec().into(),
+        )
+        .await?;
     }
     Ok(options.repair)
 }

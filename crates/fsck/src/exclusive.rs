@@ -3,15 +3,15 @@
 use allmend_cluster::{Error as ClusterError, Exclusive, Mended, Mending, damaged_slots};
 
 use crate::volume::Volume;
-use crate::{Findings, Options, Problem, Result, Subject, mark, superblock};
+use crate::{Findings, Options, Problem, Result, Subject, mark, moving, superblock};
 
 /// Takes the volume. Unless in a repair, `None` if damage hides whether a node has it mounted.
 pub(crate) async fn take(
-    volume: &Volume,
+    volume: &mut Volume,
     options: &Options,
     findings: &mut Findings,
 ) -> Result<Option<Exclusive>> {
-    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
+    let (disk, superblock) = (&volume.disk.raw().clone(), &volume.superblock.clone());
     if options.repair {
         let mending = Mending::begin(disk, superblock).await?;
         for mended in mending.plan() {
@@ -25,8 +25,9 @@ pub(crate) async fn take(
             // A slot may be left free whose journal is open, and a mount would overwrite that.
             superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
             mark::before_changing(volume, options, findings).await?;
+            moving::blank(volume, &mending.unreadable(superblock).await?).await?;
         }
-        return Ok(Some(mending.finish(superblock).await?));
+        return Ok(Some(mending.finish(&volume.superblock).await?));
     }
     let damaged = damaged_slots(disk, superblock).await?;
     for slot in &damaged {
@@ -38,6 +39,12 @@ pub(crate) async fn take(
     match Exclusive::take(disk, superblock).await {
         Err(ClusterError::DamagedView) => {
             findings.note(Problem::Slot, Subject::Volume, "the list of members is damaged");
+            Ok(None)
+        }
+        Err(ClusterError::Unreadable(sector)) => {
+            let detail =
+                format_args!("the disk cannot read sector {sector}, through which the nodes coordinate");
+            findings.note(Problem::Slot, Subject::Volume, detail);
             Ok(None)
         }
         Err(ClusterError::DamagedControl(slot)) => {

@@ -51,10 +51,14 @@ pub(crate) async fn empty_all(
         kept.try_for_each(|(slot, error)| note(&mut left, *slot, error))?;
         // A salvage looks at the homes, so it must wait for every replay.
         if left.is_empty() {
-            let slots = Vec::from_iter(failures.into_keys());
+            // A slot is freed only once its journal is closed, so the head of a free one says nothing more.
+            let was_free = |slot| dead.iter().all(|node| node.slot != slot) && exclusive.mended().is_empty();
+            let may_hold_commits =
+                |slot: &Slot| !(failures[slot] == JournalError::DamagedHead(*slot) && was_free(*slot));
+            let slots = Vec::from_iter(failures.keys().copied().filter(may_hold_commits));
             salvage::write_what_is_safe(&volume.afresh(), &slots, options, &mut report.found).await?;
             volume.unreadable.check()?;
-            for slot in slots {
+            for slot in failures.into_keys() {
                 discard(disk, superblock, slot).await?;
             }
             let failures = recover(disk, superblock, exclusive).await?;

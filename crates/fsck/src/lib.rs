@@ -17,6 +17,7 @@ mod inspect;
 mod journals;
 mod ledgers;
 mod mark;
+mod moving;
 mod namespace;
 mod paths;
 mod repair;
@@ -78,6 +79,11 @@ pub enum Error {
          see to the disk and run it again, or if they are lost for good, add --lost-sectors {0}"
     )]
     Unreadable(Sectors),
+    #[error(
+        "the disk cannot read more of the sectors through which nodes coordinate than can be moved; \
+         see to it, or copy the volume to a sound disk, and run this again"
+    )]
+    TooManyToMove,
     #[error("{0}")]
     NotFound(String),
     #[error("cannot write the output: {0}")]
@@ -151,15 +157,15 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     if doubtful && !options.repair {
         return Ok(report);
     }
-    let volume = Volume::new(disk, &superblock, unreadable);
-    let Some(mut exclusive) = exclusive::take(&volume, &options, &mut report.found).await? else {
+    let mut volume = Volume::new(disk, &superblock, unreadable);
+    let Some(mut exclusive) = exclusive::take(&mut volume, &options, &mut report.found).await? else {
         return Ok(report);
     };
     report.reserved_again = exclusive.reserved_again();
     let outcome = async {
         // The last writes of whoever was just fenced can be read, and the disk could still lose them.
         disk.flush().await?;
-        let is_marked = superblock::check_unchanged(disk, &volume.unreadable, &superblock).await?;
+        let is_marked = superblock::check_unchanged(disk, &volume.unreadable, &volume.superblock).await?;
         if is_marked && exclusive.mended().is_empty() {
             let detail = "a repair was begun and not finished; see its output for what it had found";
             report.found.note(Problem::UnfinishedRepair, Subject::Volume, detail);
@@ -167,10 +173,11 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             mark::before_changing(&volume, &options, &mut report.found).await?;
             if addr == superblock.copy_addr() {
-                disk.write(addr.offset(), superblock.encode()).await?;
+                disk.write(addr.offset(), volume.superblock.encode()).await?;
             }
         }
-        if !bad_sectors::check_table(&volume, &options, &mut report).await? {
+        moving::check_keepers(&mut volume, &options, &mut report.found).await?;
+        if !bad_sectors::check_table(&mut volume, &options, &mut report).await? {
             return Ok(());
         }
         let left = journals::empty_all(&volume, &mut exclusive, &options, &mut report).await?;
@@ -203,6 +210,14 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
         mark::before_changing(volume, options, &mut report.found).await?;
         survey = repair::run(volume, survey, options).await?;
         report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
+        if !superblock::is_readable(volume).await? {
+            let detail = "the disk cannot read it even once rewritten; copy the volume to a sound disk";
+            report.remaining.get_or_insert_default().note(
+                Problem::Superblock,
+                Subject::Blocks(BlockAddr(0).into()),
+                detail,
+            );
+        }
         // Even if damage remains: what the repair lacks may be free space, which only a mount can make.
         mark::clear(volume).await?;
     }

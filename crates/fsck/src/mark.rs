@@ -15,6 +15,11 @@ pub(crate) async fn before_changing(volume: &Volume, options: &Options, found: &
     if let Some(announce) = &options.announce {
         found.announce(&**announce);
     }
+    set(volume).await
+}
+
+/// Keeps nodes from mounting.
+pub(crate) async fn set(volume: &Volume) -> Result<()> {
     let mut marked = volume.superblock.clone();
     marked.features.set_unfinished_repair(true);
     write(volume, &marked).await

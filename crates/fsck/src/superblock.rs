@@ -5,6 +5,7 @@ use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, GroupId, SECTOR_BYTES, Slot, Superblock, SuperblockError,
 };
 
+use crate::volume::Volume;
 use crate::{Error, Result, Unreadable};
 
 /// The volume's superblock, and which of its two places does not hold it.
@@ -79,6 +80,11 @@ pub(crate) async fn check_unchanged(
         Ok((superblock, _)) if superblock != *found => Err(Error::Grown),
         read => Ok(read.is_ok_and(|(_, is_marked)| is_marked)),
     }
+}
+
+/// Whether a mount could read the superblock.
+pub(crate) async fn is_readable(volume: &Volume) -> Result<bool> {
+    Ok(read(volume.disk.raw(), &volume.unreadable, BlockAddr(0)).await?.is_ok())
 }
 
 /// The superblock at `addr` without the mark of an unfinished repair, and whether it had that.

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
+/// The most unreadable sectors that one repair replaces by spares.
+const SPARES_MAX: usize = 32;
+
 /// Sectors of the disk by number, written as `80-87,4096`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sectors(pub Vec<RangeInclusive<u64>>);
@@ -83,6 +86,14 @@ impl Unreadable {
         let stretch = stretch.ok_or(Error::Unsteady(BlockAddr(offset / BLOCK_BYTES as u64)))?;
         self.met.borrow_mut().extend(stretch.unreadable.iter().map(|at| at / SECTOR));
         Ok(stretch)
+    }
+
+    /// Whether the block at `addr` is one of a few that could not be read. Many speak for an array in trouble, which is
+    /// no reason to use up the spares.
+    pub fn deserves_spares(&self, addr: BlockAddr) -> bool {
+        let met = self.met.borrow();
+        met.len() <= SPARES_MAX
+            && met.range(addr.offset() / SECTOR..(addr + 1).offset() / SECTOR).next().is_some()
     }
 
     /// Notes that nothing else on the volume says what the sectors at `offsets` hold.

@@ -110,7 +110,13 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         );
     }
     Ok(Rc::new(Initiator {
-        shared: Rc::new(Shared { session, unit, local_ip, key: Cell::new(None) }),
+        shared: Rc::new(Shared {
+            session,
+            unit,
+            local_ip,
+            key: Cell::new(None),
+            complaints: Default::default(),
+        }),
         urgent: false,
     }))
 }

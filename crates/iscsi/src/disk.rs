@@ -3,11 +3,14 @@
 //! Commands in flight together have no order among themselves. Dropping a future does not recall its
 //! command: only an answer, a later session or a fence proves that it can no longer land.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_device::Device;
+use allmend_env::Instant;
 use allmend_env::critical_path::{Step, Waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +23,10 @@ use crate::wire::scsi::{Cdb, FUA, op, sense_key};
 use crate::{Disk, Error, Result, SECTOR_BYTES, Stats, Swap};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+
+/// A read that keeps failing is logged once in this time, and so many different ones at most.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(60);
+const COMPLAINTS_MAX: usize = 100;
 
 /// A handle on a session. Clones share it, and the last one closes it.
 #[derive(Clone)]
@@ -34,6 +41,8 @@ pub(crate) struct Shared {
     pub local_ip: IpAddr,
     /// Set by the one attempt to register, and never cleared.
     pub key: Cell<Option<u64>>,
+    /// The reads that have lately failed and been logged, by offset and length.
+    pub complaints: RefCell<BTreeMap<(u64, usize), Instant>>,
 }
 
 /// Closes the session when dropped, which ends its tasks.
@@ -99,9 +108,10 @@ impl Device for Initiator {
             self.submit(Request::reading(cdb, bytes))
         };
         let data = match len {
-            1.. if len <= step => part(0).await.result?,
-            _ => all((0..len).step_by(step).map(part)).await?.concat().into(),
+            1.. if len <= step => part(0).await.result,
+            _ => all((0..len).step_by(step).map(part)).await.map(|parts| parts.concat().into()),
         };
+        let data = data.map_err(|error| self.complain_of_read(offset, len, error))?;
         if data.len() != len {
             return Err(Error::Protocol(format!("a read of {len} bytes returned {}", data.len())));
         }
@@ -192,6 +202,22 @@ impl Device for Initiator {
 }
 
 impl Initiator {
+    /// Logs a read that the disk has failed, and has the error say where.
+    fn complain_of_read(&self, offset: u64, len: usize, error: Error) -> Error {
+        let Error::Medium(cause) = error else { return error };
+        let place = match (offset / SECTOR, len as u64 / SECTOR) {
+            (sector, 1) => format!("sector {sector}"),
+            (first, count) => format!("sectors {first}-{}", first + count - 1),
+        };
+        let mut complaints = self.shared.complaints.borrow_mut();
+        complaints.retain(|_, logged| logged.elapsed() < COMPLAINT_PERIOD);
+        if complaints.len() < COMPLAINTS_MAX && !complaints.contains_key(&(offset, len)) {
+            complaints.insert((offset, len), allmend_env::now());
+            tracing::error!("the disk has failed a read of {place} ({cause}); check the array's own log");
+        }
+        Error::Medium(format!("{cause}, reading {place}"))
+    }
+
     /// The same session, for commands that overtake all that wait.
     pub fn hurried(&self) -> Initiator {
         Initiator { shared: self.shared.clone(), urgent: true }

@@ -199,5 +199,10 @@ pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16
 
 /// Closes the journal of `slot`, whatever it holds. It is for `fsck`, when a journal is damaged.
 pub async fn discard(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
-    Ring::private(disk, superblock, slot).write_head(Head::unused(superblock.volume, slot)).await
+    let (ring, head) =
+        (Ring::private(disk, superblock, slot), Head::unused(superblock.volume, slot).encode());
+    for offset in [ring.area.end, ring.head_offset] {
+        ring.disk.write_readably(offset, Bytes::copy_from_slice(&head)).await?;
+    }
+    Ok(())
 }

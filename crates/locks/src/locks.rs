@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use allmend_cluster::{Cluster, Stopped};
+use allmend_cluster::{Blockage, Cluster, Stopped};
 use allmend_env::{failpoint, now, reached, sleep, timeout};
 use allmend_format::NodeId;
 
@@ -83,7 +83,23 @@ impl Locks {
     /// Takes the lock if it is free or its holders are idle. It does not wait for one that is busy,
     /// suspected or dead.
     pub async fn try_lock(&self, key: Key, mode: Mode) -> Result<Option<Guard>, Stopped> {
-        Ok(self.take(key, Want { mode, urge: Urge::IfIdle, patient: false }).await?.ok())
+        let locks = [(key, mode)];
+        tokio::select! {
+            biased;
+            taken = self.take(key, Want { mode, urge: Urge::IfIdle, patient: false }) => Ok(taken?.ok()),
+            () = self.until_blocked(&locks) => Ok(None),
+        }
+    }
+
+    /// Returns once this node's wait for one of `locks` is behind a [`Blockage`].
+    pub async fn until_blocked(&self, locks: &[(Key, Mode)]) {
+        let cluster = &self.node.cluster;
+        let is_blocked = |wait: &Wait| {
+            cluster.is_blocked(Blockage::Partition(self.node.placement().partition_of(wait.key).0))
+                || wait.on.is_some_and(|node| cluster.is_blocked(Blockage::Recovery(node)))
+        };
+        let is_ours = |wait: &&Wait| locks.iter().any(|(key, _)| *key == wait.key);
+        cluster.until_blocked(|| self.waits().iter().filter(is_ours).any(is_blocked)).await;
     }
 
     /// Takes the lock, unless another node has marked it [sticky](Guard::set_sticky): then names that

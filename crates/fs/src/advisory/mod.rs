@@ -187,7 +187,7 @@ impl Fs {
         if let Some(obstacle) = here() {
             return Ok(Err(obstacle));
         }
-        let turn = self.locks.lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
+        let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
         let ask = async |node| {
             let answer: Option<Option<Claim>> = self.ask(node, OBSTACLE, &(file, claim)).await;
             if answer.is_none() {

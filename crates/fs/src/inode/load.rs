@@ -20,7 +20,7 @@ impl Fs {
     /// Locks `file` for reading. A prepared link is resolved first, but a directory may still hold a fallback.
     pub(crate) async fn shared(&self, file: FileId) -> Result<Shared> {
         loop {
-            let guard = self.locks.lock(Lock::File(file).key(), Mode::Shared).await?;
+            let guard = self.take_lock(Lock::File(file).key(), Mode::Shared).await?;
             let locked = match self.load_shared(file, guard).await {
                 Err(Error::LeaseVoid) => continue,
                 locked => locked?,
@@ -56,7 +56,7 @@ impl Fs {
     /// Locks `file` for changing. A prepared link is resolved first.
     pub(crate) async fn exclusive(&self, file: FileId) -> Result<Exclusive> {
         loop {
-            let guard = self.locks.lock(Lock::File(file).key(), Mode::Exclusive).await?;
+            let guard = self.take_lock(Lock::File(file).key(), Mode::Exclusive).await?;
             let locked = self.load_exclusive(file, guard).await?;
             if !locked.is_prepared() {
                 return Ok(locked);

@@ -190,15 +190,14 @@ impl Fs {
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
         let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
         if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
-            return Ok(self.locks.lock_all(locks).await?);
+            return self.unless_blocked(locks, self.locks.lock_all(locks)).await;
         }
         let mut patience = PATIENCE;
         loop {
             let missing = locks
                 .iter()
                 .filter(|(key, mode)| self.locks.holds(*key) < Some(*mode) || patience > PATIENCE);
-            try_join_all(missing.map(async |&(key, mode)| self.locks.lock(key, mode).await.map(drop)))
-                .await?;
+            try_join_all(missing.map(async |&(key, mode)| self.take_lock(key, mode).await.map(drop))).await?;
             if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
                 return Ok(guards?);
             }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use allmend_cluster::Standing;
 use allmend_env::{self as env, failpoint};
 use allmend_format::ledger::Entry;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Damage, Extent, Slot};
+use allmend_format::{Block, BlockKind, Damage, Extent, Slot};
 use futures::future::try_join_all;
 
 use super::Ledger;
@@ -68,7 +68,7 @@ impl Fs {
         for (slot, head) in self.read_ledger_heads().await? {
             if !self.is_owned(slot) && head.is_none_or(|head| head.ledger().summary.entries != 0) {
                 match self.adopt(slot).await {
-                    Err(Error::Corrupt { .. }) => {}
+                    Err(error) if error.is_damage() => {}
                     adopted => left = left.max(adopted?),
                 }
             }
@@ -85,11 +85,7 @@ impl Fs {
     pub(super) async fn read_ledger_heads(&self) -> Result<Vec<(Slot, Option<Block>)>> {
         let superblock = &self.superblock;
         let table = Extent { start: superblock.ledger_page(Slot(0), 0), blocks: superblock.slots.into() };
-        let bytes = self.read_extent(table).await?;
-        let heads = superblock.all_slots().zip(bytes.chunks(BLOCK_BYTES)).map(|(slot, bytes)| {
-            (slot, Block::verify(bytes, superblock.seal_key, superblock.ledger_page(slot, 0)).ok())
-        });
-        Ok(heads.collect())
+        Ok(superblock.all_slots().zip(self.read_table(table).await?).collect())
     }
 
     /// Moves the entries of the ledger of `slot` to this node's.

@@ -1,15 +1,16 @@
 //! Finding the allocation groups with which to trade space, in either direction.
 //!
 //! A group's lock is held only while this node trades with it (`trade`), by a task that holds no inode and
-//! waits for no other lock meanwhile. A group that is corrupt is passed over.
+//! waits for no other lock meanwhile. A group that is corrupt or unreadable is passed over.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use allmend_cluster::{Standing, View};
+use allmend_cluster::{READ_PATIENCE, Standing, View};
+use allmend_env as env;
 use allmend_format::group::BITMAP_BLOCKS;
-use allmend_format::{BLOCK_BYTES, Block, BlockKind, Extent, GroupId};
+use allmend_format::{Block, BlockKind, Extent, GroupId};
 use allmend_locks::{Guard, Mode};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -37,7 +38,7 @@ pub(super) enum Busy {
 impl Fs {
     /// Takes `lock` exclusively. `None` if it is in use and `busy` says not to wait for it.
     pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
-        let (wait, mut views) = (self.locks.lock(lock.key(), Mode::Exclusive), self.cluster.views());
+        let (wait, mut views) = (self.take_lock(lock.key(), Mode::Exclusive), self.cluster.views());
         match busy {
             Busy::Skip => drop(wait),
             Busy::Wait => return Ok(Some(wait.await?)),
@@ -131,11 +132,17 @@ impl Fs {
     }
 
     async fn give_back_to(&self, id: GroupId, busy: Busy, mut pieces: Vec<(usize, Extent)>) -> Result<u64> {
-        let Some(mut group) = self.lock_group(id, busy).await? else { return Ok(0) };
+        let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(0) };
+        let Some(mut group) = self.read_group(id, guard).await? else {
+            return self.write_off(id, &pieces).await;
+        };
         pieces.sort_unstable();
         let mut blocks = 0;
         for pieces in pieces.chunks(TRADE_EXTENTS) {
-            blocks += self.or_skip(id, self.give_back_once(&mut group, pieces).await)?.unwrap_or(0);
+            blocks += match self.or_skip(id, self.give_back_once(&mut group, pieces).await)? {
+                Some(blocks) => blocks,
+                None => self.write_off(id, pieces).await?,
+            };
         }
         self.close_group(group).await?;
         Ok(blocks)
@@ -190,12 +197,12 @@ impl Fs {
         look: impl Fn(GroupId, &Block) -> T,
     ) -> Result<Vec<(GroupId, Option<T>)>> {
         let start = self.superblock.group_header(GroupId(groups.start));
-        let headers = self.read_extent(Extent { start, blocks: groups.len() as u64 }).await?;
-        let headers = groups.map(GroupId).zip(headers.chunks(BLOCK_BYTES)).map(|(id, bytes)| {
-            let header = Block::verify(bytes, self.superblock.seal_key, self.superblock.group_header(id));
-            (id, header.ok().map(|header| look(id, &header)))
-        });
-        Ok(headers.collect())
+        let headers = self.read_table(Extent { start, blocks: groups.len() as u64 }).await?;
+        Ok(groups
+            .map(GroupId)
+            .zip(headers)
+            .map(|(id, it)| (id, it.map(|header| look(id, &header))))
+            .collect())
     }
 
     fn free_in(&self, id: GroupId, header: &Block) -> u64 {
@@ -204,18 +211,32 @@ impl Fs {
 
     pub(super) async fn lock_group(&self, id: GroupId, busy: Busy) -> Result<Option<Group>> {
         let Some(guard) = self.lock_unless(busy, Lock::Group(id)).await? else { return Ok(None) };
+        self.read_group(id, guard).await
+    }
+
+    async fn read_group(&self, id: GroupId, guard: Guard) -> Result<Option<Group>> {
         let header = self.read_block(self.superblock.group_header(id), BlockKind::Group, id.into()).await;
         Ok(self.or_skip(id, header)?.map(|header| Group { id, header, _guard: guard }))
     }
 
-    /// Turns the error of a corrupt group into `None`, and remembers the group. The damage has been logged,
+    /// Turns the error of a damaged group into `None`, and remembers the group. The damage has been logged,
     /// and the other groups still serve.
     pub(super) fn or_skip<T>(&self, id: GroupId, result: Result<T>) -> Result<Option<T>> {
-        if let Err(Error::Corrupt { .. }) = result {
-            self.pool.damaged_groups.borrow_mut().insert(id);
-            return Ok(None);
+        match result {
+            Err(error) if error.is_damage() => {
+                let is_new = self.pool.damaged_groups.borrow_mut().insert(id);
+                // What could not be read may come back.
+                if is_new && !matches!(error, Error::Corrupt { .. }) {
+                    let pool = self.pool.clone();
+                    env::spawn(async move {
+                        env::sleep(READ_PATIENCE).await;
+                        pool.damaged_groups.borrow_mut().remove(&id);
+                    });
+                }
+                Ok(None)
+            }
+            result => result.map(Some),
         }
-        result.map(Some)
     }
 
     /// Writes the group's header to its home, where other nodes look for room, and unlocks the group.

@@ -44,6 +44,12 @@ impl Ledger {
         self.capacity() * thirty_seconds / 32
     }
 
+    /// Whether calls must make room before they start, with a pool in so many `fragments`.
+    pub(super) fn is_crowded(&self, fragments: usize) -> bool {
+        self.extents().max(fragments) > self.share(EXTENTS_AT_START_MAX)
+            || self.len() > self.share(ENTRIES_AT_START_MAX)
+    }
+
     /// Whether a trade may bring more extents, and still leave the calls that wanted them room to commit.
     pub(super) fn may_borrow(&self) -> bool {
         self.extents() <= self.share(EXTENTS_TO_BORROW_MAX) && self.len() <= self.share(ENTRIES_TO_BORROW_MAX)
@@ -116,12 +122,7 @@ impl Fs {
 
     /// Waits until the ledger is far from full, so that calls are seldom turned back. The caller holds no lock.
     pub(crate) async fn room_to_free(&self) -> Result<()> {
-        let is_full = || {
-            let ledger = self.ledger.borrow();
-            ledger.extents().max(self.pool.fragments()) > ledger.share(EXTENTS_AT_START_MAX)
-                || ledger.len() > ledger.share(ENTRIES_AT_START_MAX)
-        };
-        while is_full() {
+        while self.ledger.borrow().is_crowded(self.pool.fragments()) {
             env::reached("the ledger was full of extents");
             Box::pin(self.shed_fragments()).await?;
         }

@@ -67,8 +67,10 @@ impl Fs {
                 Vec::new()
             }
         };
-        self.give_back(Busy::Skip, surplus()).await?;
-        if !surplus().is_empty() {
+        // A damaged group will refuse its blocks next time too.
+        let is_in_vain =
+            self.give_back(Busy::Skip, surplus()).await? == 0 && !pool.damaged_groups.borrow().is_empty();
+        if !surplus().is_empty() && !is_in_vain {
             pool.stirred.notify_one();
         }
         Ok(())

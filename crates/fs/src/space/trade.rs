@@ -123,6 +123,34 @@ impl Fs {
         Ok(blocks)
     }
 
+    /// Strikes `pieces`, which their damaged group cannot take back, off a ledger that they would otherwise fill. They
+    /// are then leaks, until the repair that the group needs in any case. Says how many blocks went.
+    pub(super) async fn write_off(&self, id: GroupId, pieces: &[(usize, Extent)]) -> Result<u64> {
+        let mut blocks = 0;
+        for pieces in pieces.chunks(TRADE_EXTENTS) {
+            let room = self.journal.room().await?;
+            let mut ledger = self.ledger.borrow_mut();
+            if !ledger.is_crowded(self.pool.fragments()) {
+                break;
+            }
+            let claims = Vec::from_iter(pieces.iter().filter_map(|(_, piece)| self.pool.claim_spare(*piece)));
+            if !claims.is_empty() && ledger.fits(0, claims.iter().map(Claim::extent)) {
+                blocks += claims.iter().map(|claim| claim.extent().blocks).sum::<u64>();
+                claims.into_iter().map(Claim::keep).for_each(|extent| ledger.remove(extent));
+                let mut changes = Vec::new();
+                ledger.drain_changes(&mut changes);
+                self.journal.append(room, changes);
+            }
+        }
+        if blocks > 0 {
+            tracing::warn!(
+                "{blocks} free blocks of group {} are out of use until `allmend fsck --repair`",
+                id.0
+            );
+        }
+        Ok(blocks)
+    }
+
     pub(super) async fn read_bitmap(&self, group: &Group, index: usize) -> Result<Block> {
         let (addr, owner) = (self.superblock.bitmap(group.id, index), group.id.into());
         let taken = u64::from(group.header.group().taken[index].get());

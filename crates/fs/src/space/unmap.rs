@@ -248,7 +248,7 @@ impl Fs {
             if !self.is_owned(slot) && head.is_none_or(|head| !head.has_unmapped_journal()) {
                 pace.ready().await?;
                 match self.unmap_journal_of(pace, slot).await {
-                    Err(Error::Corrupt { .. }) => {}
+                    Err(error) if error.is_damage() => {}
                     unmapped => all &= unmapped?,
                 }
             }

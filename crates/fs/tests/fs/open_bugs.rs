@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use allmend_disk::{BadRange, Faults};
 use allmend_env::sim::{self, Fault};
 use allmend_env::{known_bug, sleep};
 use allmend_fs::{Allocate, WriteAt};
@@ -80,33 +79,5 @@ fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
                 rig.kill(&sleeper);
             });
         }
-    });
-}
-
-#[test]
-fn a_call_ends_though_a_dead_nodes_journal_cannot_be_read() {
-    known_bug("bug-unreadable-journal-holds-calls-for-ever", "still waits", || {
-        on_volume(256 * MIB, async |rig| {
-            let (node, heir) = (rig.mount().await, rig.mount().await);
-            let (file, slot) = node
-                .run(async |fs| {
-                    (put(fs, fs.root(), "file", b"pixels").await.unwrap(), fs.cluster().me().slot)
-                })
-                .await;
-            let journal =
-                allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap().journal_area(slot);
-            let bad = BadRange {
-                offset: journal.start,
-                bytes: journal.end - journal.start,
-                reads: true,
-                writes: false,
-            };
-            rig.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
-            rig.kill(&node);
-            let call = heir.run(async move |fs| fs.getattr(file).await);
-            sleep(Duration::from_secs(60)).await;
-            assert!(call.is_finished(), "a survivor still waits after a minute");
-            rig.disk.set_faults(Faults::default());
-        });
     });
 }

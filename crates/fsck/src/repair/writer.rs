@@ -52,13 +52,15 @@ impl<'a> Writer<'a> {
 /// Writes blocks that either nothing refers to yet, or the scratch area or a journal has.
 pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()> {
     volume.unreadable.check()?;
+    let write = async |block: &Block| {
+        let (offset, bytes) = (block.addr().offset(), block.sealed(volume.superblock.seal_key));
+        match volume.unreadable.deserves_spares(block.addr()) {
+            true => volume.disk.write_readably(offset, bytes).await,
+            false => volume.disk.write(offset, bytes).await,
+        }
+    };
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
-        try_join_all(
-            batch.iter().map(|block| {
-                volume.disk.write(block.addr().offset(), block.sealed(volume.superblock.seal_key))
-            }),
-        )
-        .await?;
+        try_join_all(batch.iter().map(write)).await?;
     }
     Ok(())
 }

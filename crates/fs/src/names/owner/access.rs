@@ -104,7 +104,7 @@ impl Fs {
             return Ok(access);
         }
         let guard = match self.is_owned_elsewhere(dir) {
-            true => Some(self.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
+            true => Some(self.take_lock(Lock::Access(dir.block()).key(), Mode::Shared).await?),
             false => None,
         };
         let describe =
@@ -130,7 +130,7 @@ impl Fs {
                 return Ok((locked, None));
             }
         }
-        let access = self.locks.lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
+        let access = self.take_lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
         self.directories.accesses.forget(file.block());
         Ok((self.exclusive(file).await?, Some(access)))
     }

@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::Channel;
+use allmend_cluster::{Blockage, Channel};
 use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
 use allmend_journal::Lsn;
@@ -209,20 +209,22 @@ impl Fs {
     async fn reach_slowly(&self, dir: FileId, mode: Mode, insists: bool) -> Result<Reach> {
         let (key, routes) = (Lock::File(dir).key(), &self.directories.routes);
         let held = self.locks.holds(key);
+        let is_blocked = |owner| self.cluster.is_blocked(Blockage::Recovery(owner));
         let follow = |route: &mut Route| {
             route.uses += 1;
             // An owner that has not been heard from for so long may have given the directory up, and died.
-            (route.heard_at.elapsed() <= LULL).then_some(route.owner)
+            (route.heard_at.elapsed() <= LULL && !is_blocked(route.owner)).then_some(route.owner)
         };
         if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)?).flatten() {
             return Ok(Reach::There(owner));
         }
         let taken = match insists {
-            true => Ok(self.locks.lock(key, mode).await?),
-            false => self.locks.lock_or_holder(key, mode).await?,
+            true => Ok(self.take_lock(key, mode).await?),
+            false => self.unless_blocked(&[(key, mode)], self.locks.lock_or_holder(key, mode)).await?,
         };
         let guard = match taken {
             Ok(guard) => guard,
+            Err(owner) if is_blocked(owner) => return Err(crate::Error::Blocked),
             Err(owner) => {
                 routes.note(dir, owner);
                 return Ok(Reach::There(owner));
@@ -307,7 +309,12 @@ impl Fs {
         dir: FileId,
         question: &Q,
     ) -> Option<Q::Answer> {
-        let answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &(dir, question)).await.flatten();
+        let question = (dir, question);
+        let answer = tokio::select! {
+            biased;
+            answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &question) => answer.flatten(),
+            () = self.cluster.until_blocked(|| self.cluster.is_blocked(Blockage::Recovery(owner))) => None,
+        };
         match answer {
             Some(_) => {
                 _ = self.directories.routes.with(dir, |it| (it.heard_at, it.is_fresh) = (env::now(), true))

@@ -1,0 +1,56 @@
+//! Getting back coordinating sectors that the disk cannot read.
+//!
+//! Most disks can read a sector again once it has been written. If this one cannot, the sector is moved.
+
+use allmend_cluster::read_around_errors;
+use allmend_device::Error as DiskError;
+use allmend_format::SECTOR_BYTES;
+
+use crate::volume::Volume;
+use crate::{Error, Findings, Options, Problem, Result, Subject, mark};
+
+/// Has the sectors at `offsets` read as zeros, there or elsewhere. Everybody else is fenced, and the repair is marked.
+pub(crate) async fn blank(volume: &mut Volume, offsets: &[u64]) -> Result<()> {
+    let (disk, mut superblock) = (volume.disk.raw().clone(), volume.superblock.clone());
+    let is_blanked = async |offset| {
+        match disk.write(offset, vec![0; SECTOR_BYTES].into()).await {
+            Err(DiskError::Medium(_)) => return Result::<_>::Ok(false),
+            written => written?,
+        }
+        let read = async |offset, len| disk.read(offset, len).await;
+        Ok(read_around_errors(&read, offset, SECTOR_BYTES, Default::default()).await?.unreadable.is_empty())
+    };
+    for mut offset in offsets.iter().copied() {
+        while !is_blanked(offset).await? {
+            offset = superblock.move_sector(offset).ok_or(Error::TooManyToMove)?;
+        }
+    }
+    if superblock != volume.superblock {
+        *volume = Volume::new(&disk, &superblock, volume.unreadable.clone());
+        disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
+        mark::set(volume).await?;
+    }
+    Ok(())
+}
+
+/// Checks that the keepers' records can be read. A repair blanks them, which loses nothing while nobody is mounted.
+pub(crate) async fn check_keepers(
+    volume: &mut Volume,
+    options: &Options,
+    found: &mut Findings,
+) -> Result<()> {
+    let superblock = &volume.superblock;
+    let offsets = Vec::from_iter((0..superblock.partitions()).map(|it| superblock.keepers_offset(it)));
+    let patience = allmend_cluster::READ_PATIENCE;
+    let unreadable = allmend_cluster::read_sectors(volume.disk.raw(), &offsets, patience).await?.unreadable;
+    for sector in unreadable.iter().map(|offset| offset / SECTOR_BYTES as u64) {
+        let detail =
+            format_args!("the disk cannot read sector {sector}, the record of a lock partition's keepers");
+        found.note(Problem::Slot, Subject::Volume, detail);
+    }
+    if options.repair && !unreadable.is_empty() {
+        mark::before_changing(volume, options, found).await?;
+        blank(volume, &unreadable).await?;
+    }
+    Ok(())
+}
