@@ -172,11 +172,12 @@ impl Connection {
     }
 
     /// Waits while the controller is hung. Writes that are past recall are not the controller's any more, so
-    /// they go on; only their answers wait.
+    /// they go on and only their answers wait, unless the faults say otherwise.
     async fn sit_out_hang(&mut self) -> io::Result<()> {
         loop {
             let controller = &self.target.controllers[self.addresses.controller];
-            let goes_on = || self.target.faults().unabortable_writes;
+            let goes_on =
+                || self.target.faults().unabortable_writes && !self.target.faults().hangs_hold_writes;
             if controller.state() != ControllerState::Hung || self.running.is_empty() || !goes_on() {
                 return controller.runs().await;
             }

@@ -23,6 +23,8 @@ pub struct Faults {
     pub late_writes_ms: u32,
     /// A write that has begun cannot be aborted. It lands even after its key is gone, and the preemption waits.
     pub unabortable_writes: bool,
+    /// A controller that hangs also holds such writes, until it comes round. Otherwise only their answers wait.
+    pub hangs_hold_writes: bool,
     /// Turns the volatile cache on. A FUA write is readable for up to this long before it is durable.
     pub write_cache_us: u32,
     /// Reads that are made in two instalments, a moment apart.
@@ -96,6 +98,7 @@ impl Default for Faults {
             torn_writes: true,
             late_writes_ms: 0,
             unabortable_writes: false,
+            hangs_hold_writes: false,
             write_cache_us: 0,
             torn_read_rate: 0.0,
             latency_us: 0,

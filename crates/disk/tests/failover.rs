@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use allmend_device::PathState::{self, Active, Down, Standby, Unregistered};
 use allmend_disk::ControllerState::{self, Dead, Hung, NonOptimized, Optimized, Transitioning};
-use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
+use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{Task, random, sleep, spawn};
 use allmend_iscsi::{Disk, Error, Options, Preempt, Swap, Url};
@@ -41,6 +41,7 @@ fn late_writes(late_ms: u32) -> Faults {
         latency_us: 2000,
         late_writes_ms: late_ms,
         unabortable_writes: pick(&[false, true]),
+        hangs_hold_writes: true,
         ..Faults::nasty()
     }
 }
@@ -449,7 +450,7 @@ fn a_node_goes_on_writing_while_the_reset_of_its_own_drain_is_unanswered() {
         let array = new_array(2, held.clone());
         array.set_controller(0, NonOptimized);
         let (other, disk) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
-        let slow = |offset| vec![allmend_disk::SlowRange { offset, bytes: 512, delay_ms: 20_000 }];
+        let slow = |offset| vec![SlowRange { offset, bytes: 512, delay_ms: 20_000 }];
         let write = |disk: &Disk, offset| {
             array.set_faults(Faults { slow_ranges: slow(offset), ..held.clone() });
             let disk = disk.urgent();
@@ -473,5 +474,42 @@ fn a_node_goes_on_writing_while_the_reset_of_its_own_drain_is_unanswered() {
         }
         assert!(!in_doubt.is_finished());
         in_doubt.await.unwrap();
+    });
+}
+
+/// Has a controller hang for ten seconds, holding some of a node's writes beyond recall. Returns how long a write to
+/// another place took meanwhile: one of that node's, and one of a node that had nothing in flight.
+async fn waits_beside_held_writes() -> [Duration; 2] {
+    let slow_ranges = vec![SlowRange { offset: 0, bytes: AREA_BYTES as u64, delay_ms: 200 }];
+    let faults =
+        Faults { slow_ranges, unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
+    let array = new_array(2, faults);
+    array.set_controller(1, NonOptimized);
+    let (disk, other) = (registered(&array, WRITER).await, registered(&array, FENCER).await);
+    let load = Load::start(&array, &disk, Host::current());
+    sleep(ms(110)).await;
+    array.set_controller(0, Hung);
+    sleep(ms(3000)).await;
+    let writes = [(1, disk), (2, other)].map(|(place, disk)| {
+        spawn(async move {
+            let began = sim::elapsed();
+            disk.write(place << 20, vec![1; LANE_BYTES].into()).await.unwrap();
+            sim::elapsed() - began
+        })
+    });
+    sleep(ms(7000)).await;
+    array.set_controller(0, Optimized);
+    sleep(ms(2000)).await;
+    load.assert_running();
+    assert!((ms(9000)..ms(12_000)).contains(&load.longest_wait.get()), "{:?}", load.longest_wait.get());
+    let [own, others] = writes;
+    [own.await, others.await]
+}
+
+#[test]
+fn writes_that_a_hung_controller_holds_delay_only_their_own_callers() {
+    simulate(8, async || {
+        let waits = waits_beside_held_writes().await;
+        assert!(waits.iter().all(|wait| *wait < ms(2000)), "writes elsewhere took {waits:?}");
     });
 }

@@ -149,7 +149,7 @@ impl Scenario {
                 .filter(|_| weather != Weather::Outages),
             focus: if is_hot && !one_in(3) { "fs.update." } else { pick(FOCUSES) },
             controllers,
-            disk: draw_disk(weather),
+            disk: Faults { hangs_hold_writes: seed.is_multiple_of(2), ..draw_disk(weather) },
             wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {
                 latency_max: Duration::from_micros(pick(&[30, 120, 1000])),

@@ -36,6 +36,7 @@ fn restarting_each_controller_in_turn_costs_nobody_its_mount() {
         farm.disk.set_faults(Faults {
             latency_us: 2000,
             unabortable_writes: pick(&[false, true]),
+            hangs_hold_writes: true,
             ..Faults::nasty()
         });
         for turn in 0..6 {
