@@ -99,7 +99,8 @@ fn latency_and_stalls_delay_commands_without_breaking_the_session() {
         assert!(timed_write().await >= 20_000);
         server.set_faults(Faults { stall_every_ms: 1000, stall_ms: 300, ..Faults::default() });
         while timed_write().await < 290 {}
-        assert_eq!((server.counters().delayed, server.counters().stalled, disk.session()), (2, 2, 0));
+        // The two writes were held, and so was the TEST UNIT READY that goes with each ping.
+        assert_eq!((server.counters().delayed, server.counters().stalled, disk.session()), (2, 22, 0));
     });
 }
 

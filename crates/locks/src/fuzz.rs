@@ -42,9 +42,16 @@ pub fn messages(mut bytes: &[u8]) {
         match choice / 4 % 8 {
             0 => drop(postcard::from_bytes(body).map(|call| state.answer(from, call))),
             1 => {
-                let third = [Standing::Leaving, Standing::Void][usize::from(choice % 2)];
-                let standings = [Standing::Active, Standing::Suspect, third, Standing::Expired];
-                adopt(&mut state, [0, 2, 4, 6].map(|shift| standings[usize::from(length >> shift & 3)]));
+                let third = |shift: u8| {
+                    [Standing::Leaving, Standing::Void]
+                        [usize::from((choice / 32 * 2 + choice % 2) >> (shift / 2) & 1)]
+                };
+                let standings =
+                    |shift| [Standing::Active, Standing::Suspect, third(shift), Standing::Expired];
+                adopt(
+                    &mut state,
+                    [0, 2, 4, 6].map(|shift| standings(shift)[usize::from(length >> shift & 3)]),
+                );
             }
             2 => {
                 state.post.tick();

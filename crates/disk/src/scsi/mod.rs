@@ -160,9 +160,7 @@ pub(crate) struct Task {
 
 impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
-        if self.cdb.op() != op::TEST_UNIT_READY {
-            self.sit_out_stall().await;
-        }
+        self.sit_out_stall().await;
         let outcome = self.dispatch(data).await;
         match &outcome {
             Err(Failure::Conflict) => self.tally().conflicts.add(1),

@@ -297,7 +297,7 @@ impl Worker {
 async fn simulate() -> (u64, u64) {
     let size = pick(&[1, 2, 3, 3, 4, 4, 5, 5, 6, 8, 12]);
     let farm = Farm::new(size as u16 + below(2) as u16).await;
-    farm.downgrades.set(true);
+    farm.downgrades.set(one_in(2));
     farm.cached_max.set(pick(&[1, 4, 1000]));
     farm.work_max.set(pick(&[Duration::from_micros(10), ms(1), ms(30)]));
     if one_in(2) {
