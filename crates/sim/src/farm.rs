@@ -42,6 +42,8 @@ pub struct Farm {
     pub watch: watch::Watch,
     /// Wakes the clients that rest: for a rush, or to find that they are to stop.
     pub rush_begins: Notify,
+    /// How many failovers have begun and not ended. They may outlast the other faults.
+    pub failovers: Cell<usize>,
     /// Set when the faults and the clients are to stop.
     pub is_calm: Cell<bool>,
     /// Set when nodes that end are no longer mounted again.
@@ -75,6 +77,7 @@ impl Farm {
             lock_requests: RefCell::default(),
             watch: watch::Watch::default(),
             rush_begins: Notify::new(),
+            failovers: Cell::new(0),
             is_calm: Cell::new(false),
             is_closing: Cell::new(false),
             faults: RefCell::default(),
@@ -92,6 +95,17 @@ impl Farm {
             Options { initiator_name: name.into(), ..Options::default() },
         )
         .await
+    }
+
+    /// Logs in once the faults have ended. Only a failover that is still under way may put that off.
+    pub async fn connect_in_calm(&self, name: &str) -> Disk {
+        if self.failovers.get() > 0 {
+            if let Ok(disk) = self.connect(name).await {
+                return disk;
+            }
+            self.until("the controllers are back", || self.failovers.get() == 0).await;
+        }
+        self.connect(name).await.expect("the disk is up")
     }
 
     /// The mounts whose processes have mounted and not ended.

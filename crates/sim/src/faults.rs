@@ -228,7 +228,11 @@ impl Farm {
             self.disk.lose_registrations(number);
         }
         let (farm, state) = (self.clone(), pick(&[Optimized, Optimized, NonOptimized]));
-        after(outage, move || farm.disk.set_controller(number, state));
+        self.failovers.update(|count| count + 1);
+        after(outage, move || {
+            farm.disk.set_controller(number, state);
+            farm.failovers.update(|count| count - 1);
+        });
     }
 
     fn crash_disk(self: &Rc<Self>, outage: Duration) {

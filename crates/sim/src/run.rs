@@ -210,7 +210,7 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
     farm.check_fences();
     // A heartbeat that is still on its way would pass for a living node's.
     sleep(Duration::from_millis(10)).await;
-    let disk = farm.connect("iqn.2027-01.sim:fsck").await.expect("the disk is up");
+    let disk = farm.connect_in_calm("iqn.2027-01.sim:fsck").await;
     let report =
         allmend_fsck::check(&disk, Default::default()).await.unwrap_or_else(|error| panic!("fsck: {error}"));
     assert!(report.is_clean(), "fsck: {report}");

@@ -502,8 +502,7 @@ impl Program {
 
         let (ended, had_lease) = (farm.history.now(), had_lease && mount.has_lease());
         if matches!(result, Err(Errno::IO)) && !machine.has_stopped() {
-            // A node stops a moment after the disk has first refused it. If it is not paused, that moment is this short.
-            allmend_env::sleep(std::time::Duration::from_millis(10)).await;
+            mount.give_time_to_stop(farm).await;
         }
         let trail = process.take_trail();
         let walk = |index: usize| {
