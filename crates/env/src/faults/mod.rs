@@ -86,6 +86,10 @@ bugs! {
     TornAttributes = "torn-attributes",
     /// Leave it to the kernel whether a caller may change a file's attributes.
     FormerOwner = "former-owner",
+    /// Let a timeout in the kernel run past the end of the lease.
+    TimeoutOutlastsLease = "timeout-outlasts-lease",
+    /// Hold nothing open for a call on its second try.
+    SecondEstale = "second-estale",
 }
 
 impl Bug {

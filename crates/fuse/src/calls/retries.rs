@@ -18,7 +18,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, spawn};
+use allmend_env::{Bug, Instant, now, planted, sleep, spawn};
 use allmend_fs::{Entry, Handle};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -157,6 +157,9 @@ impl Adapter {
 
     /// Keeps `handle` open for the retrying sender of `request`, which is being told that it has found `inode`.
     pub(super) fn hold(&self, request: &Request, inode: NodeId, handle: Handle) {
+        if planted(Bug::SecondEstale) {
+            return;
+        }
         let handle = Rc::new(handle);
         if let Some(Retry { found, .. }) = self.retries.threads.borrow_mut().get_mut(&request.header.thread) {
             found.drain(..found.len().saturating_sub(HELD_MAX - 1));

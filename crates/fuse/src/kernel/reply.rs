@@ -48,6 +48,7 @@ impl Timeout {
 
     /// The words that stand for `timeouts` in a reply, if they start no later than `start`.
     pub(super) fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
+        let start = if planted(Bug::TimeoutOutlastsLease) { Instant::ZERO } else { start };
         let left = |timeout: &Self| timeout.length.min(timeout.deadline.saturating_duration_since(start));
         let pair = |first: u32, second: u32| -> u64 { zerocopy::transmute!([first, second]) };
         match (timeouts.first().map(left), timeouts.get(1).map(left)) {

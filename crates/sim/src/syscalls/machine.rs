@@ -134,6 +134,23 @@ impl Machine {
         }
     }
 
+    /// Panics if the kernel is told to trust attributes beyond the end of the lease. Another node may change them then.
+    fn check_timeout(&self, reply: &Reply, payload: &[u8]) {
+        // Where the seconds and the nanoseconds are, in `fuse_attr_out` and in `fuse_entry_out`.
+        let (seconds, nanoseconds) = match reply {
+            Reply::Attributes(..) | Reply::Statx(..) => (0, 8),
+            Reply::Entry(_) | Reply::Created(..) => (24, 36),
+            _ => return,
+        };
+        let seconds = u64::read_from_prefix(&payload[seconds..]).expect("it has a timeout").0;
+        let nanoseconds = u32::read_from_prefix(&payload[nanoseconds..]).expect("it has a timeout").0;
+        // A lease can be ended early, and then says nothing of what was promised under it.
+        if let Some(fs) = self.mount.fs().filter(|_| self.mount.has_lease()) {
+            let end = self.mount.host.now() + Duration::new(seconds, nanoseconds);
+            assert!(end <= fs.cluster().lease_end(), "a timeout in the kernel outlasts the lease");
+        }
+    }
+
     /// Notes which file an entry stands for, and which file of the model that is.
     fn overhear(&self, reply: &Reply, payload: &[u8]) {
         let (Reply::Entry(_) | Reply::Created(..), Some(farm)) = (reply, self.farm.upgrade()) else { return };
@@ -161,7 +178,11 @@ impl allmend_fuse::Kernel for Machine {
         // The answer may show a dead node's loss, and this node may die before the call ends.
         self.farm.upgrade().zip(self.mount.fs()).inspect(|(farm, fs)| farm.note_burials(fs));
         let message = Reply::to_bytes(unique, &reply);
-        reply.iter().for_each(|reply| self.overhear(reply, &message[size_of::<OutHeader>()..]));
+        if let Ok(reply) = &reply {
+            let payload = &message[size_of::<OutHeader>()..];
+            self.check_timeout(reply, payload);
+            self.overhear(reply, payload);
+        }
         let written = self.device.write(&message);
         assert!(written.is_ok() || self.device.is_aborted(), "the kernel refused a reply: {written:?}");
     }
