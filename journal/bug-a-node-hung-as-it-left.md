@@ -15,7 +15,7 @@ a round, in which the leaving node no longer answered. The pacing of UNMAP slept
 
 - A node leaves in two stages. It goes on finding space, for itself and in others' rounds, until all other work has ended.
 - There is one way to park, `fall_silent`, and it stops a node that is not stopping anyway. A leave does not wait on a node that has stopped.
-- A leave that makes no headway for 30 s stops the node, and the others recover it. Time without the disk, or with a silent member, does not count.
+- A leave that makes no headway for 30 s stops the node, and the others recover it. Time spent waiting for the disk, or with a silent member, does not count.
 - The pacing of UNMAP ends when the leave begins.
 
 ## Test

@@ -50,6 +50,8 @@ struct Shared {
     read_in_view: Cell<Option<u64>>,
     /// Held while the table is read or changed, so that a slow read cannot bring an old one back.
     turn: Mutex<()>,
+    /// Each command that is unanswered holds a clone.
+    unanswered: Rc<()>,
 }
 
 impl RemappedDisk {
@@ -72,11 +74,12 @@ impl RemappedDisk {
             table: RefCell::default(),
             read_in_view: Cell::new(None),
             turn: Mutex::new(()),
+            unanswered: Rc::new(()),
         };
         Self { disk: disk.clone(), shared: Rc::new(shared) }
     }
 
-    /// The disk underneath, for all but reading and writing.
+    /// The disk underneath, for all but reading, writing and unmapping.
     pub fn raw(&self) -> &Disk {
         &self.disk
     }
@@ -87,8 +90,29 @@ impl RemappedDisk {
         Self { disk: self.disk.urgent(), shared: self.shared.clone() }
     }
 
+    /// Whether the disk owes an answer to a command that went through this or a clone.
+    pub fn is_awaited(&self) -> bool {
+        Rc::strong_count(&self.shared.unanswered) > 1
+    }
+
+    /// See [`Disk::unmap`]. A spare is never unmapped.
+    pub async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
+        self.disk.unmap(offset, len).await
+    }
+
+    /// Writes bytes that nobody will read, so that a thin disk maps their place. A bad sector is not worth a spare.
+    pub async fn map(&self, offset: u64, filler: Bytes) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
+        match self.disk.write(offset, filler).await {
+            Err(Error::Medium(_)) => Ok(()),
+            written => written,
+        }
+    }
+
     /// See [`Disk::read`].
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let _unanswered = self.shared.unanswered.clone();
         let Some(pieces) = self.locate(offset, len).await? else { return self.disk.read(offset, len).await };
         let reads =
             pieces.iter().map(|piece| self.disk.read(piece.start, (piece.end - piece.start) as usize));
@@ -97,6 +121,7 @@ impl RemappedDisk {
 
     /// See [`Disk::write`]. It fails for a bad sector only if no spare can be had.
     pub async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
         let Some(pieces) = self.locate(offset, data.len()).await? else {
             return self.write_piece(offset, data).await;
         };

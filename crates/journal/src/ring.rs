@@ -122,7 +122,7 @@ impl Ring {
     /// Like [`Ring::read`], but it unmaps.
     pub fn unmap(&self, position: u64, bytes: usize) -> (usize, impl Future<Output = Result<()>>) {
         let bytes = self.before_wrap(position, bytes);
-        (bytes, async move { Ok(self.disk.raw().unmap(self.offset(position), bytes as u64).await?) })
+        (bytes, async move { Ok(self.disk.unmap(self.offset(position), bytes as u64).await?) })
     }
 
     /// Unmaps `positions`, which may wrap. A disk that will not is no failure.
@@ -146,11 +146,7 @@ impl Ring {
             let words = (offset..offset + bytes).step_by(8);
             let noise =
                 words.flat_map(|at| at.wrapping_mul(at ^ 0x9e37_79b9_7f4a_7c15).swap_bytes().to_le_bytes());
-            match self.disk.raw().write(offset, noise.collect::<Vec<_>>().into()).await {
-                // A bad sector is not worth a spare until a commit needs it.
-                Err(DiskError::Medium(_)) => {}
-                written => written?,
-            }
+            self.disk.map(offset, noise.collect::<Vec<_>>().into()).await?;
             positions.start += bytes;
         }
         Ok(())

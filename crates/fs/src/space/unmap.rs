@@ -84,7 +84,7 @@ impl Pace<'_> {
 
     async fn unmap(&mut self, offset: u64, bytes: u64) -> Result<()> {
         failpoint("fs.unmap.before_command").await;
-        let outcome = self.fs.disk.raw().unmap(offset, bytes).await;
+        let outcome = self.fs.disk.unmap(offset, bytes).await;
         failpoint("fs.unmap.after_command").await;
         self.charge(bytes);
         match outcome {

@@ -21,6 +21,7 @@ mod rig;
 mod runaways;
 mod seams;
 mod silent_nodes;
+mod slow_leave;
 mod space;
 mod thin;
 mod thin_and_full;
