@@ -22,6 +22,7 @@ Mapping whole journals would take 16 GiB for 64 nodes, and mapping each new bloc
 ## Test
 
 `fs/tests/fs/thin_and_full.rs`: a deletion, a mount in a new slot, a mount after all have left, a recovery, and a disk that small files alone have filled.
+`thin_storm.rs`, beside it, fills the disk again and again while nodes work and die, and reads back every file that was synced.
 Some seeds of the simulator end with a full disk and a death (`sim/src/thin.rs`). They found that the lobby was not mapped.
 
 ## Cost

@@ -25,5 +25,6 @@ mod slow_leave;
 mod space;
 mod thin;
 mod thin_and_full;
+mod thin_storm;
 mod transactions;
 mod upgrades;
