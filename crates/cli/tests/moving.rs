@@ -7,10 +7,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use allmend_env::known_bug;
 use common::{Farm, in_parallel, wait_until};
-use rustix::fs::{self as sys, AtFlags, CWD, RenameFlags};
+use rustix::fs::{self as sys, AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
 
 fn path_of(open: &File) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
@@ -116,6 +118,44 @@ fn whoever_enters_a_directory_before_its_node_has_followed_has_the_right_parent_
 }
 
 #[test]
+fn whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_parent() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, old) = (farm.node(1), enter(&farm, "old"));
+    node.set_failpoints("fuse.lookup.found hold");
+    let entered = thread::scope(|scope| {
+        let entering = scope.spawn(|| sys::openat(&old, "dir", OFlags::PATH, Mode::empty()));
+        node.wait_for_failpoint("fuse.lookup.found");
+        rename(&farm, "old/dir", "new/dir");
+        node.set_failpoints("");
+        entering.join().unwrap()
+    });
+    match entered.map(File::from) {
+        Ok(dir) => wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir")),
+        Err(errno) => assert_eq!(errno, Errno::NOENT),
+    }
+    drop(old);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_its_new_parent_is_moved_while_the_node_looks_for_that() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir first/new second");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    // The mover's further questions are held too, since each would start another try.
+    node.set_failpoints("fs.place.before_search hold\nfs.moved.begin hold 1");
+    rename(&farm, "old/dir", "first/new/dir");
+    node.wait_for_failpoint("fs.place.before_search");
+    rename(&farm, "first/new", "second/new");
+    node.set_failpoints("fs.moved.begin hold");
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "second/new/dir"));
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn nodes_that_move_each_others_directories_at_once_all_follow() {
     const ROUNDS: usize = 50;
     let farm = Farm::new(3);
@@ -162,5 +202,25 @@ fn a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is
         drop(dir);
         farm.finish();
         assert_eq!(parent, due, "it has the old parent");
+    });
+}
+
+#[test]
+fn a_move_does_not_wait_for_a_node_that_has_never_touched_the_directory() {
+    known_bug("bug-a-directory-rename-waits-for-every-node", "waited", || {
+        let farm = Farm::new(2);
+        farm.shell("mkdir -p 0/own/0");
+        farm.node(1).set_failpoints("fs.moved.begin hold");
+        // On a busy machine the other node may count as silent for a moment, and is then not waited for.
+        let time = |round: usize| {
+            thread::sleep(Duration::from_millis(100));
+            let began = Instant::now();
+            rename(&farm, &format!("own/{round}"), &format!("own/{}", round + 1));
+            began.elapsed()
+        };
+        let slow = (0..50).map(time).find(|took| *took > Duration::from_millis(400));
+        farm.node(1).set_failpoints("");
+        farm.finish();
+        assert_eq!(slow, None, "it has waited");
     });
 }

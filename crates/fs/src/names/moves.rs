@@ -9,13 +9,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{reached, spawn, timeout};
+use allmend_env::{failpoint, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fs, Result, peers};
+use crate::{Error, Fs, Result, peers};
 
 /// How long a node may take to say whether its kernel has followed.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -79,15 +79,21 @@ impl Fs {
 
     /// Hears of moves elsewhere, and answers whether there is any point in waiting longer.
     pub(crate) fn serve_moves(&self) {
-        self.serve(peers::MOVED, async |fs, _, place: Place| match fs.kernel_cache() {
-            Some(kernel) => kernel.moved(place).await,
-            None => true,
+        self.serve(peers::MOVED, async |fs, _, place: Place| {
+            failpoint("fs.moved.begin").await;
+            match fs.kernel_cache() {
+                Some(kernel) => kernel.moved(place).await,
+                None => true,
+            }
         });
     }
 
-    /// Where `dir` is. `guess` spares a search of its parent if it is right. `None` if it has no name, or has just
-    /// been moved again.
+    /// Where `dir` is. `guess` spares a search of its parent if it is right. `None` for the root, and
+    /// [`Error::NotFound`] if it has no name or has just been moved again.
     pub async fn place_of(&self, dir: FileId, guess: Option<Place>) -> Result<Option<Place>> {
+        if dir == self.root() {
+            return Ok(None);
+        }
         if let Some(guess) = guess.filter(|guess| self.could_be_directory(guess.parent))
             && self.resolve(guess.parent, &guess.name).await.is_ok_and(|(found, _)| found == Some(dir))
         {
@@ -100,12 +106,13 @@ impl Fs {
         })
         .await?;
         if parent != dir {
+            failpoint("fs.place.before_search").await;
             self.list(parent, 0, |listed| {
                 name = (listed.file == dir).then(|| listed.name.to_vec());
                 name.is_none()
             })
             .await?;
         }
-        Ok(name.map(|name| Place { dir, parent, name }))
+        Ok(Some(Place { dir, parent, name: name.ok_or(Error::NotFound)? }))
     }
 }

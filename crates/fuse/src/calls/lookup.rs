@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, timeout};
+use allmend_env::{Instant, failpoint, reached, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, Handle, READ, WRITE};
@@ -23,6 +23,9 @@ use crate::kernel::request::Request;
 
 /// How long the attributes of a directory that is new to the kernel are waited for.
 const PATIENCE: Duration = Duration::from_millis(30);
+
+/// How often a name is looked up while its directories keep moving. The last one is followed instead.
+const FINDS_MAX: usize = 3;
 
 /// What a lookup has found.
 struct Found {
@@ -57,17 +60,29 @@ impl Adapter {
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
         let obstacle = self.retries.obstacle(request, name);
-        let Found { entry, handle, is_forbidden } =
-            match self.find(parent, name, &sender, is_retrying, obstacle).await {
+        let mut finds = 0;
+        // A move that is announced before its directory has an inode finds nothing to put right.
+        let (Found { entry, handle, is_forbidden }, is_private, missed) = loop {
+            let heard = self.moves.heard();
+            let found = match self.find(parent, name, &sender, is_retrying, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
+            if found.entry.kind != FileKind::Directory {
+                break (found, false, Vec::new());
+            }
+            failpoint("fuse.lookup.found").await;
+            let is_private = self.retries.wants_private(request, name)
+                && !Box::pin(self.is_kept_from(&sender, parent.file.id, found.entry.file)).await;
+            finds += 1;
+            match self.moves.since(heard, found.entry.file) {
+                Some(missed) if missed.is_empty() || finds >= FINDS_MAX => break (found, is_private, missed),
+                _ => reached("a directory was moved while it was being looked up"),
+            }
+        };
         if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
             return Ok((self.isolate(&attr), Sighting::Private, entry.kind));
         }
-        let is_private = entry.kind == FileKind::Directory
-            && self.retries.wants_private(request, name)
-            && !Box::pin(self.is_kept_from(&sender, parent.file.id, entry.file)).await;
         let inode = match self.moves.offer(request.header.thread, name, entry.file) {
             Some(offered) => {
                 self.cache.inodes.borrow().repeat(&offered);
@@ -75,6 +90,7 @@ impl Adapter {
             }
             None => self.inode_for(name, &entry, request.header.uid, is_private),
         };
+        missed.into_iter().for_each(|place| self.check_place(place));
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }

@@ -14,7 +14,7 @@
 //! 4. Only when that walk has succeeded does the inode get the new name.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -49,7 +49,13 @@ const WALKS_MAX: usize = 32;
 /// Nobody can make this node climb for ever.
 const DEPTH_MAX: usize = 1 << 15;
 
+/// So many moves are remembered for the lookups that are under way.
+const RECENT_MAX: usize = 4096;
+
 pub struct Moves {
+    /// How many moves this node has heard of, and the last of them.
+    heard: Cell<usize>,
+    recent: RefCell<VecDeque<Place>>,
     /// The inodes that are being brought to their places.
     astray: RefCell<BTreeSet<u64>>,
     settled: Notify,
@@ -72,11 +78,32 @@ struct Offer {
 impl Default for Moves {
     fn default() -> Self {
         let (astray, settled, offers, announcing, followed, unconfirmed) = Default::default();
-        Self { astray, settled, offers, walks: Semaphore::new(WALKS_MAX), announcing, followed, unconfirmed }
+        let ((heard, recent), walks) = (Default::default(), Semaphore::new(WALKS_MAX));
+        Self { heard, recent, astray, settled, offers, walks, announcing, followed, unconfirmed }
     }
 }
 
 impl Moves {
+    pub fn heard(&self) -> usize {
+        self.heard.get()
+    }
+
+    /// The moves of `dir` since [`Moves::heard`] gave `heard`. `None` if that is too long ago.
+    pub fn since(&self, heard: usize, dir: FileId) -> Option<Vec<Place>> {
+        let recent = self.recent.borrow();
+        let first = recent.len().checked_sub(self.heard() - heard)?;
+        Some(recent.range(first..).filter(|place| place.dir == dir).cloned().collect())
+    }
+
+    fn note(&self, place: &Place) {
+        let mut recent = self.recent.borrow_mut();
+        if recent.len() == RECENT_MAX {
+            recent.pop_front();
+        }
+        recent.push_back(place.clone());
+        self.heard.update(|count| count + 1);
+    }
+
     pub fn is_walking(&self, thread: u32) -> bool {
         self.offers.borrow().contains_key(&thread)
     }
@@ -109,6 +136,7 @@ impl Adapter {
 
     /// Has every other kernel follow the directories that a rename here has brought to these `places`.
     pub(super) async fn announce_moves(&self, places: &[Place]) {
+        places.iter().for_each(|place| self.moves.note(place));
         self.moves.announcing.update(|count| count + 1);
         let confirmations =
             futures::future::join_all(places.iter().map(|place| self.fs.announce_move(place)));
@@ -127,6 +155,7 @@ impl Adapter {
 
     /// Starts to follow another node's move, and soon says whether that node has waited enough.
     async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
+        self.moves.note(&place);
         if self.strays(&place).is_empty() {
             return true;
         }
@@ -199,7 +228,14 @@ impl Adapter {
             return true;
         }
         failpoint("fuse.follow.begin").await;
-        let Ok(Some(path)) = self.path_to(guess).await else { return true };
+        let path = match self.path_to(guess).await {
+            Ok(Some(path)) => path,
+            // A directory above it has moved meanwhile, and the word of that will not bring this one home.
+            Err(Error::NotFound | Error::Stale) => {
+                return !self.fs.getattr(guess.dir).await.is_ok_and(|attr| attr.links > 0);
+            }
+            _ => return true,
+        };
         let _turn = self.moves.walks.acquire().await;
         // A rename here, which had looked it up before, has moved it.
         if inode.name().is_some() {
@@ -232,7 +268,7 @@ impl Adapter {
         true
     }
 
-    /// The names that lead from the mount's root to a directory, if any do.
+    /// The names that lead from the mount's root to a directory. `None` if it is not below that.
     async fn path_to(&self, guess: &Place) -> Result<Option<Vec<Bytes>>, Error> {
         let (root, mut path) = (self.file_of(NodeId::ROOT), Vec::new());
         let (mut dir, mut guess) = (guess.dir, Some(guess.clone()));
