@@ -233,3 +233,18 @@ fn an_owner_is_judged_by_the_group_that_his_file_has_now() {
     assert_eq!(seen.trim(), "refused 755:7200 2755:7100 644:7200");
     farm.finish();
 }
+
+/// The kernel lets other threads find a new inode, and marks its attributes valid, before it has stored them.
+#[test]
+fn the_first_lookup_of_an_inode_lets_no_stat_go_by_the_mode_that_the_kernel_has() {
+    const NAMES: u64 = 20;
+    let farm = Farm::new(1);
+    let getattrs = || farm.node(0).counter("/fuse/calls/getattr");
+    for name in (0..NAMES).map(|name| farm.path(0, name.to_string())) {
+        fs::create_dir(&name).unwrap();
+        let before = getattrs();
+        fs::metadata(&name).unwrap();
+        assert!(getattrs() > before, "the kernel has answered by itself");
+    }
+    farm.finish();
+}
