@@ -2,6 +2,9 @@
 //!
 //! A tool is in no hurry, and what it does next cannot be undone. So a node that answers on its port is mounted,
 //! however long it has been without the disk. And a silent one gets the time that it was mounted with.
+//!
+//! An answer says nothing on a disk without a reservation. That is a snapshot, whose slots name the nodes of the
+//! original, or else the array has lost it, which ends every mount.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -23,6 +26,7 @@ const KNOCK_TIME: Duration = Duration::from_secs(1);
 pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
     let Some(tenant) = control.tenant.as_ref().filter(|tenant| !tenant.fenced) else { return Ok(()) };
     let (node, began) = (control.node_in(slot), now());
+    let is_reserved = me.disk.is_reserved().await?;
     let port = async || knock(Some(&me.superblock), node, tenant.address).await;
     let answers = async {
         while port().await != Port::Answers {
@@ -40,7 +44,7 @@ pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Contr
     };
     tokio::select! {
         biased;
-        () = answers => {}
+        () = answers, if is_reserved => {}
         is_dead = is_dead => if is_dead? { return Ok(()) },
     }
     Err(mounted(node, control, tenant))
@@ -72,13 +76,14 @@ pub(crate) async fn refuse_if_anybody_lives(
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;
     let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());
+    let is_reserved = disk.is_reserved().await?;
     loop {
         let knocks = tenants.iter().map(|(node, _, tenant)| knock(superblock, *node, tenant.address));
         for ((node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
             match port {
-                Port::Answers => return Err(mounted(*node, control, tenant)),
+                Port::Answers if is_reserved => return Err(mounted(*node, control, tenant)),
                 Port::Refuses => keys.retain(|key| *key != tenant.key),
-                Port::Silent => {}
+                Port::Answers | Port::Silent => {}
             }
         }
         if began.elapsed() >= keys.iter().copied().map(patience).fold(Timing::default().fence_after, Ord::max)

@@ -111,3 +111,25 @@ fn the_tools_give_a_paused_node_the_time_that_it_was_mounted_with() {
     config.cluster.timing.fence_after = Duration::from_secs(30);
     the_tools_spare(config, |_, node| node.host.pause(), |_, node| node.host.resume());
 }
+
+#[test]
+fn a_snapshot_can_be_checked_while_the_original_is_mounted() {
+    for is_damaged in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            node.run(async |fs| put(fs, fs.root(), "before", b"kept").await.unwrap()).await;
+            let snapshot =
+                SimDisk::start(Host::new("snapshot", Ipv4Addr::new(10, 0, 1, 2).into()), 256 * MIB);
+            for offset in (0..256 * MIB).step_by(MIB as usize) {
+                snapshot.poke(offset, &rig.disk.peek(offset, MIB as usize));
+            }
+            if is_damaged {
+                snapshot.poke(node.fs().cluster().superblock().control_offset(Slot(3)), &[0; SECTOR_BYTES]);
+            }
+            let options = allmend_fsck::Options { repair: is_damaged, ..Default::default() };
+            let report = allmend_fsck::check(&connect(&snapshot).await, options).await.unwrap();
+            assert!(report.is_sound() && report.walked, "{report}");
+            node.run(async |fs| put(fs, fs.root(), "after", b"kept").await.unwrap()).await;
+        });
+    }
+}
