@@ -31,6 +31,7 @@ type Failures = BTreeMap<Slot, JournalError>;
 pub(crate) async fn empty_all(
     volume: &Volume,
     exclusive: &mut Exclusive,
+    was_unfinished: bool,
     options: &Options,
     report: &mut Report,
 ) -> Result<Findings> {
@@ -51,8 +52,10 @@ pub(crate) async fn empty_all(
         kept.try_for_each(|(slot, error)| note(&mut left, *slot, error))?;
         // A salvage looks at the homes, so it must wait for every replay.
         if left.is_empty() {
-            // A slot is freed only once its journal is closed, so the head of a free one says nothing more.
-            let was_free = |slot| dead.iter().all(|node| node.slot != slot) && exclusive.mended().is_empty();
+            // A slot is freed only once its journal is closed, so the head of a free one says nothing more. But a
+            // repair frees a slot that it rebuilds from nothing, and that may have been an earlier run.
+            let may_be_rebuilt = was_unfinished || !exclusive.mended().is_empty();
+            let was_free = |slot| dead.iter().all(|node| node.slot != slot) && !may_be_rebuilt;
             let may_hold_commits =
                 |slot: &Slot| !(failures[slot] == JournalError::DamagedHead(*slot) && was_free(*slot));
             let slots = Vec::from_iter(failures.keys().copied().filter(may_hold_commits));

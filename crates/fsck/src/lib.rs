@@ -180,7 +180,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         if !bad_sectors::check_table(&mut volume, &options, &mut report).await? {
             return Ok(());
         }
-        let left = journals::empty_all(&volume, &mut exclusive, &options, &mut report).await?;
+        let left = journals::empty_all(&volume, &mut exclusive, is_marked, &options, &mut report).await?;
         // That journal's replay would later overwrite whatever was repaired now.
         if !left.is_empty() {
             report.remaining = Some(left);

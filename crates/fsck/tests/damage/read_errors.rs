@@ -100,3 +100,42 @@ fn garbled_reads_are_no_damage_from_the_first_on() {
         });
     }
 }
+
+#[test]
+fn a_second_repair_still_stops_at_the_journal_of_a_slot_that_the_first_has_rebuilt() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let (slot, superblock) = (slots::open_journal(specimen).0, specimen.superblock());
+        let heads = [superblock.journal_head_offset(slot), superblock.journal_area(slot).end - 512];
+        let offsets = heads.into_iter().chain([superblock.view_offset(0), superblock.control_offset(slot)]);
+        let bad = offsets.map(|offset| BadRange { offset, bytes: 512, reads: true, writes: false });
+        specimen.disk.set_faults(Faults { bad_ranges: bad.collect(), ..Faults::default() });
+        for run in ["first", "second"] {
+            let outcome = specimen.repair_losing(Sectors::default()).await;
+            assert!(matches!(outcome, Err(Error::Unreadable(_))), "the {run} did not stop: {outcome:?}");
+        }
+        specimen.disk.set_faults(Faults::default());
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
+fn a_repair_gets_the_volume_back_though_the_first_sector_stays_unreadable() {
+    allmend_env::known_bug("bug-unreadable-superblock-stops-mounts", "cannot read sector 0", || {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            specimen.fail_sector(0, Failing::Reads);
+            specimen.repair().await.unwrap();
+            specimen.mount().await.unwrap().unmount().await.unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_repair_owns_up_to_an_unreadable_first_sector_and_loses_nothing() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(0, Failing::Reads);
+        assert!(!specimen.repair().await.unwrap().is_sound());
+        specimen.disk.set_faults(Faults::default());
+        assert_unchanged(&contents(specimen).await);
+    });
+}
