@@ -9,15 +9,15 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, reached, sleep};
+use allmend_env::{reached, sleep};
 use allmend_format::NodeId;
 use tokio::sync::watch;
 
-use crate::Error;
 use crate::blockage::{self, BLOCKED_AFTER, Blockage};
 use crate::cluster::Node;
 use crate::recovery::{Recovered, recover};
 use crate::silence::Silence;
+use crate::{Error, Patience};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
@@ -65,9 +65,8 @@ impl Duty {
     /// Tries until the dead node is recovered, here or elsewhere, or until this member leaves.
     pub async fn fulfil(self, silence: Silence) {
         let (Node { me, replay, duties, .. }, dead) = (&*self.node, self.dead);
-        let (mut pause, mut failing_since) = (me.timing.beat, None);
+        let (mut pause, mut patience) = (me.timing.beat, Patience::new(BLOCKED_AFTER));
         while !duties.is_closed.get() {
-            let began = now();
             match recover(me, dead, silence.clone(), replay).await {
                 Ok(Recovered::Here | Recovered::Elsewhere) => return,
                 Ok(Recovered::NotYet) => {}
@@ -78,7 +77,7 @@ impl Duty {
                     // fenced, it has said so and stopped by then.
                     tracing::error!("cannot recover node {dead}, so what it held stays locked: {error}");
                     pause = (pause * 2).min(RETRY_PAUSE_MAX);
-                    let is_blocked = failing_since.get_or_insert(began).elapsed() >= BLOCKED_AFTER;
+                    let is_blocked = patience.is_spent();
                     if is_blocked {
                         blockage::report(&self.node, Blockage::Recovery(dead));
                     }

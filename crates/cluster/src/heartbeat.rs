@@ -14,7 +14,7 @@ use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::read_errors::MEMBER_PATIENCE;
+use crate::read_errors::{MEMBER_PATIENCE, Patience};
 use crate::registrant::Registrant;
 use crate::silence::Silence;
 use crate::{Error, Result, Stopped};
@@ -29,18 +29,18 @@ pub(crate) type Pulse = Option<Heartbeat>;
 impl Registrant {
     /// Beats, and looks for a new view, until the disk says that this node is fenced.
     pub async fn keep_beating(&self) {
-        let (mut alarm, mut complaint, mut view_lost_at) = (Alarm::default(), None, None);
+        let (mut alarm, mut complaint, mut patience) = (Alarm::default(), None, None);
         loop {
             let started = now();
             let (beat, poll) = tokio::join!(biased; self.beat(), self.views.poll());
             match poll {
                 // No death can be dealt with any more, so every call would sooner or later wait for ever.
                 Err(error @ Error::Unreadable(_)) => {
-                    if view_lost_at.get_or_insert(started).elapsed() >= MEMBER_PATIENCE {
+                    if patience.get_or_insert_with(|| Patience::new(MEMBER_PATIENCE)).is_spent() {
                         return self.stop(Stopped::Failed(error.to_string()));
                     }
                 }
-                _ => view_lost_at = None,
+                _ => patience = None,
             }
             match beat {
                 Err(Error::Disk(allmend_device::Error::Fenced)) => return self.stop(Stopped::Fenced),

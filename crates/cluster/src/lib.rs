@@ -53,7 +53,9 @@ pub use fence::{Fenced, fence_by_order};
 pub use mend::{Mended, Mending};
 pub use mkfs::{check_can_fence, check_nobody_beats, format_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
-pub use read_errors::{READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily};
+pub use read_errors::{
+    Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,
+};
 pub use recovery::Replay;
 pub use remap::RemappedDisk;
 pub use slots::damaged_slots;

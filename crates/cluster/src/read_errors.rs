@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result};
-use allmend_env::{now, reached, sleep};
+use allmend_env::{Instant, now, reached, sleep};
 use allmend_format::SECTOR_BYTES;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -36,6 +36,29 @@ pub struct Stretch {
     pub unreadable: Vec<u64>,
 }
 
+/// Measures for how long something has failed.
+///
+/// A command outlasts an outage, and an array is apt to fail one as it goes down or comes back. The time in between
+/// says nothing about a sector, so no one try counts for more than a third of the limit.
+pub struct Patience {
+    limit: Duration,
+    spent: Duration,
+    try_began: Instant,
+}
+
+impl Patience {
+    /// The first try begins now.
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, spent: Duration::ZERO, try_began: now() }
+    }
+
+    /// Notes that a try has failed, and says whether to give up.
+    pub fn is_spent(&mut self) -> bool {
+        self.spent += std::mem::replace(&mut self.try_began, now()).elapsed().min(self.limit / 3);
+        self.spent >= self.limit
+    }
+}
+
 /// Gets what can be had of the `len` bytes at `offset`. A sector that fails is tried for `patience`.
 pub async fn read_around_errors(
     read: &impl AsyncFn(u64, usize) -> Result<Bytes>,
@@ -43,11 +66,11 @@ pub async fn read_around_errors(
     len: usize,
     patience: Duration,
 ) -> Result<Stretch> {
-    let deadline = now() + patience;
+    let mut tries = Patience::new(patience);
     loop {
         match read(offset, len).await {
             Err(Error::Medium(_)) if len > SECTOR_BYTES => break,
-            Err(Error::Medium(_)) if now() < deadline => sleep(READ_PAUSE).await,
+            Err(Error::Medium(_)) if !tries.is_spent() => sleep(READ_PAUSE).await,
             Err(Error::Medium(_)) => {
                 return Ok(Stretch { bytes: vec![0; len].into(), unreadable: vec![offset] });
             }

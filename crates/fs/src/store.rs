@@ -5,7 +5,7 @@
 //! lease, and that the lock has not become void. Cached nodes need no lock at all: a parent names its child's version, and a copy of that
 //! version is current.
 
-use allmend_cluster::{READ_PATIENCE, READ_PAUSE};
+use allmend_cluster::{Patience, READ_PATIENCE, READ_PAUSE};
 use allmend_env::{self as env, failpoint};
 use allmend_format::node::Child;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Extent, Owner};
@@ -35,11 +35,11 @@ impl Fs {
 
     /// Reads a metadata block. The first time that the disk fails it, the fault is given time to pass.
     async fn read_patiently(&self, addr: BlockAddr) -> Result<Bytes> {
-        let began = env::now();
+        let mut patience = Patience::new(READ_PATIENCE);
         loop {
             match self.read_extent(addr.into()).await {
                 Err(error) if error.is_damage() => {
-                    if began.elapsed() >= READ_PATIENCE || self.unreadable.borrow().contains(&addr) {
+                    if patience.is_spent() || self.unreadable.borrow().contains(&addr) {
                         self.unreadable.borrow_mut().insert(addr);
                         return Err(error);
                     }

@@ -5,9 +5,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use allmend_cluster::{READ_PATIENCE, READ_PAUSE, RemappedDisk, Stretch, read_around_errors, read_steadily};
+use allmend_cluster::{
+    Patience, READ_PATIENCE, READ_PAUSE, RemappedDisk, Stretch, read_around_errors, read_steadily,
+};
 use allmend_device::{Disk, Error as DiskError};
-use allmend_env::{now, sleep};
+use allmend_env::sleep;
 use allmend_format::record::Head;
 use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use bytes::Bytes;
@@ -67,7 +69,7 @@ impl Ring {
 
     /// The head or its copy. If neither is to be had, the places of those that the disk cannot read.
     pub async fn find_head(&self) -> Result<Result<Head, Vec<u64>>> {
-        let deadline = now() + READ_PATIENCE;
+        let mut patience = Patience::new(READ_PATIENCE);
         loop {
             let mut unreadable = Vec::new();
             for offset in [self.head_offset, self.area.end] {
@@ -80,7 +82,7 @@ impl Ring {
                 }
                 unreadable.extend(stretch.unreadable);
             }
-            if unreadable.is_empty() || now() >= deadline {
+            if unreadable.is_empty() || patience.is_spent() {
                 return Ok(Err(unreadable));
             }
             sleep(READ_PAUSE).await;

@@ -8,9 +8,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{BLOCKED_AFTER, Blockage, Standing};
+use allmend_cluster::{BLOCKED_AFTER, Blockage, Patience, Standing};
 use allmend_device::Swap;
-use allmend_env::{failpoint, now, random, reached, sleep};
+use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::keepers::KeeperRecord;
 use allmend_format::{InSector, SECTOR_BYTES, Sector};
 use bytes::Bytes;
@@ -47,7 +47,7 @@ impl From<allmend_device::Error> for Failure {
 
 /// Tries until this node is first keeper, or is no longer meant to be.
 pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
-    let mut failing_since = None;
+    let mut patience = None;
     while let Some(plan) = node.with_newest_view(|state| state.keeper.plan(&state.post, partition)) {
         let takeover = Takeover { node: &node, plan };
         let attempt = async {
@@ -57,7 +57,7 @@ pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
                 Err(Failure::Refused) => sleep(RETRY_DELAY).await,
                 Err(Failure::Disk(error)) => {
                     tracing::warn!("cannot take over lock partition {}: {error}", partition.0);
-                    if failing_since.get_or_insert_with(now).elapsed() >= BLOCKED_AFTER {
+                    if patience.get_or_insert_with(|| Patience::new(BLOCKED_AFTER)).is_spent() {
                         tracing::error!(
                             "calls that need lock partition {} fail, for want of sector {}; \
                              see to the disk, or stop every node and run `allmend fsck --repair`",

@@ -15,6 +15,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_cluster::Blockage;
 use allmend_env as env;
 use allmend_format::NodeId;
 use allmend_locks::Mode;
@@ -64,7 +65,7 @@ impl Fs {
     /// this node's waiters first, and it returns without having led.
     async fn lead_in_turn(&self) -> Result<()> {
         let waiters = &self.pool.waiters;
-        let mut turn = pin!(self.locks.lock(Lock::Shortage.key(), Mode::Exclusive));
+        let mut turn = pin!(self.take_lock(Lock::Shortage.key(), Mode::Exclusive));
         let _turn = loop {
             if !waiters.any_starving() {
                 return Ok(());
@@ -96,7 +97,14 @@ impl Fs {
         let others = self.members().into_iter().filter(|node| *node != me);
         let answers =
             join_all(others.map(async |node| Some((node, self.call_in_from(node, terms(node)).await?))));
-        let (mut nodes, mut reports): (Vec<_>, Vec<_>) = answers.await.into_iter().flatten().unzip();
+        // No count can be complete without the pool of a node that cannot be recovered.
+        let is_blocked =
+            || self.members().into_iter().any(|it| self.cluster.is_blocked(Blockage::Recovery(it)));
+        let (mut nodes, mut reports): (Vec<_>, Vec<_>) = tokio::select! {
+            biased;
+            answers = answers => answers.into_iter().flatten().unzip(),
+            () = self.cluster.until_blocked(is_blocked) => return Err(Error::Blocked),
+        };
 
         let turn = self.trading_turn().ok_or(Error::Stopped)?;
         let adopted_all = without_file_locks(self.adopt_all()).await? < Left::Space;

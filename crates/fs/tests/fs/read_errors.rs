@@ -1,11 +1,12 @@
 //! A read error is retried, and costs only what needs its sector. One that lasts is mended by a repair.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allmend_disk::{BadRange, Faults};
 use allmend_env::{random, sleep, spawn, timeout};
 use allmend_format::{BLOCK_BYTES, GroupId, Slot, Superblock};
-use allmend_fs::{Error, FileId, Fs, Plan};
+use allmend_fs::{Error, FileId, Fs, Plan, Rename};
 use allmend_fsck::{Options, Sectors};
 
 use crate::rig::*;
@@ -126,6 +127,42 @@ fn a_passing_read_error_during_a_recovery_costs_nothing() {
     });
 }
 
+/// Kills a node, and has the disk stall for a minute while the others work. If it `fails` a sector, it does so for a
+/// few seconds on either side.
+async fn work_through_an_outage(rig: &Rig, farm: &Farm, fails: Option<u64>) {
+    fails.into_iter().for_each(|offset| fail_reads(rig, offset));
+    rig.kill(&farm.nodes[2]);
+    let outage = async {
+        sleep(Duration::from_millis(1500 + random() % 1000)).await;
+        rig.disk.stall(60 * SECOND);
+        sleep(62 * SECOND).await;
+        rig.disk.set_faults(Faults::default());
+    };
+    let work = async |name, node: &Node| {
+        farm.assert_frames_are_whole(node).await;
+        node.run(async move |fs| put(fs, fs.root(), name, &noise(0, 4 * MIB)).await.unwrap()).await;
+    };
+    futures::join!(outage, work("a", &farm.nodes[0]), work("b", &farm.nodes[1]));
+    sleep(10 * SECOND).await;
+    farm.assert_frames_are_whole(&farm.nodes[0]).await;
+}
+
+#[test]
+fn an_outage_during_a_recovery_fails_no_call() {
+    for seed in 0..4 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            work_through_an_outage(rig, &Farm::start(rig).await, None).await;
+        });
+    }
+}
+
+#[test]
+fn an_outage_does_not_make_a_passing_read_error_a_lasting_one() {
+    for_each_sector(19, Farm::all_kinds, async |rig, farm, offset| {
+        work_through_an_outage(rig, farm, Some(offset)).await;
+    });
+}
+
 #[test]
 fn a_passing_read_error_during_a_mount_costs_nothing() {
     for_each_sector(19, Farm::all_kinds, async |rig, farm, offset| {
@@ -231,6 +268,36 @@ fn only_the_calls_that_need_an_unrecoverable_node_fail_and_only_until_it_is_reco
 }
 
 #[test]
+fn changes_behind_an_unrecoverable_node_end_and_leave_the_volume_sound() {
+    let journal = |farm: &Farm| vec![("its journal", farm.superblock.journal_area(Slot(2)).start)];
+    for_each_sector(1, journal, async |rig, farm, offset| {
+        let node = &farm.nodes[0];
+        let dirs = async |fs: &Fs| (find(fs, fs.root(), "0").await, find(fs, fs.root(), "2").await);
+        let (Some(own), Some(dead)) = node.run(dirs).await else { panic!("a directory is missing") };
+        farm.nodes[2].run(async move |fs| put(fs, dead, "last", b"pixels").await.unwrap()).await;
+        fail_reads(rig, offset);
+        rig.kill(&farm.nodes[2]);
+        async fn fails<T>(what: &str, call: impl Future<Output = Result<T, Error>>) {
+            let outcome = timeout(60 * SECOND, call).await.unwrap_or_else(|_| panic!("{what} still waits"));
+            assert!(matches!(outcome, Err(Error::Blocked)), "{what}: {:?}", outcome.err());
+        }
+        let changes = async move |fs: &Fs| {
+            fails("a create", create(fs, dead, "new")).await;
+            fails("an unlink", fs.unlink(dead, b"frame")).await;
+            fails("a move in", fs.rename(own, b"frame", dead, b"moved", Rename::Replace)).await;
+            fails("a move out", fs.rename(dead, b"frame", own, b"moved", Rename::Replace)).await;
+            put(fs, own, "more", &noise(0, 30 * MIB)).await.unwrap();
+            fails("a write that needs its pool", put(fs, own, "much", &vec![7; 256 * MIB as usize])).await;
+            fs.unlink(own, b"much").await.unwrap();
+        };
+        timeout(300 * SECOND, node.run(changes)).await.expect("a call still waits");
+        rig.disk.set_faults(Faults::default());
+        sleep(20 * SECOND).await;
+        farm.assert_frames_are_whole(node).await;
+    });
+}
+
+#[test]
 fn calls_that_need_a_lock_partition_fail_while_it_cannot_be_taken_over() {
     on_volume(256 * MIB, async |rig| {
         let farm = Farm::start(rig).await;
@@ -254,17 +321,19 @@ fn blocks_that_a_corrupt_group_cannot_take_back_hang_no_call() {
     on_planned_volume(1, plan, 64 << 30, async |rig| {
         let node = rig.mount().await;
         let fill = async |fs: &Fs| {
-            let (dir, mut last) = (mkdir(fs, fs.root(), "old").await, fs.root());
+            let (dir, mut groups) = (mkdir(fs, fs.root(), "old").await, BTreeSet::new());
             for number in 0..20_000 {
-                last = create(fs, dir, &number.to_string()).await.unwrap().file();
+                let file = create(fs, dir, &number.to_string()).await.unwrap().file();
+                groups.extend(fs.cluster().superblock().group_of(file.block().into()));
             }
-            (dir, last)
+            (dir, groups)
         };
-        let (dir, last) = node.run(fill).await;
+        let (dir, groups) = node.run(fill).await;
         sleep(5 * SECOND).await;
         let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
-        let header = superblock.group_header(superblock.group_of(last.block().into()).unwrap());
-        rig.disk.poke(header.offset() + 100, b"rot");
+        for group in groups {
+            rig.disk.poke(superblock.group_header(group).offset() + 100, b"rot");
+        }
         let work = async move |fs: &Fs| {
             for number in (0..20_000).step_by(2) {
                 fs.unlink(dir, number.to_string().as_bytes()).await.unwrap();
