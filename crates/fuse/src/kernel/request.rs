@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
 
-use super::abi::{InHeader, NodeId, Opcode};
+use super::abi::{InHeader, NodeId, Opcode, TransferIn, WRITE_CACHE};
 
 pub struct Request {
     pub header: InHeader,
@@ -16,7 +16,17 @@ pub struct Request {
 impl Request {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
-        Some(Self { header, arguments: Bytes::copy_from_slice(arguments) })
+        let mut request = Self { header, arguments: Bytes::copy_from_slice(arguments) };
+        // Newer kernels name whichever thread has sent the page off. It may be in the middle of a call of its own.
+        if request.is_write_back() {
+            request.header.thread = 0;
+        }
+        Some(request)
+    }
+
+    fn is_write_back(&self) -> bool {
+        self.opcode() == Some(Opcode::Write)
+            && self.peek().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
     }
 
     /// `None` for one that this program does not know.
@@ -61,6 +71,16 @@ mod tests {
     use zerocopy::IntoBytes;
 
     use super::*;
+
+    #[test]
+    fn a_write_back_is_no_sign_of_the_thread_that_it_names() {
+        let thread_of = |flags| {
+            let header = InHeader { opcode: Opcode::Write as u32, thread: 7, ..Default::default() };
+            let write = TransferIn { flags, ..Default::default() };
+            Request::parse(&[header.as_bytes(), write.as_bytes()].concat()).unwrap().header.thread
+        };
+        assert_eq!([0, WRITE_CACHE].map(thread_of), [7, 0]);
+    }
 
     #[test]
     fn arguments_come_out_in_order_and_a_short_request_is_an_error() {
