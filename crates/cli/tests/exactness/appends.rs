@@ -48,6 +48,34 @@ fn an_append_by_flag_goes_behind_another_nodes_append_and_a_plain_write_does_not
     farm.finish();
 }
 
+/// The kernel sends 256 segments in a request, and works out the offset of the next from that of the first.
+#[test]
+fn a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), "a").unwrap();
+    let file = read_write(&farm.path(0, "log"));
+    append_during(&farm, "fuse.write.begin", b"bb", || {
+        assert_eq!(pwritev2(&file, &[IoSlice::new(b"c"); 600], 0, ReadWriteFlags::APPEND), Ok(600));
+    });
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), format!("abb{}", "c".repeat(600)));
+    drop(file);
+    farm.finish();
+}
+
+#[test]
+fn a_write_that_asks_not_to_append_goes_to_its_offset() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "log"), "abc").unwrap();
+    let file = File::options().append(true).open(farm.path(0, "log")).unwrap();
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    // It takes Linux 6.9.
+    if pwritev2(&file, &[IoSlice::new(b"d")], 1, flags) != Err(Errno::OPNOTSUPP) {
+        assert_eq!(fs::read(farm.path(0, "log")).unwrap(), b"adc");
+    }
+    drop(file);
+    farm.finish();
+}
+
 #[test]
 fn an_append_by_flag_leaves_no_hole_where_a_dead_nodes_append_was() {
     let farm = Farm::new(2);

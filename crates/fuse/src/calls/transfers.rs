@@ -125,7 +125,7 @@ impl Adapter {
         // `RWF_APPEND` does not reach us (`fuse_write_flags`). It looks like a write at a size that the kernel has had.
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
-            () if has(libc::O_APPEND) => WriteAt::End,
+            () if has(libc::O_APPEND) && self.appends(inode, offset, thread).await => WriteAt::End,
             () if inode.size.may_have_been(offset) => WriteAt::EndAt(offset),
             () => WriteAt::Offset(offset),
         };
@@ -155,8 +155,17 @@ impl Adapter {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         self.cache.written_by(inode, end, thread).await;
+        if at != WriteAt::Offset(offset) {
+            inode.size.may_go_on_at(end);
+        }
         inode.size.failed_writer.take();
         written
+    }
+
+    /// Whether a write through a descriptor with `O_APPEND` is an append. `RWF_NOAPPEND` does not reach us either.
+    async fn appends(&self, inode: &Inode, offset: u64, thread: u32) -> bool {
+        let is_at_end = !inode.size.may_be_below(offset) && !inode.size.may_be_above(offset);
+        is_at_end || self.cache.kernel.system_call(thread).await != SystemCall::NoAppend
     }
 
     /// Writes back a page that was dirtied through a mapping. That never extends the file.

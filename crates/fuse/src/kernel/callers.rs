@@ -47,6 +47,9 @@ fn hex(word: &str) -> Option<u64> {
 pub fn system_call(thread: u32) -> SystemCall {
     match registers(thread) {
         Some((libc::SYS_pwritev2, [.., flags])) if flags & libc::RWF_APPEND as u64 != 0 => SystemCall::Append,
+        Some((libc::SYS_pwritev2, [.., flags])) if flags & libc::RWF_NOAPPEND as u64 != 0 => {
+            SystemCall::NoAppend
+        }
         Some((libc::SYS_io_submit, _)) => SystemCall::Submit,
         Some((libc::SYS_io_uring_enter, _)) | None => SystemCall::Unknown,
         Some(_) => SystemCall::Other,

@@ -136,9 +136,11 @@ pub enum Sight {
 pub enum SystemCall {
     /// `pwritev2` with `RWF_APPEND`.
     Append,
+    /// `pwritev2` with `RWF_NOAPPEND`.
+    NoAppend,
     /// `io_submit`.
     Submit,
-    /// Neither of those.
+    /// None of those.
     Other,
     /// It has come through `io_uring`, or its thread may not be looked at.
     Unknown,
