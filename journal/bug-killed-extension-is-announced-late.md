@@ -8,6 +8,9 @@ In the simulator. A program is killed in a call that has extended a file, and is
 or a `splice` of a file that is already open can still go by the old size. Seeds 3744, 3810 and 4100 of `--kills all` once showed an old size
 or old bytes after a killed truncate, and have not been traced.
 
+The same comes if the writer's node dies before it has told everybody. In one simulated run a load got `SIGBUS` at the old size 3 ms after such a write had failed,
+and the word came just afterwards.
+
 ## Cause
 
 Those go by the kernel's size, and a call normally returns only once every node has raised that. A killed caller is let go without waiting.
