@@ -1,10 +1,14 @@
 //! A thin disk that runs out of storage refuses new work, and stops neither deletions, mounts nor recoveries.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use allmend_device::Error as DiskError;
-use allmend_env::{sleep, timeout};
-use allmend_fs::{Error, Fs, Plan, Result, WriteAt};
+use allmend_disk::{Faults, SlowRange};
+use allmend_env::sim::Host;
+use allmend_env::{known_bug, sleep, timeout};
+use allmend_format::Slot;
+use allmend_fs::{Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
 
 use crate::rig::*;
 
@@ -144,4 +148,40 @@ fn small_files_alone_fill_the_disk_and_can_be_deleted() {
         nodes[1].run(delete).await;
         delete_and_go_on(&nodes[0]).await;
     });
+}
+
+/// A node makes 200 files while a write to its reserve takes `delay_ms`. Then the disk is full, and the node dies.
+fn mount_after_a_burst(delay_ms: u32) {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        sleep(SECOND).await;
+        let ring = read_superblock(&connect(&rig.disk).await).await.unwrap().journal_area(Slot(0));
+        let bytes = (ring.end - ring.start) / 2;
+        let slow_ranges = vec![SlowRange { offset: ring.start + bytes, bytes: bytes - 4096, delay_ms }];
+        rig.disk.set_faults(Faults { slow_ranges, ..Faults::default() });
+        let burst = async |fs: &Fs| {
+            make_files(fs, "frame", 200).await;
+            fs.sync().await.unwrap();
+        };
+        node.run(burst).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        rig.kill(&node);
+        rig.disk.set_faults(Faults::default());
+
+        let disk = rig.disk.clone();
+        let mounted = Host::new("heir", Ipv4Addr::new(10, 9, 9, 9).into()).spawn(async move {
+            Fs::mount(connect(&disk).await, Config::default()).await.ok()?.unmount().await.ok()
+        });
+        assert!(matches!(timeout(60 * SECOND, mounted).await, Ok(Some(()))), "no node can mount");
+    });
+}
+
+#[test]
+fn a_reserve_grows_with_a_burst_of_new_files() {
+    mount_after_a_burst(0);
+}
+
+#[test]
+fn a_burst_of_new_files_does_not_outrun_the_reserve() {
+    known_bug("bug-a-burst-outruns-the-reserve", "no node can mount", || mount_after_a_burst(2000));
 }
