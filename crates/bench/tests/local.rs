@@ -336,11 +336,11 @@ fn no_machine_audits_while_another_still_writes() {
         let config = Config {
             part: Part { index, count: 2 },
             mounts: vec![dir.path().into()],
-            duration: Duration::from_millis([100, 2000][index]),
+            duration: Duration::from_secs([1, 3][index]),
             ..config(&dir, Kind::Private)
         };
         let mut watch = |progress| match progress {
-            Progress::Measuring { second: 2, .. } => has_measured.store(true, SeqCst),
+            Progress::Measuring { second: 3, .. } => has_measured.store(true, SeqCst),
             Progress::Auditing { .. } => assert!(has_measured.load(SeqCst), "part {index} audits too soon"),
             _ => {}
         };
