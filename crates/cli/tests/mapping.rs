@@ -7,11 +7,13 @@ use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use allmend_torture::calls::Way;
 use common::{Farm, Mapping, Process, Setup, Signal, wait_until};
-use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::fs::{CWD, FlockOperation, Mode, OFlags, fcntl_lock, openat};
 use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, UnmountFlags, open_tree};
 
 const PAGE: usize = 4096;
 
@@ -222,6 +224,37 @@ fn a_store_becomes_durable_by_itself() {
     node.kill();
     assert_eq!(fs::read(farm.path(1, "file")).unwrap(), b"nld");
     farm.finish();
+}
+
+/// Otherwise an `umount` just after the last `munmap` could meet the node's own call.
+#[test]
+fn a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unmounted() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    // The mapping goes through a mount of its own, so that only the node can be using the first.
+    let apart = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let Ok(apart) = open_tree(CWD, node.root(), apart) else {
+        return allmend_env::skipped("mounts cannot be cloned here");
+    };
+    let file = File::from(openat(apart, "file", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).unwrap());
+    let mapping = Mapping::new(&file, 3, true);
+    let writes = || node.counter("/fuse/calls/write");
+    let before = writes();
+    mapping.set(0, b'n');
+    wait_until("the page to be sent", || writes() > before);
+
+    // This marks an idle mount. Any use takes the mark away, and a second call unmounts one that still has it.
+    let expire = || rustix::mount::unmount(node.root(), UnmountFlags::EXPIRE);
+    wait_until("a second in which nobody uses the mount", || {
+        std::thread::sleep(Duration::from_secs(1));
+        expire().is_ok()
+    });
+
+    // That removes the copies in other namespaces.
+    fs::remove_dir(node.root()).unwrap();
+    drop((mapping, file));
+    assert!(node.wait().success(), "{}", node.log());
 }
 
 #[test]

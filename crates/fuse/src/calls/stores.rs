@@ -27,6 +27,9 @@ impl Adapter {
     pub(crate) async fn keep_saving_stores(&self) -> ! {
         loop {
             sleep(PAUSE).await;
+            if self.handles.mappers().is_empty() {
+                self.cache.kernel.expect_no_dirty_pages();
+            }
             self.collect_stores().await;
             let mappers = self.mappers_with_pages();
             // A failure stays to be reported through the descriptor.

@@ -42,6 +42,9 @@ impl Adapter {
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         expect_wanted()?;
         let fill = self.cache.begin_fill(inode, bytes.clone(), request.header.unique);
+        if file.is_mapped() {
+            self.cache.kernel.expect_dirty_pages().await;
+        }
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
         let (mut effort, mut is_retry) = (Effort::default(), false);

@@ -152,6 +152,14 @@ impl Kernel for Device {
         self.own_calls.read_nothing(inode, bytes).boxed_local()
     }
 
+    fn expect_dirty_pages(&self) -> LocalBoxFuture<'static, ()> {
+        self.own_calls.make_spare().boxed_local()
+    }
+
+    fn expect_no_dirty_pages(&self) {
+        self.own_calls.drop_spare();
+    }
+
     fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
         self.own_calls.syncfs().boxed_local()
     }

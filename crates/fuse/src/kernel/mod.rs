@@ -79,6 +79,15 @@ pub trait Kernel {
     /// being written back (`fuse_range_is_writeback`). False if the inode cannot be reached.
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool>;
 
+    /// Ready once [`Kernel::send_dirty_pages`] has a way to the file system that keeps no mount busy, if there is one.
+    /// Making it does keep the mount busy, so some program must be waiting for this.
+    fn expect_dirty_pages(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// Gives that way up, since it keeps an unmounted file system from ending.
+    fn expect_no_dirty_pages(&self) {}
+
     /// Ready once the kernel has queued the write-back of every dirty page. False if it could not be asked to.
     fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })

@@ -5,9 +5,13 @@
 //!
 //! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, root finds
 //! it among the files of the caller that is waiting.
+//!
+//! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So root makes that call
+//! on a *spare* mount, which is attached nowhere, and which `umount` does not count.
 
 #![allow(unsafe_code)]
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -15,7 +19,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 
+use futures::FutureExt;
+use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
 use super::abi::NodeId;
@@ -31,7 +38,13 @@ const READ_BYTES_MAX: usize = 1 << 30;
 
 const STACK_BYTES: usize = 128 << 10;
 
-pub struct OwnCalls(Arc<Shared>);
+pub struct OwnCalls {
+    shared: Arc<Shared>,
+    spare: RefCell<Option<Spare>>,
+}
+
+/// The root of the spare mount, once it is made. `None` if it cannot be.
+type Spare = future::Shared<LocalBoxFuture<'static, Option<Arc<OwnedFd>>>>;
 
 struct Shared {
     path: PathBuf,
@@ -56,16 +69,17 @@ pub fn inode_named(name: &[u8]) -> Option<NodeId> {
 impl OwnCalls {
     /// For the mount with this `connection`, which was attached at `path`.
     pub fn new(path: &Path, connection: u32) -> Self {
-        Self(Arc::new(Shared { path: path.to_owned(), connection, state: Mutex::default() }))
+        let shared = Arc::new(Shared { path: path.to_owned(), connection, state: Mutex::default() });
+        Self { shared, spare: RefCell::default() }
     }
 
     pub fn is_ours(&self, thread: u32) -> bool {
-        self.0.state().threads.contains(&thread)
+        self.shared.state().threads.contains(&thread)
     }
 
     /// See [`Kernel::note_waiter`](super::Kernel::note_waiter).
     pub fn note_waiter(&self, thread: u32) {
-        self.0.state().caller = thread;
+        self.shared.state().caller = thread;
     }
 
     /// Starts a `statx` with these flags. The result is its thread, and the size unless it has failed.
@@ -79,10 +93,30 @@ impl OwnCalls {
         async { call.await.1.is_some() }
     }
 
+    /// Makes the spare mount, unless that has been tried since the last [`OwnCalls::drop_spare`].
+    pub fn make_spare(&self) -> impl Future<Output = ()> + use<> {
+        let clone = |shared: &Shared| {
+            let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+            open_tree(shared.root()?, c"", how | OpenTreeFlags::AT_EMPTY_PATH).ok().map(Arc::new)
+        };
+        let make = || self.spawn(clone).map(|(_, root)| root).boxed_local().shared();
+        self.spare.borrow_mut().get_or_insert_with(make).clone().map(drop)
+    }
+
+    /// Lets the spare mount go. If it is the last, that empties the kernel's caches, and so takes a thread.
+    pub fn drop_spare(&self) {
+        let Some(spare) = self.spare.take() else { return };
+        allmend_env::spawn(async move {
+            let root = spare.await;
+            tokio::task::spawn_blocking(move || drop(root));
+        });
+    }
+
     /// Starts a `syncfs`, which has the kernel send every dirty page. The result is false if the mount is out of reach.
     pub fn syncfs(&self) -> impl Future<Output = bool> + use<> {
+        let spare = self.spare.borrow().as_ref().and_then(|spare| spare.peek()?.clone());
         let call = self.spawn(|shared| {
-            let root = shared.root_at(&shared.path).or_else(|| shared.root_elsewhere())?;
+            let root = spare.or_else(|| shared.root().map(Arc::new))?;
             let root =
                 rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
             // The node knows best which pages have failed.
@@ -104,7 +138,7 @@ impl OwnCalls {
         &self,
         work: F,
     ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
-        let (shared, (done, finished)) = (self.0.clone(), oneshot::channel());
+        let (shared, (done, finished)) = (self.shared.clone(), oneshot::channel());
         let call = move || {
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             shared.state().threads.insert(thread);
@@ -128,14 +162,15 @@ impl Shared {
     fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
-            let root = self
-                .root_at(&self.path)
-                .or_else(|| self.root_elsewhere())
-                .or_else(|| self.held_by_caller())?;
+            let root = self.root().or_else(|| self.held_by_caller())?;
             let file = Arc::new(by_handle(&root, inode).or_else(|| by_name(&root, inode))?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })
+    }
+
+    fn root(&self) -> Option<OwnedFd> {
+        self.root_at(&self.path).or_else(|| self.root_elsewhere())
     }
 
     fn root_at(&self, path: &Path) -> Option<OwnedFd> {
