@@ -176,6 +176,20 @@ fn nodes_that_move_each_others_directories_at_once_all_follow() {
 
 #[test]
 fn a_node_that_is_killed_in_the_middle_of_its_own_walk_really_exits() {
+    kill_in_a_walk(|_| {});
+}
+
+#[test]
+fn a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits() {
+    kill_in_a_walk(|node| {
+        let children = std::fs::read_to_string(format!("/proc/{node}/task/{node}/children")).unwrap();
+        let watchdog = rustix::process::Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+        rustix::process::kill_process(watchdog, rustix::process::Signal::KILL).unwrap();
+    });
+}
+
+/// `before` gets the node's pid.
+fn kill_in_a_walk(before: impl FnOnce(String)) {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
@@ -183,6 +197,7 @@ fn a_node_that_is_killed_in_the_middle_of_its_own_walk_really_exits() {
     thread::scope(|scope| {
         scope.spawn(|| rename(&farm, "old/dir", "new/dir"));
         node.wait_for_failpoint("fuse.follow.lookup");
+        before(node.pid().to_string());
         node.kill();
     });
     drop(dir);

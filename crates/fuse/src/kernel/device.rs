@@ -15,7 +15,6 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::AtFlags;
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -141,11 +140,11 @@ impl Kernel for Device {
     }
 
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
-        self.own_calls.statx(inode, AtFlags::STATX_DONT_SYNC).map(|(_, size)| size).boxed_local()
+        self.own_calls.size_of(inode).boxed_local()
     }
 
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
-        self.own_calls.statx(inode, AtFlags::STATX_FORCE_SYNC).map(|(thread, _)| thread).boxed_local()
+        self.own_calls.stat(inode).boxed_local()
     }
 
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {

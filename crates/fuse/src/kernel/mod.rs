@@ -2,6 +2,7 @@
 //! the file system behind it. All of this crate's `unsafe` is here.
 
 pub mod abi;
+mod apart;
 pub mod board;
 mod callers;
 pub mod device;

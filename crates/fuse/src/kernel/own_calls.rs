@@ -26,6 +26,7 @@ use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
 use super::abi::NodeId;
+use super::apart::apart;
 
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
@@ -82,14 +83,25 @@ impl OwnCalls {
         self.shared.state().caller = thread;
     }
 
-    /// Starts a `statx` with these flags. The result is its thread, and the size unless it has failed.
-    pub fn statx(&self, inode: NodeId, flags: AtFlags) -> impl Future<Output = (u32, Option<u64>)> + use<> {
-        self.start(inode, move |file| statx(file, flags).map(|attr| attr.stx_size))
+    /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
+    pub fn size_of(&self, inode: NodeId) -> impl Future<Output = Option<u64>> + use<> {
+        let size =
+            move |shared: &Shared| Some(statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC)?.stx_size);
+        self.spawn(size).map(|(_, size)| size)
+    }
+
+    /// Starts a `statx` that must send one. The result is its thread.
+    pub fn stat(&self, inode: NodeId) -> impl Future<Output = u32> + use<> {
+        let stat = |file: &OwnedFd| statx(file, AtFlags::STATX_FORCE_SYNC).map(drop);
+        let call = self.spawn(move |shared| Some(shared.call_apart(&*shared.reach(inode)?, stat).0));
+        call.map(|(outer, inner)| inner.unwrap_or(outer))
     }
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
     pub fn read_nothing(&self, inode: NodeId, bytes: Range<u64>) -> impl Future<Output = bool> + use<> {
-        let call = self.start(inode, move |file| read_nothing(file, bytes));
+        let call = self.spawn(move |shared| {
+            shared.call_apart(&*shared.reach(inode)?, |file| read_nothing(file, bytes)).1
+        });
         async { call.await.1.is_some() }
     }
 
@@ -117,21 +129,9 @@ impl OwnCalls {
         let spare = self.spare.borrow().as_ref().and_then(|spare| spare.peek()?.clone());
         let call = self.spawn(|shared| {
             let root = spare.or_else(|| shared.root().map(Arc::new))?;
-            let root =
-                rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            // The node knows best which pages have failed.
-            _ = rustix::fs::syncfs(root);
-            Some(())
+            shared.call_apart(&root, syncfs).1
         });
         async { call.await.1.is_some() }
-    }
-
-    fn start<T: Send + 'static, F: FnOnce(&OwnedFd) -> Option<T> + Send + 'static>(
-        &self,
-        inode: NodeId,
-        work: F,
-    ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
-        self.spawn(move |shared| shared.reach(inode).and_then(|file| work(&file)))
     }
 
     fn spawn<T: Send + 'static, F: FnOnce(&Shared) -> Option<T> + Send + 'static>(
@@ -157,6 +157,24 @@ impl OwnCalls {
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics with it")
+    }
+
+    /// Makes a call on `file` that may wait for long, and that uses no other descriptor. Gives its thread too.
+    fn call_apart(
+        &self,
+        file: &OwnedFd,
+        call: impl FnOnce(&OwnedFd) -> Option<()> + Send,
+    ) -> (u32, Option<()>) {
+        let mut thread = 0;
+        let prepare = || {
+            thread = rustix::thread::gettid().as_raw_pid() as u32;
+            self.state().threads.insert(thread);
+            Some(())
+        };
+        // SAFETY: each `call` in this file goes by `file` alone.
+        let outcome = unsafe { apart(Some(file), prepare, || call(file)) };
+        self.state().threads.remove(&thread);
+        (thread, outcome)
     }
 
     fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
@@ -207,6 +225,13 @@ fn statx(file: &OwnedFd, flags: AtFlags) -> Option<Statx> {
 fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {
     let path = format!("/proc/self/fd/{}", place.as_raw_fd());
     rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+}
+
+fn syncfs(root: &OwnedFd) -> Option<()> {
+    let root = rustix::fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    // The node knows best which pages have failed.
+    _ = rustix::fs::syncfs(root);
+    Some(())
 }
 
 fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {

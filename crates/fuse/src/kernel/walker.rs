@@ -1,6 +1,6 @@
 //! A walk of the node's own along a path of its mount, on a thread of its own.
-//!
-//! If the node is killed meanwhile, that thread waits for its reply until the `watchdog` ends the connection.
+
+#![allow(unsafe_code)]
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -11,6 +11,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2,
 use rustix::io::Errno;
 use tokio::sync::oneshot;
 
+use super::apart::apart;
 use super::{Walk, Walker};
 
 const STACK_BYTES: usize = 128 << 10;
@@ -19,11 +20,14 @@ const STACK_BYTES: usize = 128 << 10;
 pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());
-    let work = move || {
+    let prepare = move || {
         _ = introduce.send(rustix::thread::gettid().as_raw_pid() as u32);
-        if told_to_go.recv().is_ok() {
-            _ = end.send(walk(&mount, connection, &names).unwrap_or(Walk::Impossible));
-        }
+        told_to_go.recv().ok()
+    };
+    let work = move || {
+        // SAFETY: a walk opens all that it uses.
+        let walk = unsafe { apart(None, prepare, || walk(&mount, connection, &names)) };
+        _ = end.send(walk.unwrap_or(Walk::Impossible));
     };
     std::thread::Builder::new().name("follow".into()).stack_size(STACK_BYTES).spawn(work).ok()?;
     let walk = async move {
