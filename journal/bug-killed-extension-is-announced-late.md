@@ -5,8 +5,10 @@
 ## How it showed
 
 In the simulator. A program is killed in a call that has extended a file, and is reaped. For a moment a mapping
-or a `splice` of a file that is already open can still go by the old size. Seeds 3744, 3810 and 4100 of `--kills all` once showed an old size
-or old bytes after a killed truncate, and have not been traced.
+or a `splice` of a file that is already open can still go by the old size.
+
+A seed of `--kills all` also showed an old size to `SEEK_END` after a killed truncate. That was the model's fault: it did not invalidate the attributes on `EINTR`, as `fuse_do_setattr` does.
+Three earlier seeds failed after killed truncates too. They no longer do, and were never traced.
 
 The same comes if the writer's node dies before it has told everybody. In one simulated run a load got `SIGBUS` at the old size 3 ms after such a write had failed,
 and the word came just afterwards.

@@ -172,6 +172,9 @@ impl Process {
             inode.note_told(reply.attr);
             inode.store(reply.attr, if is_overtaken { Expiry::default() } else { expiry });
         }
+        if matches!(reply, Err(Errno::INTR)) {
+            inode.invalidate(stale::ALL);
+        }
         inode.is_growing.set(false);
         drop(paused);
         if !inode.is_directory() && old_size != inode.size() {
