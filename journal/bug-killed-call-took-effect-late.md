@@ -23,7 +23,7 @@ A deadline in the request would not do. No two clocks are compared, so a request
 ## Test
 
 `crates/fs/tests/fs/owners/killing.rs`: a withdrawal at the owner, across a broken connection, with an owner that dies, and with one of an older release; and the write.
-`allmend-sim --syscalls --kills all` kills programs in every kind of call, under every fault.
+`crates/cli/tests/killing.rs` kills a removal on a real mount while its owner is stopped. `allmend-sim --syscalls --kills all` kills programs in every kind of call, under every fault.
 
 ## Cost
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
-use common::{Farm, Process, Setup, Signal, in_parallel, wait_until};
+use common::{Farm, Process, Setup, Signal, in_parallel, wait_for, wait_until};
 
 /// The promise is one second. This leaves room for a busy machine, and is still far less than the waits below.
 const EXIT_MAX: Duration = Duration::from_secs(10);
@@ -311,6 +311,56 @@ fn a_killed_chmod_of_a_directory_does_its_node_no_harm() {
     wait_until("the call to be undone", || node.counter("/fuse/unanswered") == 0);
     assert_eq!(rustix::fs::fstat(dir).unwrap().st_mode & 0o777, 0o755);
     farm.finish();
+}
+
+/// The owner stops just before its commit, and makes it as soon as it goes on.
+#[test]
+fn a_killed_removal_that_is_with_a_directorys_owner_is_not_made_after_its_job_has_been_reaped() {
+    let farm = Farm::new(2);
+    let owner = farm.node(1);
+    let (job, frame) = wait_for("a removal that is sent to the owner", || {
+        let dir = farm.shell("dir=$(mktemp -d -p 0); touch $dir/frame; echo -n ${dir#0/}");
+        let job = start(&farm, &format!("os.chdir('{dir}')"), "os.unlink('frame')");
+        farm.shell(&format!("touch 0/{dir}/a; touch 1/{dir}/b; sync 1/{dir}"));
+        let frame = farm.path(0, &dir).join("frame");
+        owner.set_failpoints("fs.commit.before stop");
+        job.resume();
+        let is_sent = || owner.log().contains("failpoint fs.commit.before\n");
+        wait_until("the removal", || is_sent() || job.exit_status().is_some());
+        is_sent().then_some((job, frame)).or_else(|| {
+            owner.clear_failpoints();
+            None
+        })
+    });
+    job.signal(Signal::KILL);
+    std::thread::sleep(Duration::from_secs(1));
+    let was_reaped = job.exit_status().is_some_and(|status| !status.success());
+    owner.resume();
+    job.wait();
+    // The owner may stop at another commit.
+    wait_until("the call to end", || {
+        owner.resume();
+        farm.node(0).counter("/fuse/unanswered") == 0
+    });
+    assert!(!was_reaped || frame.exists());
+}
+
+/// The kernel lets the caller go by itself, and sends no `INTERRUPT`.
+#[test]
+fn a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    let job = start(&farm, "open('old', 'w').close()", "os.rename('old', 'frame')");
+    node.set_failpoints("fuse.rename.begin hold");
+    job.resume();
+    node.wait_for_failpoint("fuse.rename.begin");
+    // It may or may not find the mount busy.
+    _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+    assert!(!job.wait().success());
+    fs::write(farm.path(1, "frame"), "pixels").unwrap();
+    node.set_failpoints("");
+    node.wait();
+    assert_eq!(fs::read(farm.path(1, "frame")).unwrap(), b"pixels");
 }
 
 #[test]

@@ -281,6 +281,11 @@ impl Cluster {
         self.0.peers.protocol_with(peer)
     }
 
+    /// Whether a connection to `peer` is open. None is from the moment that its process is known to have ended.
+    pub fn is_connected_to(&self, peer: NodeId) -> bool {
+        self.0.peers.is_connected_to(peer)
+    }
+
     /// Sends a message, without waiting; `to` may be this node.
     ///
     /// Messages and calls to one node arrive in order and exactly once, whatever becomes of the

@@ -113,6 +113,10 @@ impl Peers {
         }
     }
 
+    pub fn is_connected_to(&self, peer: NodeId) -> bool {
+        peer == self.id || self.links.borrow().get(&peer).is_some_and(|link| link.borrow().is_connected())
+    }
+
     pub fn send(self: &Rc<Self>, to: NodeId, channel: Channel, payload: Bytes) {
         self.push(to, Item::Message { channel, payload }, |_| {});
     }

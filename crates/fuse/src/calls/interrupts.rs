@@ -23,7 +23,9 @@ use zerocopy::FromBytes;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::{FlushIn, InHeader, NodeId, Opcode, OpenOut, TRANSFER_LOCK_OWNER, TransferIn};
+use crate::kernel::abi::{
+    FlushIn, InHeader, NodeId, Opcode, OpenOut, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE,
+};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
@@ -42,6 +44,7 @@ pub struct Waiting {
     header: InHeader,
     flush: Option<FlushIn>,
     fills_pages: bool,
+    saves_pages: bool,
     pub interrupt: Interrupt,
     signalled: Notify,
     is_abandoned: Cell<bool>,
@@ -52,8 +55,19 @@ impl Waiting {
         let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
         let is_cached = |read: TransferIn| read.flags & TRANSFER_LOCK_OWNER == 0;
         let fills_pages = opcode == Opcode::Read && request.peek().is_ok_and(is_cached);
+        let is_mapped = |write: TransferIn| write.flags & WRITE_CACHE != 0;
+        let saves_pages = opcode == Opcode::Write && request.peek().is_ok_and(is_mapped);
         let (interrupt, signalled, is_abandoned) = Default::default();
-        Self { opcode, header: request.header, flush, fills_pages, interrupt, signalled, is_abandoned }
+        Self {
+            opcode,
+            header: request.header,
+            flush,
+            fills_pages,
+            saves_pages,
+            interrupt,
+            signalled,
+            is_abandoned,
+        }
     }
 }
 
@@ -72,6 +86,12 @@ impl Interrupts {
             .values()
             .filter(|call| call.opcode == Opcode::Fallocate)
             .for_each(|call| call.interrupt.raise());
+    }
+
+    /// Keeps the calls that the end of the connection has failed from changing anything. Stores are still worth saving.
+    pub fn end_failed_calls(&self) {
+        let waiting = self.waiting.borrow();
+        waiting.values().filter(|call| !call.saves_pages).for_each(|call| call.interrupt.raise());
     }
 
     /// Whether the kernel has been told that `request` failed.

@@ -144,7 +144,7 @@ impl Fs {
     }
 
     /// Commits `edits` of the `inodes` for `asker`, of which the first is the owned directory. False if the asker
-    /// has been given up for dead. The caller must not answer before the commit is durable.
+    /// has hung up, or been given up for dead. The caller must not answer before the commit is durable.
     pub(super) async fn commit_for<'a, E>(
         &self,
         asker: NodeId,
@@ -160,6 +160,10 @@ impl Fs {
             self.stop_caching(inode).await;
         }
         if !self.cluster.may_serve(asker).await.unwrap_or(false) {
+            return Ok(false);
+        }
+        // If its process has ended, its caller has had an error, and a successor may be at work. If not, it tries again.
+        if !self.cluster.is_connected_to(asker) {
             return Ok(false);
         }
         let lsn = self.commit(edits).await?;

@@ -1,11 +1,12 @@
 //! Once a killed caller may be let go, its change has been made or will never be.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{known_bug, now, sleep};
+use allmend_env::{known_bug, now, sleep, timeout};
 use allmend_format::Protocols;
 use allmend_fs::{Config, Error, FileId, Fs, Interrupt, Rename, Result, WriteAt};
 
@@ -147,6 +148,48 @@ fn a_killed_callers_change_is_not_tried_again_when_the_owner_dies() {
     }
 }
 
+/// Has a change wait at its owner for a third node, and the asker meet its `fate` meanwhile. Gives what is left.
+async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node, &Node)) -> String {
+    let ((owner, asker, dir), third) = (owned_directory(rig).await, rig.mount().await);
+    let take = third.run(async move |fs| {
+        let (handle, _) = fs.open(find(fs, dir, "a").await.unwrap()).await.unwrap();
+        fs.write(&handle, WriteAt::Offset(0), b"a").await.unwrap();
+        fs.fsync(&handle).await.unwrap();
+    });
+    take.await;
+    let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+    drop(asker.run(async move |fs| change(fs, dir, 4).await));
+    trap.sprung().await;
+    third.host.pause();
+    sleep(DELAY / 20).await;
+    fate(&asker, &owner);
+    sleep(DELAY / 100).await;
+    third.host.resume();
+    sleep(DELAY).await;
+    state(&owner, dir).await
+}
+
+/// Its callers get `ENOTCONN` at once, long before the cluster has given it up.
+#[test]
+fn a_change_is_not_made_once_the_owner_has_seen_its_asker_hang_up() {
+    on_volume(256 * MIB, async |rig| {
+        assert_eq!(after_the_askers_end(rig, |asker, _| rig.kill(asker)).await, BEFORE);
+    });
+}
+
+#[test]
+fn a_change_is_not_made_after_the_death_of_an_asker_that_was_cut_off() {
+    known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it was made", || {
+        on_volume(256 * MIB, async |rig| {
+            let cut_and_kill = |asker: &Node, owner: &Node| {
+                sim::cut(asker.host, owner.host);
+                rig.kill(asker);
+            };
+            assert!(after_the_askers_end(rig, cut_and_kill).await == BEFORE, "it was made");
+        });
+    });
+}
+
 #[test]
 fn a_caller_waits_for_the_answer_of_an_owner_that_knows_no_withdrawals() {
     on_volume(256 * MIB, async |rig| {
@@ -164,13 +207,17 @@ fn a_caller_waits_for_the_answer_of_an_owner_that_knows_no_withdrawals() {
 #[test]
 fn a_write_that_is_killed_while_it_reads_the_rest_of_its_block_is_not_made() {
     on_volume(256 * MIB, async |rig| {
-        let (node, old) = (rig.mount().await, noise(1, MIB));
+        let (node, mut old) = (rig.mount().await, noise(1, MIB));
         let write = node.run(async move |fs| {
             let file = put(fs, fs.root(), "frame", &old).await.unwrap();
             let ((handle, _), interrupt) = (fs.open(file).await.unwrap(), Interrupt::default());
-            // The write goes first, as far as its read of the disk.
-            let write = interrupt.scope(fs.write(&handle, WriteAt::Offset(5000), b"late"));
-            let (written, ()) = tokio::join!(biased; write, interrupt.raise_and_wait());
+            // After this, a write waits for nothing but its own block.
+            fs.write(&handle, WriteAt::Offset(500_000), b"x").await.unwrap();
+            old[500_000] = b'x';
+            let mut write = pin!(interrupt.scope(fs.write(&handle, WriteAt::Offset(5000), b"late")));
+            assert!(timeout(Duration::from_nanos(1), &mut write).await.is_err(), "it has not read the disk");
+            interrupt.raise_and_wait().await;
+            let written = write.await;
             assert!(matches!(written, Err(Error::Interrupted)), "{written:?}");
             assert!(contents(fs, file).await == old);
         });
