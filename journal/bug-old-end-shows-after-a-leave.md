@@ -1,7 +1,5 @@
 # `sendfile` finds a file's old end after its node has left
 
-**Open.**
-
 ## How it showed
 
 A job follows a log by `sendfile` or `splice`, and its node gets `SIGTERM`. Other nodes append. The job is told for ever that there is nothing more, where `read` fails (B9, F3).
@@ -11,10 +9,10 @@ The [check of the promises](../tests/promises) shows it with `--jobs logs --faul
 
 At the old end the kernel sends no request. The watchdog makes it ask, by raising the size of every file on its board. But a node that leaves closes its files first, which takes them off the board.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The files stay on the board. The old end can [still show](bug-pages-stay-behind-a-busy-one.md) between their close and the node's exit, which is under a second on a sound disk.
 
 ## Test
 
-`tests/known-bugs/bytes/old_end_after_leave.py` is expected to fail. It passes if the node is killed.
+`after_a_node_has_left_sendfile_fails_and_finds_no_old_end`, in `crates/cli/tests/stale_pages.rs`.

@@ -3,11 +3,12 @@
 mod common;
 
 use std::fs::{self, File};
-use std::time::Duration;
+use std::io::Write;
+use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
 use allmend_env::known_race;
-use common::{Farm, Mapping, wait_until};
+use common::{Farm, Mapping, Signal, wait_until};
 use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::io::Errno;
 
@@ -70,6 +71,44 @@ fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
     let (_outlet, inlet) = std::io::pipe().unwrap();
     wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(Errno::NOTCONN));
     assert_eq!(rustix::io::read(&file, &mut [0; 6]), Err(Errno::NOTCONN));
+    farm.finish();
+}
+
+#[test]
+fn after_a_node_has_left_sendfile_fails_and_finds_no_old_end() {
+    let farm = Farm::new(2);
+    let file = File::create_new(farm.path(0, "file")).and_then(|_| File::open(farm.path(0, "file"))).unwrap();
+    farm.node(0).leave();
+    fs::write(farm.path(1, "file"), "pixels").unwrap();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(Errno::NOTCONN));
+    farm.finish();
+}
+
+/// Each new size waits for the page that is being read, until the node has seen by a call of its own that the kernel
+/// has it. Without that call an append takes a second, and several appenders keep the read from ever being ready.
+#[test]
+fn a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("log"), "line").unwrap();
+    let (log, root) = (File::open(node.path("log")).unwrap(), File::open(node.root()).unwrap());
+    let mut appender = File::options().append(true).open(farm.path(1, "log")).unwrap();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    node.set_failpoints("fuse.read.begin hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| sendfile(&inlet, &log, Some(&mut 0), 4));
+        node.wait_for_failpoint("fuse.read.begin");
+        node.signal(Signal::TERM);
+        wait_until("the node to refuse calls", || rustix::fs::fstatfs(&root).is_err());
+        let began = Instant::now();
+        (0..25).for_each(|_| appender.write_all(b"line").unwrap());
+        let took = began.elapsed();
+        node.set_failpoints("");
+        assert!(took < Duration::from_secs(24), "the appends took {took:?}");
+    });
+    assert!(node.wait().success(), "{}", node.log());
+    drop(appender);
     farm.finish();
 }
 

@@ -34,7 +34,7 @@ pub struct OpenFile {
     pub handle: Handle,
     counted: Counted,
     mapper: Option<Mapper>,
-    _posted: Option<Posted>,
+    posted: Cell<Option<Posted>>,
 }
 
 pub struct OpenDirectory {
@@ -114,8 +114,13 @@ impl Handles {
         closed.is_some()
     }
 
+    /// The kernel still has these files open, so they stay on the watchdog's board.
     pub fn close_all(&self) {
-        self.open.take();
+        for open in self.open.take().values() {
+            if let Open::File(file) = open {
+                std::mem::forget(file.posted.take());
+            }
+        }
     }
 }
 
@@ -180,7 +185,7 @@ impl Adapter {
         let counted = Counted::new(inode, rights_for(flags));
         // Without `FOPEN_NOFLUSH` even for a reader, since any close ends its process's `fcntl` locks.
         let flags = opened::KEEP_CACHE | opened::DIRECT_IO;
-        let file = OpenFile { handle, counted, mapper, _posted: self.cache.kernel.post(inode.id) };
+        let file = OpenFile { handle, counted, mapper, posted: self.cache.kernel.post(inode.id).into() };
         self.handles.add(Open::File(Rc::new(file)), flags)
     }
 

@@ -8,6 +8,7 @@ use allmend_fs::{Allocate, Error, Seek, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
+use super::leaving::Stage;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
@@ -58,7 +59,10 @@ impl Adapter {
             drop(alone);
             expect_wanted()?;
             let is_short = data.len() < length;
-            if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
+            if is_retry && self.stage.get() != Stage::Serving {
+                // Other nodes could keep moving the size, and so keep this one from leaving.
+                return Err(Errno::NOTCONN);
+            } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !self.cache.would_be_cleared(inode, bytes.start, &data) {
