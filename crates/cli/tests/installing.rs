@@ -195,6 +195,27 @@ fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
     );
 }
 
+/// Each use could make `fusermount3 -u` fail. Root's node goes through a spare mount, which a user cannot make.
+#[test]
+fn a_users_node_that_saves_stores_never_uses_its_mount() {
+    allmend_env::known_race("bug-own-syncfs-made-umount-fail", "the node has used its mount", || {
+        // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
+        with_remounts(
+            r#"start setpriv --reuid nobody --regid nogroup --clear-groups $mount own; trap 'kill -9 $node' EXIT
+            mkdir second; mount --bind own second
+            python3 -c 'import ctypes, mmap, os, sys, time
+stored, has_stored = os.pipe()
+if not os.fork():
+    os.setgid(65534); os.setuid(65534); fd = os.open("second/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old")
+    mapping = mmap.mmap(fd, 3); mapping[:] = b"new"; os.close(has_stored); time.sleep(2); os._exit(0)
+os.close(has_stored); os.read(stored, 1)
+expire = lambda: ctypes.CDLL(None).umount2(b"own", 4)
+expire(); time.sleep(1); was_used = expire(); os.wait()
+sys.exit("the node has used its mount" if was_used else 0)'"#,
+        );
+    });
+}
+
 #[test]
 fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
     with_remounts(
