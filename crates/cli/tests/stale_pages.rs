@@ -3,12 +3,12 @@
 mod common;
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
 use allmend_env::known_race;
-use common::{Farm, Mapping, Signal, wait_until};
+use common::{Farm, Mapping, wait_until};
 use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::io::Errno;
 
@@ -85,30 +85,35 @@ fn after_a_node_has_left_sendfile_fails_and_finds_no_old_end() {
     farm.finish();
 }
 
-/// Each new size waits for the page that is being read, until the node has seen by a call of its own that the kernel
-/// has it. Without that call an append takes a second, and several appenders keep the read from ever being ready.
+/// With several appenders the log can be longer each time that the kernel has taken its size.
 #[test]
 fn a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile() {
-    let farm = Farm::new(2);
-    let node = farm.node(0);
-    fs::write(node.path("log"), "line").unwrap();
-    let (log, root) = (File::open(node.path("log")).unwrap(), File::open(node.root()).unwrap());
-    let mut appender = File::options().append(true).open(farm.path(1, "log")).unwrap();
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    node.set_failpoints("fuse.read.begin hold");
-    std::thread::scope(|scope| {
-        scope.spawn(|| sendfile(&inlet, &log, Some(&mut 0), 4));
-        node.wait_for_failpoint("fuse.read.begin");
-        node.signal(Signal::TERM);
-        wait_until("the node to refuse calls", || rustix::fs::fstatfs(&root).is_err());
+    const APPENDERS: usize = 3;
+    let farm = Farm::new(APPENDERS + 4);
+    File::create(farm.path(0, "log")).unwrap();
+    let start = |node, setup: &str, step: &str| {
+        let mut command = Command::new("python3");
+        let program = format!(
+            "import os, sys, time\n{setup}\nprint('under way', flush=True)\nwhile True: {step}; time.sleep(0.002)"
+        );
+        command.args(["-c", &program]).arg(farm.path(node, "log"));
+        let job = farm.start(command);
+        job.wait_for_log("under way");
+        job
+    };
+    let append = |node| {
+        start(node, "log = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)", "os.write(log, bytes(64))")
+    };
+    let appenders: Vec<_> = (0..APPENDERS).map(append).collect();
+    for node in APPENDERS..APPENDERS + 4 {
+        let setup = "log, sink = os.open(sys.argv[1], 0), os.memfd_create('')";
+        let _follower = start(node, setup, "os.sendfile(sink, log, None, 1 << 20)");
+        std::thread::sleep(Duration::from_millis(300));
         let began = Instant::now();
-        (0..25).for_each(|_| appender.write_all(b"line").unwrap());
-        let took = began.elapsed();
-        node.set_failpoints("");
-        assert!(took < Duration::from_secs(24), "the appends took {took:?}");
-    });
-    assert!(node.wait().success(), "{}", node.log());
-    drop(appender);
+        farm.node(node).leave();
+        assert!(began.elapsed() < Duration::from_secs(20), "it took {:?} to leave", began.elapsed());
+    }
+    drop(appenders);
     farm.finish();
 }
 

@@ -149,7 +149,7 @@ fn a_killed_callers_change_is_not_tried_again_when_the_owner_dies() {
 }
 
 /// Has a change wait at its owner for a third node, and the asker meet its `fate` meanwhile. Gives what is left.
-async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node, &Node)) -> String {
+async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node)) -> String {
     let ((owner, asker, dir), third) = (owned_directory(rig).await, rig.mount().await);
     let take = third.run(async move |fs| {
         let (handle, _) = fs.open(find(fs, dir, "a").await.unwrap()).await.unwrap();
@@ -162,7 +162,7 @@ async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node, &Node)) -> Str
     trap.sprung().await;
     third.host.pause();
     sleep(DELAY / 20).await;
-    fate(&asker, &owner);
+    fate(&asker);
     sleep(DELAY / 100).await;
     third.host.resume();
     sleep(DELAY).await;
@@ -173,7 +173,7 @@ async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node, &Node)) -> Str
 #[test]
 fn a_change_is_not_made_once_the_owner_has_seen_its_asker_hang_up() {
     on_volume(256 * MIB, async |rig| {
-        assert_eq!(after_the_askers_end(rig, |asker, _| rig.kill(asker)).await, BEFORE);
+        assert_eq!(after_the_askers_end(rig, |asker| rig.kill(asker)).await, BEFORE);
     });
 }
 
@@ -181,8 +181,9 @@ fn a_change_is_not_made_once_the_owner_has_seen_its_asker_hang_up() {
 fn a_change_is_not_made_after_the_death_of_an_asker_that_was_cut_off() {
     known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it was made", || {
         on_volume(256 * MIB, async |rig| {
-            let cut_and_kill = |asker: &Node, owner: &Node| {
-                sim::cut(asker.host, owner.host);
+            // To the owner, that is the same as a loss of power.
+            let cut_and_kill = |asker: &Node| {
+                asker.host.power_off();
                 rig.kill(asker);
             };
             assert!(after_the_askers_end(rig, cut_and_kill).await == BEFORE, "it was made");
