@@ -14,9 +14,12 @@ An ordinary user's node has no watchdog at all unless `fusectl` is mounted.
 The calls that can wait for long (a walk, a `stat`, a read and the `syncfs`) are made by a thread that has closed its copy of the device (`kernel/apart.rs`).
 The lookups that lead to an inode are not, but each is answered in the turn in which it is read.
 
+**Still open for a notification** that waits for a locked page. Its thread cannot do without the device.
+
 ## Test
 
 `a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `crates/cli/tests/moving.rs`.
+`a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits`, in `crates/cli/tests/stale_pages.rs`, is expected to fail.
 
 ## Cost
 

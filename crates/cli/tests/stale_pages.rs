@@ -135,3 +135,26 @@ fn a_paused_node_loses_the_pages_that_lie_behind_an_unanswered_read() {
         assert!(!is_cached, "the page is still there");
     });
 }
+
+#[test]
+fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits() {
+    known_race("bug-killed-node-waited-for-its-own-reply", "it is still there", || {
+        let farm = Farm::new(2);
+        let (node, pid) = (farm.node(0), farm.node(0).pid());
+        fs::write(node.path("file"), "old").unwrap();
+        let file = File::open(node.path("file")).unwrap();
+        node.set_failpoints("fuse.read.begin hold");
+        fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
+        node.wait_for_failpoint("fuse.read.begin");
+        // The notification of the new size waits for that page.
+        farm.shell(
+            "echo more >>1/file; kill -9 $(cat /proc/PID/task/PID/children) PID"
+                .replace("PID", &pid.to_string())
+                .as_str(),
+        );
+        std::thread::sleep(Duration::from_secs(3));
+        let has_ended = node.exit_status().is_some();
+        _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+        assert!(has_ended, "it is still there");
+    });
+}
