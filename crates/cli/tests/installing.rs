@@ -201,7 +201,8 @@ fn a_users_node_that_saves_stores_never_uses_its_mount() {
     allmend_env::known_race("bug-own-syncfs-made-umount-fail", "the node has used its mount", || {
         // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
         with_remounts(
-            r#"start setpriv --reuid nobody --regid nogroup --clear-groups $mount own; trap 'kill -9 $node' EXIT
+            r#"start $mount own; chmod 777 own; kill $node; wait $node
+            start setpriv --reuid nobody --regid nogroup --clear-groups $mount own
             mkdir second; mount --bind own second
             python3 -c 'import ctypes, mmap, os, sys, time
 stored, has_stored = os.pipe()
@@ -210,7 +211,7 @@ if not os.fork():
     mapping = mmap.mmap(fd, 3); mapping[:] = b"new"; os.close(has_stored); time.sleep(2); os._exit(0)
 os.close(has_stored); os.read(stored, 1)
 expire = lambda: ctypes.CDLL(None).umount2(b"own", 4)
-expire(); time.sleep(1); was_used = expire(); os.wait()
+expire(); time.sleep(1); was_used = expire(); assert os.wait()[1] == 0
 sys.exit("the node has used its mount" if was_used else 0)'"#,
         );
     });

@@ -144,14 +144,12 @@ fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits(
         fs::write(node.path("file"), "old").unwrap();
         let file = File::open(node.path("file")).unwrap();
         node.set_failpoints("fuse.read.begin hold");
-        fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        std::thread::spawn(move || sendfile(&inlet, &file, Some(&mut 0), 3));
         node.wait_for_failpoint("fuse.read.begin");
         // The notification of the new size waits for that page.
-        farm.shell(
-            "echo more >>1/file; kill -9 $(cat /proc/PID/task/PID/children) PID"
-                .replace("PID", &pid.to_string())
-                .as_str(),
-        );
+        farm.shell(&format!("echo more >>1/file; kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
+        node.signal(common::Signal::KILL);
         std::thread::sleep(Duration::from_secs(3));
         let has_ended = node.exit_status().is_some();
         _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
