@@ -6,7 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
-use allmend_device::Disk;
+use allmend_device::{Disk, Swap};
 use allmend_env::wall_clock;
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
@@ -41,7 +41,7 @@ pub struct Mending {
 type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
 
 impl Mending {
-    /// Registers `disk` and looks for damage. It changes no sector.
+    /// Registers `disk` and looks for damage. If there is any it fences everybody, but rebuilds nothing yet.
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
         let mut mending = Self {
             disk: disk.clone(),
@@ -63,6 +63,7 @@ impl Mending {
         }
         // From here on this key is the sentinel, and must stay whatever fails.
         mkfs::reserve(disk).await?;
+        note_fences(disk, superblock).await?;
         fence_all_but(disk, &[mending.key]).await?;
         mending.damaged = Some(examine(disk, superblock).await?);
         Ok(mending)
@@ -96,6 +97,27 @@ impl Mending {
         }
         Exclusive::take_as(&self.disk, superblock, self.key, mended).await
     }
+}
+
+/// Leaves a fencer's note in each slot that is taken. A tenant that lost its key and found none might register again.
+async fn note_fences(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let is_unnoted = |tenant: &&mut Tenant| !tenant.fenced && tenant.fencers == Fencers::None;
+    let mut is_done = false;
+    while !std::mem::replace(&mut is_done, true) {
+        for (slot, control) in slots::read_all(disk, superblock, Default::default()).await? {
+            let Some(mut control) = control else { continue };
+            let old = control.encode(superblock.volume, slot.0);
+            let Some(tenant) = control.tenant.as_mut().filter(is_unnoted) else { continue };
+            tenant.fencers = Fencers::Several;
+            let new = control.encode(superblock.volume, slot.0);
+            match disk.compare_and_write(superblock.control_offset(slot), &old, &new).await {
+                // A bad sector must not keep a repair from beginning.
+                Err(allmend_device::Error::Medium(_)) => {}
+                swap => is_done &= swap? == Swap::Done,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Writes every control sector, and a view in which `key` is the sentinel.

@@ -7,7 +7,7 @@
 use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
-use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 
 use crate::fence::fence_all_but;
 use crate::mounted::refuse_if_anybody_lives;
@@ -65,11 +65,21 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
 
     // Generation 0 is left for files that no node made.
     let control = Control { generation: 1, ..Control::default() };
-    let controls = superblock.possible_slots().flat_map(|slot| control.encode(superblock.volume, slot.0));
+    // The old volume may have had more slots, and each of its nodes goes by its own control sector.
+    let slots = superblock.slots_max.max(control_sectors_in_use(disk, superblock).await);
+    let controls = (0..slots).flat_map(|slot| control.encode(superblock.volume, slot));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
     // Until that write, a node of the old volume could take the loss of its key for the array's doing.
     fence_all_but(disk, &[sentinel]).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
+}
+
+/// How far the table of control sectors has been written, by any volume. A thin disk has no storage for the rest.
+async fn control_sectors_in_use(disk: &Disk, layout: &Superblock) -> u16 {
+    match disk.read(layout.control_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES).await {
+        Ok(table) => table.iter().rposition(|byte| *byte != 0).map_or(0, |at| (at / SECTOR_BYTES) as u16 + 1),
+        Err(_) => SLOTS_MAX,
+    }
 }
 
 /// No disk says whether it has PREEMPT AND ABORT, so it is tried on a key that nobody has. A disk that has it

@@ -1,9 +1,11 @@
-//! The array restarts from an older copy of its registrations, and so gives a fenced node its key back.
+//! A fenced node gets its key back: the array restarts from an older copy of its registrations, or the node takes
+//! the loss of its key for the array's doing and registers again.
 
 use std::rc::Rc;
 
-use allmend_cluster::{Exclusive, fence_by_order, format_disk};
-use allmend_disk::ControllerState::{Optimized, Standby};
+use allmend_cluster::{Exclusive, Mending, fence_by_order, format_disk};
+use allmend_disk::ControllerState::{Hung, Optimized, Standby};
+use allmend_disk::Faults;
 use allmend_env::sim::{Fault, Host};
 use allmend_env::{random, sleep};
 use allmend_format::{Plan, SECTOR_BYTES, Superblock};
@@ -145,5 +147,45 @@ fn a_mount_that_was_fenced_in_a_replay_does_not_finish_it_with_its_old_key() {
         let outcome = zombie.joined().await;
         assert!(farm.disk.peek(journal, SECTOR_BYTES) != [0; SECTOR_BYTES], "it has wiped a later journal");
         assert!(outcome.is_err());
+    });
+}
+
+/// A farm whose nodes have each drained a path, and so may register again if they find no key. All are killed but
+/// the one in the last slot, which is paused. Gives the index of its machine.
+async fn one_paused_node_that_is_short_of_a_path(nodes: usize) -> (Rc<Farm>, usize) {
+    let farm = Farm::format_array(8, 2).await;
+    farm.mount_all(0..nodes).await;
+    farm.disk.set_faults(Faults { latency_us: 30_000, ..Faults::default() });
+    sleep(ms(200)).await;
+    farm.disk.set_controller(0, Hung);
+    sleep(ms(4000)).await;
+    farm.disk.set_faults(Faults::default());
+    let last = (0..nodes).max_by_key(|index| farm.node(*index).me().slot).unwrap();
+    (0..nodes).filter(|index| *index != last).for_each(|index| farm.host(index).kill());
+    farm.host(last).pause();
+    sleep(ms(100)).await;
+    farm.disk.set_controller(0, Optimized);
+    (farm, last)
+}
+
+/// `mkfs` does this where the old superblock is damaged, and so leaves no note in any slot.
+#[test]
+fn a_node_that_is_short_of_a_path_writes_nothing_to_a_new_volume_with_fewer_slots() {
+    simulate(8, async || {
+        let (farm, zombie) = one_paused_node_that_is_short_of_a_path(5).await;
+        let other = Superblock::plan(1 << 40, Plan { slots: Some(1), journal_bytes: None }, random).unwrap();
+        assert!(farm.node(zombie).me().slot.0 >= other.slots_max);
+        format_disk(&farm.connect().await, &other).await.unwrap();
+        wake_and_write(&farm, farm.host(zombie), farm.node(zombie).disk(), async {}).await;
+    });
+}
+
+#[test]
+fn nor_under_a_repair_that_is_about_to_rebuild_the_view() {
+    simulate(8, async || {
+        let (farm, zombie) = one_paused_node_that_is_short_of_a_path(1).await;
+        farm.disk.poke(farm.superblock.view_area().start, b"rot");
+        let _mending = Mending::begin(&farm.connect().await, &farm.superblock).await.unwrap();
+        wake_and_write(&farm, farm.host(zombie), farm.node(zombie).disk(), async {}).await;
     });
 }
