@@ -34,6 +34,8 @@ impl Lag {
         let beats = heartbeat.count.checked_sub(count).and_then(|beats| u32::try_from(beats).ok());
         let time = watch_time.saturating_sub(seen);
         self.length = match beats.is_some_and(|beats| time / beats >= Timing::LEASE) {
+            // An average may hide one long hold and then a healthy pace, so it adds nothing.
+            true if beats != Some(1) => self.length,
             true => self.length + time.min((timing.fence_after * PATIENCE) / LATE_BEATS_MIN + timing.tick()),
             false => Duration::ZERO,
         };

@@ -64,6 +64,22 @@ fn a_failover_that_holds_some_nodes_for_longer_than_others_gets_nobody_fenced() 
 }
 
 #[test]
+fn nor_do_several_such_holds_with_a_moment_between_them() {
+    simulate(48, async || {
+        let farm = two_controllers(5).await;
+        farm.chatter.set(Some(ms(200)));
+        let spell = ms(pick(&[5000, 10_000, 20_000]));
+        for _ in 0..60_000 / spell.as_millis() {
+            farm.disk.stall_unevenly(spell, spell);
+            sleep(spell + ms(400)).await;
+        }
+        sleep(ms(10_000)).await;
+        farm.settle().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (5, 0));
+    });
+}
+
+#[test]
 fn a_node_that_never_gets_the_disk_back_is_fenced_once_any_failover_would_be_over() {
     simulate(2, async || {
         let farm = two_controllers(3).await;
