@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 
+use allmend_format::FileId;
+
 use super::record::{Call, Record};
 use crate::model::search::Tick;
 
@@ -15,6 +17,12 @@ struct Rival {
     /// A call whose node has stopped may take effect at any time.
     time: Range<Tick>,
     call: Call,
+    /// What its second path has led to.
+    target: Option<FileId>,
+}
+
+fn found_by(record: &Record, path: usize) -> Option<FileId> {
+    record.walks[path].last()?.found?
 }
 
 impl Rivals {
@@ -38,6 +46,7 @@ impl Rivals {
                 plot: record.plot,
                 time: record.began.tick..end,
                 call: record.call.clone(),
+                target: found_by(record, 1),
             }
         };
         Self(records.iter().filter(changes_names).map(rival).collect())
@@ -60,13 +69,16 @@ impl Rivals {
             .any(|it| it.mount != call.mount && matches!(it.call, Call::Rename(_)))
     }
 
-    /// Whether a rename on the node of `link` has run beside it, and another node has named a file beside that rename.
+    /// Whether a rename on the node of `link` has replaced its source beside it, and another node has named a file beside
+    /// that rename.
     pub fn may_have_miscounted(&self, link: &Record) -> bool {
         let is_named_during = |rename: &Rival| {
             self.during(link.plot, rename.time.clone())
                 .any(|it| it.mount != link.mount && matches!(it.call, Call::Link | Call::Rename(_)))
         };
+        let replaces_source =
+            |it: &Rival| matches!(it.call, Call::Rename(0)) && it.target == found_by(link, 0);
         self.during(link.plot, link.began.tick..link.ended.tick)
-            .any(|it| it.mount == link.mount && matches!(it.call, Call::Rename(_)) && is_named_during(it))
+            .any(|it| it.mount == link.mount && replaces_source(it) && is_named_during(it))
     }
 }
