@@ -5,12 +5,13 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::time::Duration;
 
+use allmend_env::known_bug;
 use allmend_torture::calls::{has_io_uring, rename_by_io_uring};
-use rustix::fs::{Access, CWD, OFlags, RenameFlags, renameat_with};
+use rustix::fs::{Access, AtFlags, CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::{Errno, Result};
 
-use crate::common::in_parallel;
-use crate::rig::{become_user, beside, judge, judge_confined, set_mode, stagger, tries};
+use crate::common::{in_parallel, wait_until};
+use crate::rig::{Kind, become_user, beside, judge, judge_confined, judge_on, set_mode, stagger, tries};
 
 /// Three nodes claim each frame by the same rename. A frame is a file, a file with a second name, a symbolic link or
 /// a directory.
@@ -134,4 +135,24 @@ fn a_directory_that_is_being_replaced_is_always_found() {
 #[test]
 fn a_symbolic_link_that_is_being_replaced_is_always_followed() {
     look_while_replacing(|path| std::os::unix::fs::symlink("/dev/null", path).unwrap());
+}
+
+#[test]
+fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere() {
+    judge_on(&[Kind::PidNamespace], 2, |rig| {
+        fs::create_dir(rig.path(0, "dir")).unwrap();
+        let open = File::open(rig.path(1, "dir")).unwrap();
+        let may_enter = || rustix::fs::accessat(&open, ".", Access::EXEC_OK, AtFlags::empty());
+        rig.check_eq(may_enter(), Ok(()), "access");
+        if rig.kind == Kind::PidNamespace {
+            fs::remove_dir(rig.path(0, "dir")).unwrap();
+            wait_until("the directory to be freed", || {
+                rustix::fs::fgetxattr(&open, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+            });
+            let answer = may_enter();
+            known_bug("bug-removed-directory-is-stale-outside-the-container", "Stale", move || {
+                assert!(answer.is_ok(), "{}", answer.unwrap_err())
+            });
+        }
+    });
 }
