@@ -21,3 +21,4 @@ the watchdog cannot tell which they are. To fail the requests, or raise the size
 ## Test
 
 `a_paused_node_loses_the_pages_that_lie_behind_an_unanswered_read`, in `crates/cli/tests/stale_pages.rs`, is expected to fail.
+So is `tests/known-bugs/bytes/old_end_while_leaving.py`. A node that leaves gives up its locks about half a second before its watchdog raises the sizes, and `sendfile` finds the old end in between.
