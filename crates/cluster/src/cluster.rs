@@ -12,11 +12,11 @@ use allmend_format::view::State;
 use allmend_format::{NodeId, Superblock};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tokio::sync::watch;
 
 use crate::blockage::{Blockages, listen_for_blockages};
 use crate::dark::{self, Waits};
 use crate::duty::Duties;
+use crate::latest::Follower;
 use crate::peers::Peers;
 use crate::registrant::{Registrant, Running};
 use crate::{
@@ -186,7 +186,7 @@ impl Cluster {
     }
 
     /// The views, as this node learns of them: within a heartbeat, and mostly at once.
-    pub fn views(&self) -> watch::Receiver<Rc<View>> {
+    pub fn views(&self) -> Follower<Rc<View>> {
         self.0.me.views.subscribe()
     }
 

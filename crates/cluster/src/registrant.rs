@@ -13,10 +13,11 @@ use allmend_env::{Instant, failpoint, now, random, reached, sleep_until};
 use allmend_format::slot::{NAME_BYTES_MAX, Reach, ReservationKey, Writer};
 use allmend_format::view::Roster;
 use allmend_format::{NodeId, Sector, Superblock};
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Mutex, Notify};
 
 use crate::clock::WatchClock;
 use crate::full_table::register_among_the_dead;
+use crate::latest::Latest;
 use crate::lease::Lease;
 use crate::view_store::ViewStore;
 use crate::{Error, Result, Stats, Stopped, Timing};
@@ -69,7 +70,7 @@ pub(crate) struct Registrant {
     /// Which members have answered in the current survey, as the heartbeat is to report (see `partition`).
     pub reach: RefCell<Option<Reach>>,
     pub stats: RefCell<Stats>,
-    stopped: watch::Sender<Option<Stopped>>,
+    stopped: Latest<Option<Stopped>>,
 }
 
 impl Registrant {
@@ -118,7 +119,7 @@ impl Registrant {
             note: RefCell::default(),
             reach: RefCell::default(),
             stats: RefCell::default(),
-            stopped: watch::Sender::default(),
+            stopped: Latest::default(),
         });
         me.spawn(me.clone(), async |me| me.keep_beating().await);
         me.spawn(me.clone(), async |me| me.views.follow().await);

@@ -12,8 +12,9 @@ use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::view::{CHANGES_MAX, Entry, Head, Roster, State};
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use futures::future::join_all;
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Mutex, Notify};
 
+use crate::latest::{Follower, Latest};
 use crate::slots::{Reading, read_decoded};
 use crate::{Error, READ_PATIENCE, Result, Stretch, View, read_sectors};
 
@@ -40,7 +41,7 @@ pub(crate) struct ViewStore {
     /// The pages as last seen, to compare against when they are next brought up to date.
     pages: RefCell<Vec<Sector>>,
     /// The copy, as the layers above see it.
-    published: watch::Sender<Rc<View>>,
+    published: Latest<Rc<View>>,
     /// When the latest read was sent that found no newer view on the disk.
     current_at: Cell<Instant>,
     installed_at: Cell<Instant>,
@@ -67,7 +68,7 @@ impl ViewStore {
         Ok(Self {
             disk,
             superblock,
-            published: watch::Sender::new(Rc::new(View::from(&roster))),
+            published: Latest::new(Rc::new(View::from(&roster))),
             roster: RefCell::new(Rc::new(roster)),
             pages: RefCell::new(pages),
             current_at: Cell::default(),
@@ -104,7 +105,7 @@ impl ViewStore {
         self.published.borrow().clone()
     }
 
-    pub fn subscribe(&self) -> watch::Receiver<Rc<View>> {
+    pub fn subscribe(&self) -> Follower<Rc<View>> {
         self.published.subscribe()
     }
 
