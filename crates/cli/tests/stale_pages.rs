@@ -62,6 +62,24 @@ fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
     farm.finish();
 }
 
+/// Until then the node may be the only one that is slow, and the others would change the file under its page.
+#[test]
+fn a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging() {
+    let farm = Farm::new(1);
+    let disk = Control::new(farm.dir().join("disk"));
+    let delay = |microseconds: u32| {
+        disk.change_faults([("latency_us".to_owned(), microseconds.into())].into_iter().collect()).unwrap();
+    };
+    let fault = |mappings: [&Mapping; 2]| {
+        assert_eq!(mappings[0].get(0), b'o');
+        delay(0);
+    };
+    let began = Instant::now();
+    expect_pages_to_go(&farm, || delay(600_000), fault);
+    assert!(began.elapsed() > Duration::from_secs(10), "a page was filled without a lease");
+    farm.finish();
+}
+
 #[test]
 fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
     let farm = Farm::new(2);

@@ -143,6 +143,12 @@ impl Cluster {
         Box::pin(self.0.me.unless_stopped(self.0.me.lease.confirmed())).await
     }
 
+    /// Whether the disk has long been too slow for any lease. Had it been so only for this node, that would have
+    /// been fenced by now.
+    pub fn is_disk_slow_for_all(&self) -> bool {
+        self.0.me.lease.slow_for() >= crate::lag::outlasted_after(&self.0.me.timing)
+    }
+
     /// Has `tell` called whenever this node is about to come back from being [void](Standing::Void). Its view
     /// still shows it so, and it has had no lease since others could first see that. Whoever caches things must
     /// not skip that view.

@@ -15,6 +15,11 @@ const PATIENCE: u32 = 4;
 /// It takes at least this many late heartbeats in a row. One long wait may be a failover, and is for `silence`.
 const LATE_BEATS_MIN: u32 = 3;
 
+/// A node that has been too slow for a lease for this long, and is still there, is no slower than the others.
+pub(crate) fn outlasted_after(timing: &Timing) -> Duration {
+    timing.fence_after * (PATIENCE + 1)
+}
+
 /// One observer's record of one member's pace.
 #[derive(Default)]
 pub(crate) struct Lag {

@@ -28,6 +28,8 @@ pub(crate) struct Lease {
     last_beat: Cell<Instant>,
     /// How long the disk took over it.
     last_beat_took: Cell<Duration>,
+    /// For how long every heartbeat has taken longer than a lease. One long wait counts for little.
+    slow_for: Cell<Duration>,
     doubt: Cell<Doubt>,
     /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
@@ -61,11 +63,20 @@ impl Lease {
         self.last_beat_took.get()
     }
 
+    pub fn slow_for(&self) -> Duration {
+        self.slow_for.get()
+    }
+
     /// Notes that the heartbeat that was `sent` at that time has succeeded.
     pub fn note_beat(&self, sent: Instant) {
         if !self.is_over.get() {
             self.last_beat.set(sent);
-            self.last_beat_took.set(sent.elapsed());
+            let took = sent.elapsed();
+            self.last_beat_took.set(took);
+            self.slow_for.update(|sum| match took >= Timing::LEASE {
+                true => sum + took.min(Timing::LEASE * 4),
+                false => Duration::ZERO,
+            });
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use allmend_env::{Bug, failpoint, planted, sleep};
+use allmend_env::{Bug, failpoint, now, planted, sleep};
 use allmend_fs::{Allocate, Error, Seek, WriteAt};
 use rustix::io::Errno;
 
@@ -17,6 +17,9 @@ use crate::kernel::SystemCall;
 use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
+
+/// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries.
+const LEASE_MISSES_MAX: u32 = 16;
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
@@ -48,7 +51,7 @@ impl Adapter {
         }
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
-        let (mut effort, mut is_retry) = (Effort::default(), false);
+        let (mut effort, mut is_retry, mut lease_misses) = (Effort::default(), false, 0);
         loop {
             file.admit_fill().await;
             let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
@@ -58,10 +61,16 @@ impl Adapter {
                 self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify).await.map_err(errno)?;
             drop(alone);
             expect_wanted()?;
+            // A page outlasts its call, and without a lease the others may have passed over this node already. Only
+            // where none is to be had does the fill go on, or it would never end.
+            let cluster = self.fs.cluster();
+            let needs_lease = !cluster.is_disk_slow_for_all() && lease_misses < LEASE_MISSES_MAX;
             let is_short = data.len() < length;
             if is_retry && self.stage.get() != Stage::Serving {
                 // Other nodes could keep moving the size, and so keep this one from leaving.
                 return Err(Errno::NOTCONN);
+            } else if needs_lease && cluster.lease_end() <= now() {
+                lease_misses += 1;
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
