@@ -1,8 +1,8 @@
 # The promises, checked on adf6054
 
 [`check.py`](../tests/promises) made 1,497,800 calls on this commit: nine rounds with every load and fault, and each scene. Of the 114 [promises](../docs/promises.md), **15 are broken, 59 held, and 40 were not checked.**
-On [`548bb41`](promise-check-548bb41.md) it was 28, 27 and 59, in eight times as many calls. No confirmed data was lost in any run without a planted bug, and every run of `allmend torture` passed.
-All of it ran on Linux 7.3, on 32 cores with a load average of 100 to 570. **There was no run on an idle machine.**
+On [`548bb41`](promise-check-548bb41.md) it was 28, 27 and 59, in seven times as many calls. No confirmed data was lost in any of its runs without a planted bug, and every run of `allmend torture` passed.
+All of it ran on Linux 7.3, on 32 cores with a load average of 65 to 570. **There was no run on an idle machine.**
 
 ## What clients got
 
@@ -14,11 +14,11 @@ All of it ran on Linux 7.3, on 32 cores with a load average of 100 to 570. **The
 | 4 | `sendfile` and `splice` find a log's old end on a node that has left, is leaving, or is cut off. | The first is [fixed since](bug-old-end-shows-after-a-leave.md); the others are [open](bug-pages-stay-behind-a-busy-one.md) |
 | 5 | A log ends early by a mapping. Wherever the record tells the two apart, it was `SIGBUS` on a node that had been struck, and never zeros. That is an open failure, but the checker counts it. | Not shown to be a bug |
 | 6 | A node that loses both controllers holds up the others for 90 s. | [Yes](bug-node-without-a-disk-holds-locks-for-90-s.md) |
-| 7 | `rename` says `ENOTDIR` of two files that never existed together: twice, on `f334816`. | [Yes](bug-the-kernel-refuses-a-rename-by-two-lookups.md) |
+| 7 | `rename` says `ENOTDIR` of two files that never existed together: twice on `f334816`, and once on `9b74880`. | [Yes](bug-the-kernel-refuses-a-rename-by-two-lookups.md) |
 | 8 | "A fenced node wrote", on `f334816` only. It had not: each of its sessions had the same count at the disk before and after it woke, and only their address had changed. | [Fixed](bug-a-fenced-nodes-counters-moved-to-its-fencer.md); `no-fencing` is still caught |
 
 One bug was new since `548bb41`: [a node did not leave while a job followed a log](bug-leaving-hangs-beside-a-followed-log.md). It showed only as leaves of up to 12 s, which the checker allows, so it is in none of the counts.
-It is in this commit, and `5883f5a` fixes it: its reproducer then passes, and no mount that had left answered a call in 53 leaves.
+It is in this commit, and `5883f5a` fixes it: its reproducer then passes, and no mount that had left answered a call in 53 leaves. Two last rounds, on `9b74880`, showed nothing new.
 
 ## Broken
 
@@ -65,8 +65,8 @@ B14, D4, D8, D9, A3, F10, P6, P7, P9, P10, N5, N7, N8, N9, N10, S4, S5, S6, X1, 
 
 ## The reproducers of 548bb41
 
-75 of their 87 cases were run, on `321dfe8`; there was no time for the rest. 64 did not see their bug. These did: `read_into_mapping.c`, `lost_disk_90s.py`, `refused_reset.py failover`, `refused_reset.py remount`, `unreadable_sector.py unused`, `unreadable_sector.py control`, `unreadable_sector.py view`, `unreadable_table_sector.py`, `unreadable_sector.py keepers`.
-Those that make a sector unreadable or corrupt ran before `c71ed24`, which was written for them. These could not set their scene: `killed_job_hangs.py`, `killed_unlink.py --pause-owner`.
+87 of their 87 cases were run, on `321dfe8`. 72 did not see their bug. These did: `read_into_mapping.c`, `lost_disk_90s.py`, `refused_reset.py failover`, `refused_reset.py remount`, `unreadable_sector.py unused`, `unreadable_sector.py control`, `unreadable_sector.py view`, `unreadable_table_sector.py`, `unreadable_sector.py keepers`, `corrupt_group_hangs_node.py`, `refused_but_done.py`, `unchecked.py`, `uring_worker.c`. The first is its case with a source on another file system.
+Those that make a sector unreadable or corrupt ran before `c71ed24`, which was written for them. On `9b74880` the first three of `unreadable_sector.py` did not see their bug; the time ran out before the others. These could not set their scene: `killed_job_hangs.py`, `killed_unlink.py --pause-owner`.
 A first attempt gave no verdict at all, since the program lay where the runner mounts its scratch space.
 
 ## Every run
@@ -137,3 +137,5 @@ The numbers under "Outcome" are the rows of the first table. The load is the mac
 | fixes of `5883f5a` | `check.py --jobs logs,maps,cells,saves --faults restart --seconds 90 --nodes 5 --seed 2` | 109,488 | 173 | fails: 2, 4, 5 |
 | fixes of `5883f5a` | `check.py --seconds 120 --seed 600` | 243,143 | 126 | fails: 1, 2, 3, 5 |
 | fixes of `5883f5a` | `check.py --seconds 120 --seed 610` | 232,219 | 135 | fails: 1, 2, 3, 5 |
+| `9b74880` | `check.py --seconds 70 --seed 700` | 230,879 | 66 | fails: 1, 2, 3, 5 |
+| `9b74880` | `check.py --seconds 70 --seed 710` | 211,814 | 66 | fails: 1, 2, 3, 5, 7 |
