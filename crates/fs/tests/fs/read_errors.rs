@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allmend_disk::{BadRange, Faults};
-use allmend_env::{random, sleep, spawn, timeout};
+use allmend_env::{known_bug, random, sleep, spawn, timeout};
 use allmend_format::{BLOCK_BYTES, GroupId, Slot, Superblock};
-use allmend_fs::{Error, FileId, Fs, Plan, Rename};
+use allmend_fs::{Claim, Error, FileId, Fs, Locker, Mode, Plan, Rename};
 use allmend_fsck::{Options, Sectors};
 
 use crate::rig::*;
@@ -294,6 +294,46 @@ fn changes_behind_an_unrecoverable_node_end_and_leave_the_volume_sound() {
         rig.disk.set_faults(Faults::default());
         sleep(20 * SECOND).await;
         farm.assert_frames_are_whole(node).await;
+    });
+}
+
+/// Has a node die with a `flock`, and another ask for it while the sector of `list` cannot be read.
+fn lock_behind_an_unrecoverable_node(list: fn(&Farm) -> Vec<(&'static str, u64)>) {
+    for_each_sector(1, list, async |rig, farm, offset| {
+        let (file, bytes) = (farm.frames[0], Claim::WHOLE_FILE);
+        let claim = Claim { locker: Locker::Flock(1), mode: Mode::Exclusive, bytes, pid: 1, uid: 0 };
+        let try_lock = async move |fs: &Fs| {
+            let (handle, _) = fs.open(file).await.unwrap();
+            let outcome = fs.try_lock(&handle, &claim).await;
+            if matches!(outcome, Ok(true)) {
+                std::mem::forget(handle);
+            }
+            outcome
+        };
+        assert!(farm.nodes[2].run(try_lock.clone()).await.unwrap());
+        // This takes the file's turn, so that only the question is left to wait for.
+        assert!(!farm.nodes[0].run(try_lock.clone()).await.unwrap());
+        fail_reads(rig, offset);
+        rig.kill(&farm.nodes[2]);
+        let outcome =
+            timeout(300 * SECOND, farm.nodes[0].run(try_lock)).await.expect("the request still waits");
+        assert!(matches!(outcome, Ok(true) | Err(Error::Blocked)), "{outcome:?}");
+        rig.disk.set_faults(Faults::default());
+        sleep(20 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_request_for_a_dead_nodes_advisory_lock_ends_though_its_journal_cannot_be_read() {
+    lock_behind_an_unrecoverable_node(|farm| {
+        vec![("its journal", farm.superblock.journal_area(Slot(2)).start)]
+    });
+}
+
+#[test]
+fn a_request_for_a_dead_nodes_advisory_lock_ends_though_its_slot_cannot_be_read() {
+    known_bug("bug-advisory-lock-waits-for-an-unrecoverable-node", "the request still waits", || {
+        lock_behind_an_unrecoverable_node(|farm| vec![("its slot", farm.superblock.control_offset(Slot(2)))]);
     });
 }
 

@@ -1,0 +1,21 @@
+# A request for an advisory lock waits for a dead node whose fence cannot be recorded
+
+**Open.**
+
+## How it showed
+
+By reading, and then in the simulator. A node dies with a `flock`, and the disk cannot read its control sector. Another node's request for that lock, which was not to wait,
+has no answer after five minutes. Other calls that need the dead node [fail after 30 s](bug-unreadable-journal-holds-calls-for-ever.md).
+
+## Cause
+
+`survey`, in `fs/src/advisory/mod.rs`, asks every node that has locks on the file. The question ends when that node answers or is known to be fenced, and the fence is recorded in the
+sector that cannot be read. Nothing there looks for a `Blockage`. Nor does `wait_there`, for a caller that is already in the dead node's line.
+
+## What was tried
+
+Nothing yet. The lock must not be granted, since its holder is not known to be fenced. Both waits could end in `EIO` through `Cluster::until_blocked`, as a round for space does.
+
+## Test
+
+`a_request_for_a_dead_nodes_advisory_lock_ends_though_its_slot_cannot_be_read`, in `crates/fs/tests/fs/read_errors.rs`, is expected to fail. The same scene with an unreadable journal passes.
