@@ -1,6 +1,6 @@
 # A slow node showed old bytes through a mapping, after another node's write had returned
 
-**Fixed for a node that is slow by itself. Open on a disk that has long been slow for everybody.**
+**Fixed for a node that is slow by itself, unless `--fence-after` is long. Open on a disk that has long been slow for everybody.**
 
 ## How it showed
 
@@ -16,6 +16,7 @@ and serves loads that ask nobody. The simulator does not judge those on a node w
 
 A fill that ends without a lease is tried again. A node that has been passed over learns of it from its next heartbeat, and one that stays slow by itself is fenced after 12 s.
 Only when its heartbeats have outlasted the lease for 15 s, or after 16 tries, does a fill go without.
+The tries do not grow with `--fence-after`. At 20 s, a node whose answers alone came 0.55 s late used them up in 55 s, before it was fenced, and filled its page.
 
 ## What was tried
 
