@@ -21,11 +21,12 @@ const LONG_WAIT: Duration = Duration::from_secs(4);
 fn with_immovable_entry<T>(farm: &Farm, walk: impl FnOnce(&File) -> T) -> T {
     farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file 1/old/other");
     let [_pin, new] = ["old/dir", "new"].map(|path| File::open(farm.path(1, path)).unwrap());
-    fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
     farm.node(1).set_failpoints("fuse.remove.begin hold");
     thread::scope(|scope| {
         scope.spawn(|| fs::remove_file(farm.path(1, "old/other")).unwrap());
         farm.node(1).wait_for_failpoint("fuse.remove.begin");
+        // Any sooner, and the kernel would simply follow.
+        fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap();
         let outcome = walk(&new);
         farm.node(1).set_failpoints("");
         outcome
