@@ -64,3 +64,18 @@ fn every_planted_bug_is_caught() {
         println!("{bug}, seed {seed}: {}", failure.lines().next().unwrap());
     }
 }
+
+/// A seed takes another course with each change to the code, so a pass here does not show that the bug is gone.
+#[test]
+fn a_mapping_shows_no_page_past_the_end_beside_another_nodes_truncate() {
+    allmend_env::known_race("bug-the-simulated-kernel-still-fails-some-seeds", "SeesMapped", || {
+        assert_eq!(run(2_010_568, &Options { syscalls: true, ..Options::default() }).failure, None);
+    });
+}
+
+#[test]
+fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
+    allmend_env::known_race("bug-a-leave-fails-on-a-full-thin-disk", "an unmount failed", || {
+        assert_eq!(run(2_002_175, &Options::default()).failure, None);
+    });
+}

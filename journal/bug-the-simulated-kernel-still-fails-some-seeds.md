@@ -1,0 +1,28 @@
+# The simulated kernel still fails about one seed in 4,000
+
+**Open.**
+
+## How it showed
+
+On `0840c75`, 5 of the 20,000 seeds from 2000000 failed with `--syscalls`. No zeros are excused any more.
+
+| Seeds | What failed |
+|---|---|
+| 2010568 | A mapping gave zeros from past the end, beside an extending write on its own node and a truncate on another. |
+| 2004054, 2005828, 2007213, 2007385 | [The search gave up](bug-the-search-gives-up-on-a-right-history.md). They may be right or wrong. |
+
+Slightly earlier code failed two more ways. In seed 1002642 a store to a mapping succeeded beside a local truncate to 0. In seed 200747 a mapping went by the old size after
+the node that was extending its file had died. With `--kills all`, 13 of 5,000 seeds failed: seven searches gave up, five look like
+[punches left half done](bug-crash-leaves-a-punch-half-done.md), and one was a gap in the model of the kernel.
+
+## Cause
+
+Not traced. The first looks like what is left of [the zeros past the end](bug-reads-gave-zeros-past-the-end.md).
+
+## What was tried
+
+Nothing yet.
+
+## Test
+
+`a_mapping_shows_no_page_past_the_end_beside_another_nodes_truncate`, in `crates/sim/tests/campaign.rs`, replays the first and is expected to fail.
