@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
 use allmend_env::known_race;
-use common::{Farm, Mapping, wait_until};
+use common::{Farm, Mapping, Setup, wait_until};
 use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::io::Errno;
 
@@ -95,11 +95,14 @@ fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
 #[test]
 fn after_a_node_has_left_sendfile_fails_and_finds_no_old_end() {
     let farm = Farm::new(2);
-    let file = File::create_new(farm.path(0, "file")).and_then(|_| File::open(farm.path(0, "file"))).unwrap();
-    farm.node(0).leave();
-    fs::write(farm.path(1, "file"), "pixels").unwrap();
+    farm.shell("echo first >>1/log");
+    let log = File::open(farm.path(0, "log")).unwrap();
     let (_outlet, inlet) = std::io::pipe().unwrap();
-    wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(Errno::NOTCONN));
+    assert_eq!(sendfile(&inlet, &log, None, 4096), Ok(6));
+    farm.node(0).leave();
+    farm.shell("echo second >>1/log");
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(sendfile(&inlet, &log, None, 4096), Err(Errno::NOTCONN));
     farm.finish();
 }
 
@@ -107,26 +110,27 @@ fn after_a_node_has_left_sendfile_fails_and_finds_no_old_end() {
 #[test]
 fn a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile() {
     const APPENDERS: usize = 3;
-    let farm = Farm::new(APPENDERS + 4);
+    const FOLLOWERS: usize = 8;
+    let farm = Farm::with(APPENDERS + FOLLOWERS, Setup { slots: 16, ..Setup::default() });
     File::create(farm.path(0, "log")).unwrap();
     let start = |node, setup: &str, step: &str| {
         let mut command = Command::new("python3");
-        let program = format!(
-            "import os, sys, time\n{setup}\nprint('under way', flush=True)\nwhile True: {step}; time.sleep(0.002)"
-        );
+        let program =
+            format!("import os, sys, time\n{setup}\nprint('under way', flush=True)\nwhile True: {step}");
         command.args(["-c", &program]).arg(farm.path(node, "log"));
         let job = farm.start(command);
         job.wait_for_log("under way");
         job
     };
     let append = |node| {
-        start(node, "log = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)", "os.write(log, bytes(64))")
+        let setup = "log = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)";
+        start(node, setup, "os.write(log, bytes(64)); time.sleep(0.005)")
     };
     let appenders: Vec<_> = (0..APPENDERS).map(append).collect();
-    for node in APPENDERS..APPENDERS + 4 {
+    for node in APPENDERS..APPENDERS + FOLLOWERS {
         let setup = "log, sink = os.open(sys.argv[1], 0), os.memfd_create('')";
-        let _follower = start(node, setup, "os.sendfile(sink, log, None, 1 << 20)");
-        std::thread::sleep(Duration::from_millis(300));
+        let _follower = start(node, setup, "os.sendfile(sink, log, None, 1 << 20); time.sleep(0.001)");
+        std::thread::sleep(Duration::from_secs(1));
         let began = Instant::now();
         farm.node(node).leave();
         assert!(began.elapsed() < Duration::from_secs(20), "it took {:?} to leave", began.elapsed());
