@@ -1,6 +1,6 @@
 # A call that had failed with its mount took effect afterwards
 
-**Partly open.**
+**No longer loses data. A name can still come or go 0.4 s late.**
 
 ## How it showed
 
@@ -10,22 +10,28 @@ and synced the target. The owner then made the rename, which replaced that file.
 ## Cause
 
 [A killed caller](bug-killed-call-took-effect-late.md) is kept until its change is made or withdrawn. But when the connection ends, the kernel lets every caller go by itself.
-After `umount -f` the node went on with their calls. An owner went on serving a dead node until the cluster had given it up.
+An owner went on serving a dead node until it had heard of that, which across a cut takes until one of the two is fenced.
 
 ## Fix
 
-The end of the connection interrupts every call under way, except write-backs. And an owner makes no change for a node to which it has no connection.
+An owner commits only if, with all its locks held, it knows that the caller is still waiting (`names/owner/errand.rs`). Nobody sees the old state after that.
+
+- For a forwarded call it asks, and the asker looks at its kernel's connection before it says yes. Only such a call could take a successor's file.
+- An update brings back a reading of the owner's clock, and needs no asking for 0.4 s from that. If the asker's node is killed, its watchdog fails no call for as long.
 
 ## What was tried
 
-The change can still be made until the owner has heard of either: for a message's flight, or, if the two nodes are cut off from each other, until one is fenced.
-Nothing can keep the caller for that long. The kernel asks nobody after `umount -f`, and a killed node may have no watchdog.
+Nothing can keep a caller after `umount -f` (`fuse_abort_conn` asks nobody), after a loss of power, or without a watchdog. An update can then land in what is left of its 0.4 s.
+Its asker still has the files locked, so it can only give a vacant name to a file, or take one from a file that nobody has been able to open since.
+
+To confirm every update closes that too (`TERM` = 0). But a directory that all nodes create in would then stay locked for a round trip each time, and for 0.2 s whenever one of them dies.
 
 ## Test
 
-`a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards`, in `crates/cli/tests/killing.rs`. In `crates/fs/tests/fs/owners/killing.rs`,
-`a_change_is_not_made_once_the_owner_has_seen_its_asker_hang_up`; and `a_change_is_not_made_after_the_death_of_an_asker_that_was_cut_off`, which is expected to fail.
+`a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards` and `a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it`, in `crates/cli/tests/killing.rs`.
+`crates/fs/tests/fs/owners/killing.rs` has askers that hang up, lose power and lose their mounts. There `no_name_appears_just_after_its_asker_has_lost_power` is expected to fail.
 
 ## Cost
 
-A change whose connection is broken just as it is to be made is declined, and its asker tries again.
+The protocol's version 6 adds the confirmation and the reading; between a node of version 5 and any other, the bug remains. A forwarded call takes one more round trip, with its directories locked.
+An asker that falls silent just then holds them up for 0.2 s. After a kill, calls on the dead mount may fail 0.4 s later than they did.

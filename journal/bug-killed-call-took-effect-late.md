@@ -18,8 +18,6 @@ which the owner confirms without the disk (`names/owner/errand.rs`). Every other
 as its bytes enter the file's buffer, or as an advisory lock enters the table. So credentials that are read after a kill decide nothing.
 Only what is *owed* commits later, and that finishes what is already decided, under locks that have been held since.
 
-A deadline in the request would not do. No two clocks are compared, so a request that is delayed in the network would still land.
-
 ## Test
 
 `crates/fs/tests/fs/owners/killing.rs`: a withdrawal at the owner, across a broken connection, with an owner that dies, and with one of an older release; and the write.
@@ -28,4 +26,4 @@ A deadline in the request would not do. No two clocks are compared, so a request
 ## Cost
 
 The protocol's version 5 adds the withdrawal. An owner of version 4 is sent none, and the caller waits for its answer.
-A killed caller [waits for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md).
+Until version 6, a killed caller [waited for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md).

@@ -1,22 +1,25 @@
-# A killed caller waits for a silent owner
-
-This is open.
+# A killed caller waited for a silent owner
 
 ## How it showed
 
-A job is killed while its `create`, `link`, `unlink` or `rename` is with a directory's owner that is paused or unreachable. It should end within a second.
-It ends when that node answers or is fenced. While the disk is away nobody is fenced, so it then waits for either to come back.
+A job was killed while its `create`, `link`, `unlink` or `rename` was with a directory's owner that was paused or unreachable. It should end within a second.
+It ended when that node answered or was fenced.
 
 ## Cause
 
-The request may already be in the owner's socket, or past its last check. To let the caller go would bring back
-[a change that lands after its successor's](bug-killed-call-took-effect-late.md), which loses data.
+The request could already be in the owner's socket, and only the owner's word could say that it would not
+[land after a successor's change](bug-killed-call-took-effect-late.md).
 
-## What was tried
+## Fix
 
-A deadline of under a second in each request. The owner cannot tell how long a request was on its way, and may be paused between its look at
-the clock and its commit. Only the owner's word or its fence settles the matter, and a fence after one second would evict healthy nodes.
+An owner [makes sure that the caller still waits](bug-failed-call-of-a-dead-node-can-land-late.md), so the asker knows by itself when it is too late for that:
+at once for a forwarded call, and after at most 0.41 s for an update. An owner may be paused between that check and its commit. But it has the locks
+meanwhile, so the successor waits for it and finds the outcome.
 
 ## Test
 
-`a_killed_caller_ends_within_a_second_though_the_owner_is_paused`, in `crates/fs/tests/fs/owners/killing.rs`, is expected to fail.
+`a_killed_caller_ends_within_a_second_though_the_owner_is_paused` and `what_a_successor_finds_stays_so_however_late_the_killed_callers_request_arrives`, in `crates/fs/tests/fs/owners/killing.rs`.
+
+## Cost
+
+None of its own. A caller still waits for a silent owner of an earlier release.

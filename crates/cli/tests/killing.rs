@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -313,36 +314,47 @@ fn a_killed_chmod_of_a_directory_does_its_node_no_harm() {
     farm.finish();
 }
 
-/// The owner stops just before its commit, and makes it as soon as it goes on.
+/// Has a job on node 0 make `call` beside the file `frame`, in a directory whose owner stops just before it decides.
+/// Returns the job, the directory, and a moment before the call.
+fn stop_owner_in(farm: &Farm, call: &str) -> (Process, PathBuf, Instant) {
+    let (owner, step) = (farm.node(1), "fs.update.owner_before_decision");
+    wait_for("a change that is sent to the owner", || {
+        let dir = farm.shell("dir=$(mktemp -d -p 0); touch $dir/frame; echo -n ${dir#0/}");
+        let job = start(farm, &format!("os.chdir('{dir}')"), call);
+        farm.shell(&format!("touch 0/{dir}/a; touch 1/{dir}/b; sync 1/{dir}"));
+        owner.set_failpoints(&format!("{step} stop"));
+        let began = Instant::now();
+        job.resume();
+        let is_sent = || owner.log().contains(&format!("failpoint {step}\n"));
+        wait_until("the change", || is_sent() || job.exit_status().is_some());
+        is_sent().then_some((job, farm.path(0, &dir), began)).or_else(|| {
+            owner.clear_failpoints();
+            None
+        })
+    })
+}
+
+/// The job ends while the owner is stopped.
 #[test]
 fn a_killed_removal_that_is_with_a_directorys_owner_is_not_made_after_its_job_has_been_reaped() {
     let farm = Farm::new(2);
     let owner = farm.node(1);
-    let (job, frame) = wait_for("a removal that is sent to the owner", || {
-        let dir = farm.shell("dir=$(mktemp -d -p 0); touch $dir/frame; echo -n ${dir#0/}");
-        let job = start(&farm, &format!("os.chdir('{dir}')"), "os.unlink('frame')");
-        farm.shell(&format!("touch 0/{dir}/a; touch 1/{dir}/b; sync 1/{dir}"));
-        let frame = farm.path(0, &dir).join("frame");
-        owner.set_failpoints("fs.commit.before stop");
-        job.resume();
-        let is_sent = || owner.log().contains("failpoint fs.commit.before\n");
-        wait_until("the removal", || is_sent() || job.exit_status().is_some());
-        is_sent().then_some((job, frame)).or_else(|| {
-            owner.clear_failpoints();
-            None
-        })
-    });
-    job.signal(Signal::KILL);
-    std::thread::sleep(Duration::from_secs(1));
-    let was_reaped = job.exit_status().is_some_and(|status| !status.success());
+    let (job, dir, _) = stop_owner_in(&farm, "os.unlink('frame')");
+    kill(&job, Signal::KILL);
     owner.resume();
-    job.wait();
-    // The owner may stop at another commit.
-    wait_until("the call to end", || {
-        owner.resume();
-        farm.node(0).counter("/fuse/unanswered") == 0
-    });
-    assert!(!was_reaped || frame.exists());
+    wait_until("the call to end", || farm.node(0).counter("/fuse/unanswered") == 0);
+    assert!(dir.join("frame").exists());
+}
+
+/// An owner may act on an update for 0.4 s from its last answer, which was to this call's lookup.
+#[test]
+fn a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it() {
+    let farm = Farm::new(2);
+    let (job, _, began) = stop_owner_in(&farm, "os.mkdir('new')");
+    farm.node(0).signal(Signal::KILL);
+    assert!(!job.wait().success());
+    assert!(began.elapsed() > Duration::from_millis(400), "it failed after {:?}", began.elapsed());
+    farm.node(1).resume();
 }
 
 /// The kernel lets the caller go by itself, and sends no `INTERRUPT`.

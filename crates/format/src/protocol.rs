@@ -21,10 +21,13 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 5 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 6 };
 
     /// The first version in which a directory's owner can be told not to make a change.
     pub const WITHDRAWALS: u16 = 5;
+
+    /// The first version in which an owner makes sure that a change is still wanted.
+    pub const CONFIRMATIONS: u16 = 6;
 
     /// The first version in which a node keeps a place in line for another's wait for an advisory lock.
     pub const LINES: u16 = 5;

@@ -39,6 +39,10 @@ impl Interrupt {
         self.0.change.notify_waiters();
     }
 
+    pub(crate) fn is_raised(&self) -> bool {
+        self.0.is_raised.get()
+    }
+
     /// Raises it, and returns once no other node may still make a change for the call.
     pub async fn raise_and_wait(&self) {
         self.raise();
@@ -52,6 +56,10 @@ impl Interrupt {
 pub(crate) struct Entrusted(Interrupt);
 
 impl Entrusted {
+    pub fn interrupt(&self) -> &Interrupt {
+        &self.0
+    }
+
     /// Waits until that call is interrupted.
     pub async fn interrupted(&self) {
         let Interrupt(state) = &self.0;
@@ -79,7 +87,7 @@ pub(crate) fn entrust() -> Result<Entrusted> {
 
 /// Fails if the running call has been interrupted.
 pub(crate) fn check() -> Result<()> {
-    match CURRENT.try_with(|interrupt| interrupt.0.is_raised.get()) {
+    match CURRENT.try_with(Interrupt::is_raised) {
         Ok(true) => Err(Error::Interrupted),
         Ok(false) | Err(_) => Ok(()),
     }

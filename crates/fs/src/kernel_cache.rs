@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use allmend_env::Instant;
 use allmend_format::FileId;
 use allmend_locks::{Key, Locks, Mode};
 use futures::future::LocalBoxFuture;
@@ -37,6 +38,11 @@ pub trait KernelCache {
     /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
+    }
+
+    /// Has the calls under way wait `until` then even if this node dies. False if they have all failed already.
+    fn keep_callers(&self, _until: Instant) -> bool {
+        true
     }
 
     /// The path from the volume's root by which `file` was last reached, for people to read.

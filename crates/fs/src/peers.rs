@@ -47,6 +47,9 @@ pub const RECEIPT: Channel = Channel(26);
 /// For a directory's owner: do not make this change, unless you have made it.
 pub const WITHDRAW: Channel = Channel(43);
 
+/// From a directory's owner: is the caller of this change still waiting?
+pub const CONFIRM: Channel = Channel(44);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

@@ -76,7 +76,11 @@ const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
 ];
 
 /// The same when their programs are killed.
-const REQUIRED_OF_KILLS: &[(u64, &str)] = &[(100, "a call was abandoned"), (100, "a change was withdrawn")];
+const REQUIRED_OF_KILLS: &[(u64, &str)] = &[
+    (100, "a call was abandoned"),
+    (100, "a change was withdrawn"),
+    (100, "an owner asked for a confirmation"),
+];
 
 /// The sum of many runs.
 #[derive(Debug, Default)]

@@ -28,6 +28,7 @@ pub struct Board {
 /// What the watchdog reads.
 pub struct Notices {
     silent_from_nanos: AtomicU64,
+    callers_kept_until_nanos: AtomicU64,
     places_used: AtomicU64,
     /// Zero where a place is vacant.
     inodes: [AtomicU64; PLACES],
@@ -51,6 +52,11 @@ impl Board {
         self.notices.silent_from_nanos.store(moment.as_nanos(), SeqCst);
     }
 
+    /// Says that another node may act on a call `until` then, which therefore must not fail sooner.
+    pub fn keep_callers(&self, until: Instant) {
+        self.notices.callers_kept_until_nanos.fetch_max(until.as_nanos(), SeqCst);
+    }
+
     /// `None` if the board is full.
     pub fn post(self: &Rc<Self>, inode: NodeId) -> Option<Posted> {
         let place = self.vacant.borrow_mut().pop().unwrap_or(self.notices.places_used() as usize);
@@ -71,6 +77,10 @@ impl Drop for Posted {
 impl Notices {
     pub fn silent_from(&self) -> Instant {
         Instant::ZERO + std::time::Duration::from_nanos(self.silent_from_nanos.load(SeqCst))
+    }
+
+    pub fn callers_kept_until(&self) -> Instant {
+        Instant::from_nanos(self.callers_kept_until_nanos.load(SeqCst))
     }
 
     pub fn places_used(&self) -> u64 {

@@ -116,6 +116,11 @@ impl Kernel for Device {
         events(self.fd.get_ref()) == PollFlags::IN
     }
 
+    fn keep_callers(&self, until: allmend_env::Instant) -> bool {
+        self.board.keep_callers(until);
+        !events(self.fd.get_ref()).contains(PollFlags::ERR)
+    }
+
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         self.procfs.credentials(thread, uid, gid)
     }

@@ -50,6 +50,11 @@ pub trait Kernel {
     /// Whether a request is waiting to be received.
     fn has_request(&self) -> bool;
 
+    /// Leaves the requests under way unanswered `until` then if this process dies. False if the connection has ended.
+    fn keep_callers(&self, _until: allmend_env::Instant) -> bool {
+        true
+    }
+
     /// The credentials of `thread`, which is waiting for a reply and has called itself this user and group.
     /// `None` if they cannot be learned.
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;

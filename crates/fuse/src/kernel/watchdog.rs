@@ -4,7 +4,8 @@
 //! `splice` checks no timeout, and would show them for ever. After the end it also raises those files' sizes, so that
 //! a `splice` fails where it would find an end that other nodes have since moved.
 //!
-//! **It fails every request** from the node's end on, as the kernel would if the device had been closed.
+//! **It fails every request** from the node's end on, as the kernel would if the device had been closed. It first waits
+//! until no directory's owner can act on one any more.
 //!
 //! **It then ends the connection.** The kernel does that when the device is closed, which is when the last thread has
 //! exited. But a thread in the middle of an invalidation may be waiting, unkillably, for a lock that an unanswered
@@ -133,6 +134,10 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             let pause = if left.is_zero() { SILENT_POLL } else { left };
             let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
             signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
+        }
+        if now() < notices.callers_kept_until() {
+            sweep(notices, drop_pages, thread::sleep);
+            thread::sleep(notices.callers_kept_until().saturating_duration_since(now()));
         }
         // From Linux 6.9 the requests that the node had read can be put back in the queue.
         let has_all_requests = send(abi::NOTIFY_RESEND, 0, &[]);

@@ -1,22 +1,44 @@
-//! Withdrawing a change that an owner has been asked to make, because its caller has been killed.
+//! Errands: a change that an owner makes for another node must not take effect after its call has failed.
 //!
-//! Once a program has been reaped, its successor relies on what it finds, so the change must be made by then or never.
-//! The owner confirms a withdrawal at once, and needs no disk for it. If it has committed the change, nobody is shown
-//! the old state any more. If it has not, the commit will fail. An owner that is silent keeps the caller waiting.
+//! A call fails when its program is killed, when its node is, or by `umount -f`. A successor then relies on what it
+//! finds, while the request may still lie in the network, in a paused owner's socket, or behind a lock. So:
+//!
+//! **An owner commits only if, with all its locks held, it knows that the caller is still waiting.**
+//!
+//! From that moment nobody is shown the old state, so the change counts as made then, however long its commit takes.
+//! An owner that dies leaves it behind its locks, until its journal has been replayed. It has two ways to know:
+//!
+//! - It asks for a *confirmation*. That keeps the directory locked for a round trip.
+//! - An update brings back a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
+//!   its caller for as long, unless the owner agrees to a *withdrawal* sooner. No two clocks are compared.
+//!
+//! Nothing can keep a caller after `umount -f`. So a forwarded call, which takes whatever its names stand for by then, is
+//! always confirmed. An update can destroy nobody's work, since its asker has its files locked.
 //!
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
-//! and the owner lists an errand in the very turn in which it gets it. An owner that is gone counts as having confirmed:
-//! whatever it committed stays behind its locks until its journal has been replayed.
+//! and the owner lists an errand in the very turn in which it gets it.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::future::pending;
+use std::time::Duration;
 
 use allmend_cluster::Channel;
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_env::{Instant, now, reached, sleep_until, timeout};
+use allmend_format::{FileId, NodeId, Protocols, Slot};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Fs, Interrupt, Result, interrupt, peers};
+use crate::{Error, Fs, Interrupt, Result, interrupt, peers};
+
+/// It outlasts the queue of a busy owner, and lets a killed caller end within a second.
+const TERM: Duration = Duration::from_millis(400);
+
+/// How much longer the asker waits, for clocks whose rates differ by up to 2%.
+const TERM_MARGIN: Duration = Duration::from_millis(10);
+
+/// How long an owner keeps its locks while it waits for a confirmation.
+const PATIENCE: Duration = Duration::from_millis(200);
 
 /// Tells a request from the others that its asker has under way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,51 +49,148 @@ pub(super) enum Errand {
     Update(FileId),
 }
 
-/// The changes that this node is making for others.
+/// What an owner's clock has shown. It ends a message, and an earlier release sends none.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Reading(#[serde(deserialize_with = "unless_absent")] Option<u64>);
+
+fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
+}
+
+impl Reading {
+    pub fn now() -> Self {
+        Self(Some(now().as_nanos()))
+    }
+
+    fn is_recent(self) -> bool {
+        self.0.is_some_and(|nanos| Instant::from_nanos(nanos).elapsed() < TERM)
+    }
+}
+
+/// An errand, as its owner knows it.
+#[derive(Clone, Copy)]
+pub(super) struct Order {
+    pub asker: NodeId,
+    pub errand: Errand,
+    pub reading: Reading,
+}
+
 #[derive(Default)]
-pub struct Errands(RefCell<BTreeMap<(NodeId, Errand), Interrupt>>);
+pub struct Errands {
+    /// The changes that this node is making for others.
+    served: RefCell<BTreeMap<(NodeId, Errand), Interrupt>>,
+    /// Those that others are making for it.
+    sent: RefCell<BTreeMap<Errand, Interrupt>>,
+    /// Each owner's last reading, and when it came.
+    readings: RefCell<BTreeMap<Slot, (NodeId, Reading, Instant)>>,
+}
 
 impl Fs {
-    /// [`Fs::ask`], for a change. It fails, with nothing sent, if the running call has been interrupted.
+    /// [`Fs::ask`], for a question whose answer may end with a reading.
+    pub(super) async fn ask_and_read_clock<A: DeserializeOwned>(
+        &self,
+        owner: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
+        let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await?;
+        if reading.0.is_some() {
+            self.directories.errands.readings.borrow_mut().insert(owner.slot, (owner, reading, now()));
+        }
+        Some(answer)
+    }
+
+    /// [`Fs::ask`], for a change. It fails, with nothing sent, if the running call has failed.
     pub(super) async fn send_errand<A: DeserializeOwned>(
         &self,
         (owner, errand): (NodeId, Errand),
         channel: Channel,
         request: &impl Serialize,
     ) -> Result<Option<A>> {
+        let errands = &self.directories.errands;
+        let (reading, term_end) = match (errand, errands.readings.borrow().get(&owner.slot)) {
+            (Errand::Update(_), Some(&(node, reading, came))) if node == owner => {
+                (reading, came + TERM + TERM_MARGIN)
+            }
+            _ => (Reading::default(), Instant::ZERO),
+        };
         let entrusted = interrupt::entrust()?;
+        if !self.keep_caller(entrusted.interrupt(), term_end) {
+            return Err(Error::Interrupted);
+        }
+        errands.sent.borrow_mut().insert(errand, entrusted.interrupt().clone());
         let withdraw = async move {
             entrusted.interrupted().await;
-            // An older release knows no withdrawals, so the caller must wait for its answer.
-            if self.cluster.protocol_with(owner).is_none_or(|version| version >= Protocols::WITHDRAWALS) {
-                self.ask::<()>(owner, peers::WITHDRAW, &errand).await;
-                drop(entrusted);
-            }
-            std::future::pending().await
+            self.withdraw(owner, errand, term_end).await;
+            drop(entrusted);
+            pending().await
         };
+        let request = (request, reading);
         // The request is polled first, and so is sent first.
+        let answer = tokio::select! {
+            biased;
+            answer = self.ask_and_read_clock(owner, channel, &request) => answer,
+            never = withdraw => never,
+        };
+        errands.sent.borrow_mut().remove(&errand);
+        Ok(answer)
+    }
+
+    /// Returns once `owner` has decided on `errand`, or can only drop it. An older release has to say so.
+    async fn withdraw(&self, owner: NodeId, errand: Errand, term_end: Instant) {
+        let version = self.cluster.protocol_with(owner);
+        if version.is_some_and(|version| version < Protocols::WITHDRAWALS) {
+            return pending().await;
+        }
         tokio::select! {
             biased;
-            answer = self.ask(owner, channel, request) => Ok(answer),
-            never = withdraw => never,
+            _ = self.ask::<()>(owner, peers::WITHDRAW, &errand) => {}
+            () = sleep_until(term_end), if version >= Some(Protocols::CONFIRMATIONS) => {}
         }
+    }
+
+    /// Has the caller of `call` wait `until` then, should this node die. False if the call has failed already.
+    fn keep_caller(&self, call: &Interrupt, until: Instant) -> bool {
+        // A node that has been paused may hear from its peers before it notices that its mount has ended.
+        if self.kernel_cache().is_some_and(|kernel| !kernel.keep_callers(until)) {
+            call.raise();
+        }
+        !call.is_raised()
     }
 
     /// Does `work` so that `asker` can withdraw it. Nothing may be awaited between the request's arrival and this.
     pub(super) async fn run_errand<F: Future>(&self, asker: NodeId, errand: Errand, work: F) -> F::Output {
-        let (errands, interrupt) = (&self.directories.errands.0, Interrupt::default());
-        errands.borrow_mut().insert((asker, errand), interrupt.clone());
+        let (served, interrupt) = (&self.directories.errands.served, Interrupt::default());
+        served.borrow_mut().insert((asker, errand), interrupt.clone());
         let outcome = interrupt.scope(work).await;
-        errands.borrow_mut().remove(&(asker, errand));
+        served.borrow_mut().remove(&(asker, errand));
         outcome
     }
 
-    pub(super) fn serve_withdrawals(&self) {
+    /// Whether the caller of `order` is still waiting. The owner must hold every lock that the change takes.
+    pub(super) async fn is_wanted(&self, Order { asker, errand, reading }: Order) -> bool {
+        // If its process has ended, its caller has had an error. If not, it tries again.
+        if !self.cluster.is_connected_to(asker) {
+            return false;
+        }
+        let is_older = self.cluster.protocol_with(asker).is_some_and(|it| it < Protocols::CONFIRMATIONS);
+        if reading.is_recent() || is_older {
+            return true;
+        }
+        reached("an owner asked for a confirmation");
+        matches!(Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &errand))).await, Ok(Some(true)))
+    }
+
+    pub(super) fn serve_errands(&self) {
         self.serve(peers::WITHDRAW, async |fs, asker, errand: Errand| {
-            if let Some(interrupt) = fs.directories.errands.0.borrow().get(&(asker, errand)) {
-                allmend_env::reached("a change was withdrawn");
+            if let Some(interrupt) = fs.directories.errands.served.borrow().get(&(asker, errand)) {
+                reached("a change was withdrawn");
                 interrupt.raise();
             }
+        });
+        self.serve(peers::CONFIRM, async |fs, _, errand: Errand| {
+            let sent = fs.directories.errands.sent.borrow();
+            sent.get(&errand).is_some_and(|call| fs.keep_caller(call, Instant::ZERO))
         });
     }
 }

@@ -13,7 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{Credentials, Query};
-use super::errand::Errand;
+use super::errand::{Errand, Order, Reading};
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
 use crate::inode::{Exclusive, Provisional};
@@ -208,6 +208,8 @@ impl Fs {
         edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();
         inodes.sort_by_key(|inode| inode.id != id.dir);
-        if self.commit_for(id.asker, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
+        let order =
+            Order { asker: id.asker, errand: Errand::Forwarded(id.serial), reading: Reading::default() };
+        if self.commit_for(order, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
     }
 }

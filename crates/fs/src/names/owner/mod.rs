@@ -15,7 +15,7 @@
 //!
 //! - `asker`, `update`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
-//! - `errand`: either request is withdrawn if its caller is killed.
+//! - `errand`: neither request takes effect after its call has failed.
 
 mod access;
 mod asker;
@@ -56,6 +56,6 @@ impl crate::Fs {
         self.serve_question::<CallId>();
         self.serve_updates();
         self.serve_forwarded_calls();
-        self.serve_withdrawals();
+        self.serve_errands();
     }
 }

@@ -21,6 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::access::Describe;
+use super::errand::Reading;
 use super::tenure::LULL;
 use crate::inode::{Inode, Provisional, Shared};
 use crate::silent::restart_if_void;
@@ -312,7 +313,7 @@ impl Fs {
         let question = (dir, question);
         let answer = tokio::select! {
             biased;
-            answer = self.ask::<Option<_>>(owner, Q::CHANNEL, &question) => answer.flatten(),
+            answer = self.ask_and_read_clock::<Option<_>>(owner, Q::CHANNEL, &question) => answer.flatten(),
             () = self.cluster.until_blocked(|| self.cluster.is_blocked(Blockage::Recovery(owner))) => None,
         };
         match answer {
@@ -350,23 +351,27 @@ impl Fs {
         self.locks.lock_or_holder(key, mode).await.ok()?.ok()
     }
 
-    /// Answers `Q` for the directories that this node owns. For any other directory the answer is `None`.
-    /// It is `None` after an error too: the asker then takes the lock, and meets the error for itself.
+    /// Answers `Q` for the directories that this node owns.
     pub(super) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
         self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
-            let guard = fs.as_owner(dir, Mode::Shared).await?;
-            fs.counters.questions_answered.update(|count| count + 1);
-            let answer = fs.provisionally(async |provisional| {
-                let locked = provisional.load_part(dir, guard, |dir| question.last_change(&fs, dir)).await?;
-                provisional.rest_on(question.last_change(&fs, &locked));
-                let is_clear = matches!(question.is_in_doubt(&fs, &locked).await, Ok(false));
-                let answer = question.answer(&fs, &locked).await.ok().filter(|_| is_clear);
-                if answer.is_none() || !locked.tenure.is_worth_a_question() {
-                    locked.disown();
-                }
-                Ok(answer)
-            });
-            answer.await.ok()?
+            (fs.answer_as_owner(dir, &question).await, Reading::now())
         });
+    }
+
+    /// `None` unless this node owns `dir`, and after an error: the asker then takes the lock, and meets the error for itself.
+    async fn answer_as_owner<Q: Question>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
+        let guard = self.as_owner(dir, Mode::Shared).await?;
+        self.counters.questions_answered.update(|count| count + 1);
+        let answer = self.provisionally(async |provisional| {
+            let locked = provisional.load_part(dir, guard, |dir| question.last_change(self, dir)).await?;
+            provisional.rest_on(question.last_change(self, &locked));
+            let is_clear = matches!(question.is_in_doubt(self, &locked).await, Ok(false));
+            let answer = question.answer(self, &locked).await.ok().filter(|_| is_clear);
+            if answer.is_none() || !locked.tenure.is_worth_a_question() {
+                locked.disown();
+            }
+            Ok(answer)
+        });
+        answer.await.ok()?
     }
 }

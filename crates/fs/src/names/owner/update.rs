@@ -2,7 +2,7 @@
 //!
 //! An update carries its own conditions: the entries as they must be, and the description by which the asker has
 //! judged its caller. The owner checks them, commits, and answers once that is durable. It touches no inode but the
-//! directory's, because the asker has the files locked. So it never waits for another node.
+//! directory's, because the asker has the files locked. So it waits for no other node, unless it has come late (`errand`).
 
 use std::borrow::Cow;
 
@@ -13,7 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Description;
-use super::errand::Errand;
+use super::errand::{Errand, Order, Reading};
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
@@ -34,6 +34,8 @@ impl Step<'_> {
         self.expected.or(self.new).map(|target| target.file)
     }
 }
+
+type Request = (FileId, Description, Vec<Step<'static>>, Reading);
 
 /// How an update ended. Only `Done` has changed anything.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -82,22 +84,25 @@ impl Fs {
     }
 
     pub(super) fn serve_updates(&self) {
-        self.serve(peers::UPDATE, async |fs, asker, update: (FileId, Description, Vec<Step<'static>>)| {
-            let Some(file) = update.2.first().and_then(Step::file) else { return Verdict::Declined };
-            let serve = Box::pin(fs.serve_update(asker, update.0, &update.1, &update.2));
-            let verdict = match fs.run_errand(asker, Errand::Update(file), serve).await {
+        self.serve(peers::UPDATE, async |fs, asker, (dir, description, steps, reading): Request| {
+            let Some(file) = steps.first().and_then(Step::file) else {
+                return (Verdict::Declined, Reading::now());
+            };
+            let order = Order { asker, errand: Errand::Update(file), reading };
+            let serve = Box::pin(fs.serve_update(order, dir, &description, &steps));
+            let verdict = match fs.run_errand(asker, order.errand, serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
                 verdict => verdict.unwrap_or(Verdict::Declined),
             };
             failpoint("fs.update.owner_before_answer").await;
-            verdict
+            (verdict, Reading::now())
         });
     }
 
     async fn serve_update(
         &self,
-        asker: NodeId,
+        order: Order,
         dir: FileId,
         description: &Description,
         steps: &[Step<'_>],
@@ -111,7 +116,7 @@ impl Fs {
             let locked = provisional.load_exclusive(dir, guard).await?;
             // If the directory is gone or the pool is empty, the asker takes the lock and deals with that itself.
             let verdict =
-                self.update(asker, &locked, description, steps).await.inspect_err(|_| locked.disown());
+                self.update(order, &locked, description, steps).await.inspect_err(|_| locked.disown());
             provisional.rest_on(locked.last_change.get());
             drop(locked);
             failpoint("fs.update.owner_before_durable").await;
@@ -122,7 +127,7 @@ impl Fs {
 
     async fn update(
         &self,
-        asker: NodeId,
+        order: Order,
         dir: &Exclusive,
         description: &Description,
         steps: &[Step<'_>],
@@ -140,35 +145,32 @@ impl Fs {
                 _ => return Ok(Verdict::Declined),
             }
         }
-        Ok(if self.commit_for(asker, &[dir], [edit]).await? { Verdict::Done } else { Verdict::Declined })
+        Ok(if self.commit_for(order, &[dir], [edit]).await? { Verdict::Done } else { Verdict::Declined })
     }
 
-    /// Commits `edits` of the `inodes` for `asker`, of which the first is the owned directory. False if the asker
-    /// has hung up, or been given up for dead. The caller must not answer before the commit is durable.
+    /// Commits `edits` of the `inodes` for `order`, of which the first is the owned directory. False if the
+    /// asker may no longer want it. The caller must not answer before the commit is durable.
     pub(super) async fn commit_for<'a, E>(
         &self,
-        asker: NodeId,
+        order: Order,
         inodes: &[&Exclusive],
         edits: E,
     ) -> Result<bool>
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
     {
+        failpoint("fs.update.owner_before_decision").await;
         // From here on nobody is shown the old state, so the change takes effect before the asker is recovered,
         // however long it takes. Whoever resolves a dead asker's link therefore finds it.
         for inode in inodes {
             self.stop_caching(inode).await;
         }
-        if !self.cluster.may_serve(asker).await.unwrap_or(false) {
-            return Ok(false);
-        }
-        // If its process has ended, its caller has had an error, and a successor may be at work. If not, it tries again.
-        if !self.cluster.is_connected_to(asker) {
+        if !self.cluster.may_serve(order.asker).await.unwrap_or(false) || !self.is_wanted(order).await {
             return Ok(false);
         }
         let lsn = self.commit(edits).await?;
         inodes.iter().for_each(|inode| inode.rests_on.set(lsn));
-        inodes[0].note_served(asker);
+        inodes[0].note_served(order.asker);
         self.counters.changes_served.update(|count| count + 1);
         Ok(true)
     }

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{known_bug, now, sleep, timeout};
+use allmend_env::{Instant, known_bug, now, sleep, timeout};
 use allmend_format::Protocols;
-use allmend_fs::{Config, Error, FileId, Fs, Interrupt, Rename, Result, WriteAt};
+use allmend_fs::{Config, Error, FileId, Fs, Interrupt, KernelCache, Recall, Rename, Result, WriteAt};
+use futures::future::LocalBoxFuture;
 
 use super::{BEFORE, owned_directory, state};
 use crate::rig::*;
@@ -91,16 +92,24 @@ async fn kill_in_silence(
     kept
 }
 
-async fn kept_by_paused_owner(rig: &Rig, kind: usize) -> Duration {
-    let (owner, asker, dir) = owned_directory(rig).await;
-    kill_in_silence(&asker, dir, kind, DELAY, || owner.host.pause(), || owner.host.resume()).await
+/// [`owned_directory`], with an owner whose `newest` version of the protocol is this.
+async fn owned_by_release(rig: &Rig, newest: u16) -> (Node, Node, FileId) {
+    let mut config = Config::default();
+    config.cluster.protocols.newest = newest;
+    let (owner, asker) = (rig.mount_with(config).await, rig.mount().await);
+    let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
+    asker.run(async move |fs| put(fs, dir, "a", b"a").await.unwrap()).await;
+    owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
+    (owner, asker, dir)
 }
 
 #[test]
-fn a_caller_is_kept_while_its_change_lies_with_a_paused_owner() {
+fn a_caller_is_kept_while_its_change_lies_with_a_paused_owner_that_asks_for_no_confirmation() {
     for kind in 0..5 {
         on_volume(256 * MIB, async |rig| {
-            let kept = kept_by_paused_owner(rig, kind).await;
+            let (owner, asker, dir) = owned_by_release(rig, Protocols::CONFIRMATIONS - 1).await;
+            let (pause, resume) = (|| owner.host.pause(), || owner.host.resume());
+            let kept = kill_in_silence(&asker, dir, kind, DELAY, pause, resume).await;
             assert!(kept > DELAY * 9 / 10, "{kind}: {kept:?}");
         });
     }
@@ -108,20 +117,59 @@ fn a_caller_is_kept_while_its_change_lies_with_a_paused_owner() {
 
 #[test]
 fn a_killed_caller_ends_within_a_second_though_the_owner_is_paused() {
-    known_bug("bug-killed-caller-waits-for-a-silent-owner", "it was kept for", || {
+    for kind in 0..5 {
         on_volume(256 * MIB, async |rig| {
-            let kept = kept_by_paused_owner(rig, 1).await;
-            assert!(kept < Duration::from_secs(1), "it was kept for {kept:?}");
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let (pause, resume) = (|| owner.host.pause(), || owner.host.resume());
+            let kept = kill_in_silence(&asker, dir, kind, DELAY, pause, resume).await;
+            assert!(kept < Duration::from_millis(500), "{kind}: {kept:?}");
+            assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
         });
+    }
+}
+
+/// The request takes longer each time, and the withdrawal never catches up with it.
+#[test]
+fn what_a_successor_finds_stays_so_however_late_the_killed_callers_request_arrives() {
+    for (kind, tenths) in (0..5).flat_map(|kind| (1..7).map(move |tenths| (kind, tenths))) {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+            let interrupt = Interrupt::default();
+            let heeded = interrupt.clone();
+            let call = asker.run(async move |fs| heeded.scope(change(fs, dir, kind)).await);
+            trap.sprung().await;
+            sim::set_link_delay(asker.host, owner.host, Duration::from_millis(100 * tenths));
+            sleep(DELAY / 50).await;
+            asker.run(async move |_| interrupt.raise_and_wait().await).await;
+            let found = owner.run(async move |fs| entries(fs, dir).await).await;
+            sleep(DELAY / 4).await;
+            sim::set_link_delay(asker.host, owner.host, Duration::ZERO);
+            _ = call.await;
+            assert_eq!(owner.run(async move |fs| entries(fs, dir).await).await, found, "{kind}, {tenths}");
+        });
+    }
+}
+
+/// This takes no file's lock, and so does not wait for an asker.
+async fn entries(fs: &Fs, dir: FileId) -> Vec<(Vec<u8>, FileId)> {
+    let mut found = Vec::new();
+    let listing = fs.list(dir, 0, |listed| {
+        found.push((listed.name.to_vec(), listed.file));
+        true
     });
+    listing.await.unwrap();
+    found
 }
 
 /// The request and its withdrawal are both sent again, over a new connection.
 #[test]
 fn a_change_that_is_held_up_in_the_network_is_withdrawn_when_it_arrives() {
-    for kind in 0..5 {
+    for (kind, newest) in
+        (0..5).flat_map(|kind| [(kind, Protocols::WITHDRAWALS), (kind, Protocols::SPOKEN.newest)])
+    {
         on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_directory(rig).await;
+            let (owner, asker, dir) = owned_by_release(rig, newest).await;
             let (cut, mend) = (
                 || sim::cut(asker.host, owner.host),
                 || {
@@ -131,7 +179,7 @@ fn a_change_that_is_held_up_in_the_network_is_withdrawn_when_it_arrives() {
                 },
             );
             let kept = kill_in_silence(&asker, dir, kind, DELAY / 5, cut, mend).await;
-            assert!(kept > DELAY / 6, "{kind}: {kept:?}");
+            assert!(kept > DELAY / 6 || newest >= Protocols::CONFIRMATIONS, "{kind}: {kept:?}");
             assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
         });
     }
@@ -158,7 +206,7 @@ async fn after_the_askers_end(rig: &Rig, fate: impl FnOnce(&Node)) -> String {
     });
     take.await;
     let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
-    drop(asker.run(async move |fs| change(fs, dir, 4).await));
+    drop(asker.run(async move |fs| Interrupt::default().scope(change(fs, dir, 4)).await));
     trap.sprung().await;
     third.host.pause();
     sleep(DELAY / 20).await;
@@ -179,27 +227,80 @@ fn a_change_is_not_made_once_the_owner_has_seen_its_asker_hang_up() {
 
 #[test]
 fn a_change_is_not_made_after_the_death_of_an_asker_that_was_cut_off() {
-    known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it was made", || {
+    on_volume(256 * MIB, async |rig| {
+        // To the owner, that is the same as a loss of power.
+        let cut_and_kill = |asker: &Node| {
+            asker.host.power_off();
+            rig.kill(asker);
+        };
+        assert_eq!(after_the_askers_end(rig, cut_and_kill).await, BEFORE);
+    });
+}
+
+/// A kernel that has failed every call, as after `umount -f`.
+struct Aborted;
+
+impl KernelCache for Aborted {
+    fn recall(&self, _: FileId, _: Recall) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn keep_callers(&self, _: Instant) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_change_is_not_made_for_a_mount_that_has_ended_though_its_node_has_yet_to_notice() {
+    on_volume(256 * MIB, async |rig| {
+        let abort = |asker: &Node| asker.fs().set_kernel_cache(Rc::new(Aborted));
+        assert_eq!(after_the_askers_end(rig, abort).await, BEFORE);
+    });
+}
+
+#[test]
+fn no_name_appears_just_after_its_asker_has_lost_power() {
+    known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it appeared", || {
         on_volume(256 * MIB, async |rig| {
-            // To the owner, that is the same as a loss of power.
-            let cut_and_kill = |asker: &Node| {
-                asker.host.power_off();
-                rig.kill(asker);
-            };
-            assert!(after_the_askers_end(rig, cut_and_kill).await == BEFORE, "it was made");
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+            drop(asker.run(async move |fs| change(fs, dir, 0).await));
+            trap.sprung().await;
+            sim::set_link_delay(asker.host, owner.host, DELAY / 10);
+            sleep(DELAY / 50).await;
+            asker.host.power_off();
+            rig.kill(&asker);
+            let found = owner.run(async move |fs| entries(fs, dir).await).await;
+            sleep(DELAY).await;
+            assert!(owner.run(async move |fs| entries(fs, dir).await).await == found, "it appeared");
         });
     });
 }
 
 #[test]
+fn an_update_that_has_lain_with_a_paused_owner_is_not_made_for_an_asker_that_has_lost_power() {
+    for kind in 0..4 {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+            drop(asker.run(async move |fs| change(fs, dir, kind).await));
+            trap.sprung().await;
+            owner.host.pause();
+            sleep(DELAY / 20).await;
+            asker.host.power_off();
+            rig.kill(&asker);
+            sleep(DELAY / 5).await;
+            owner.host.resume();
+            sleep(DELAY).await;
+            assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
+        });
+    }
+}
+
+#[test]
 fn a_caller_waits_for_the_answer_of_an_owner_that_knows_no_withdrawals() {
     on_volume(256 * MIB, async |rig| {
-        let mut old = Config::default();
-        old.cluster.protocols.newest = Protocols::WITHDRAWALS - 1;
-        let (owner, asker) = (rig.mount_with(old).await, rig.mount().await);
-        let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
-        asker.run(async move |fs| put(fs, dir, "a", b"a").await.unwrap()).await;
-        owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
+        let (owner, asker, dir) = owned_by_release(rig, Protocols::WITHDRAWALS - 1).await;
         let (outcome, kept) = kill(&asker, dir, 1, hold_up_commit(&owner)).await;
         assert!(outcome.is_ok() && kept > DELAY * 9 / 10, "{outcome:?} after {kept:?}");
     });
