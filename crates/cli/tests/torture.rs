@@ -1,14 +1,40 @@
-//! A short run of `allmend torture`: real processes, real mounts, and four kinds of fault once each.
+//! Short runs of `allmend torture`: real processes, real mounts, and each kind of fault that is named, once.
 
 use std::process::Command;
 
-#[test]
-fn the_promises_hold_through_a_kill_a_pause_a_partition_and_a_disk_crash() {
+use allmend_torture::calls::has_io_uring;
+
+fn torture(flags: &[&str]) {
+    if flags.contains(&"--races") && !has_io_uring() {
+        allmend_env::skipped("its races by io_uring, which is forbidden");
+    }
     let run = Command::new(env!("CARGO_BIN_EXE_allmend"))
         .args(["torture", "--nodes", "3", "--rate", "1500", "--duration", "1s", "--seed", "1"])
-        .args(["--faults", "kill,pause,partition,disk-crash"])
+        .args(flags)
         .output()
         .unwrap();
     let (progress, verdict) = (String::from_utf8_lossy(&run.stderr), String::from_utf8_lossy(&run.stdout));
     assert!(run.status.success(), "{progress}\n{verdict}");
+}
+
+#[test]
+fn the_promises_hold_through_a_kill_a_pause_a_partition_and_a_disk_crash() {
+    torture(&["--faults", "kill,pause,partition,disk-crash"]);
+}
+
+/// The kill comes just behind the cut, where bystanders cannot be judged, so the run must add another.
+#[test]
+fn the_fine_print_holds_and_no_race_is_lost_through_a_kill_a_cut_link_and_a_fence() {
+    torture(&["--fine-print", "--corners", "--races", "--faults", "kill,link,fence"]);
+}
+
+#[test]
+fn the_promises_hold_through_a_failover_and_through_deaths_during_one() {
+    torture(&["--controllers", "2", "--faults", "failover,deadly-failover"]);
+}
+
+/// Without faults it would be over in two seconds, which is too short to draw each of the 23 scripts.
+#[test]
+fn a_run_goes_on_until_each_of_its_checks_has_had_a_turn() {
+    torture(&["--fine-print", "--corners", "--races", "--faults"]);
 }

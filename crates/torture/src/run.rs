@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::calls::has_io_uring;
 use crate::load::{Client, Extras, Load, Mount, Share, Step};
 use crate::options::Options;
 use crate::promise::Promise;
@@ -68,6 +69,9 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
     let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;
     rig.say(&format!("seed {}, {} nodes, in {}", options.seed, options.nodes, dir.display()));
+    if options.races && !has_io_uring() {
+        rig.say("this machine forbids io_uring, so no script will use it");
+    }
     thread::scope(|scope| {
         let recorder = scope.spawn(|| history::record(dir, batches.into_iter().flatten()));
         if let Err(error) = torture(&mut rig) {
@@ -98,7 +102,8 @@ fn torture(rig: &mut Rig) -> Result<()> {
     let start = rig.clock.now();
     rig.load.start(rig.options.rate);
     let injected = faults::inject(rig, start + rig.options.duration.as_micros() as Micros)
-        .and_then(|()| rig.wait(PATIENCE, |rig| !rig.load.is_short_of(rig.clock.now())));
+        .and_then(|()| rig.wait(PATIENCE, |rig| rig.load.has_made_rare_checks()))
+        .and_then(|_| rig.wait(PATIENCE, |rig| !rig.load.is_short_of(rig.clock.now())));
     (rig.timeline.load, rig.timeline.answered) = ((start, rig.clock.now()), rig.load.answered());
     rig.load.stop();
     injected?;

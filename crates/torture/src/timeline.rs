@@ -12,6 +12,8 @@ use crate::promise::Promise;
 pub type Micros = u64;
 /// One second.
 pub const SECOND: Micros = 1_000_000;
+/// How long after an outage sessions and connections may take to come back.
+pub const AFTERMATH: Micros = 5 * SECOND;
 
 /// Shows a time in seconds.
 pub struct Seconds(pub Micros);

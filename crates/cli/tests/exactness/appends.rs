@@ -119,6 +119,8 @@ fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
     meet(1, &|_| assert_eq!(write_by_aio(&file, Some(&bytes), FAR), Err(Errno::NOSPC)));
     if has_io_uring() {
         meet(1, &|_| assert_eq!(write_by_io_uring(&file, &bytes, FAR, 0), Err(Errno::NOSPC)));
+    } else {
+        skipped("its write by io_uring, which is forbidden");
     }
     meet(0, &|len| {
         assert_eq!(rustix::io::pwrite(&file, &bytes, FAR), Err(Errno::NOSPC));

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use allmend_torture::calls::Way;
+use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::common::{Farm, Mapping, contents, wait_until};
@@ -26,6 +26,9 @@ enum Change {
 
 /// Every way to read that this kind of mount allows.
 fn ways(rig: &Rig) -> Vec<Way> {
+    if !has_io_uring() {
+        allmend_env::skipped("its reads by io_uring, which is forbidden");
+    }
     let is_refused = |way: &Way| rig.kind == Kind::OldestKernel && matches!(way, Way::Mapping);
     Way::all().into_iter().filter(|way| !is_refused(way)).collect()
 }

@@ -6,7 +6,7 @@ use crate::history::{Answer, Call, Chore, Object, Op};
 use crate::load::DEAD_MOUNT_ERRNOS;
 use crate::promise::Promise;
 use crate::report::Report;
-use crate::timeline::{Condition, Micros, SECOND, Timeline};
+use crate::timeline::{AFTERMATH, Condition, Micros, SECOND, Timeline};
 
 /// How long a call on files that the dead never touched may wait. It is below the three seconds that it takes
 /// to fence a silent node, so waiting for a recovery cannot pass.
@@ -90,8 +90,7 @@ fn is_bystander(op: &Op, timeline: &Timeline) -> bool {
             .iter()
             .any(|life| life.crashed_by(op.end) && life.recovered.is_some_and(|at| op.start < at))
     };
-    // After an outage, sessions and connections take a while to come back.
-    let aftermath = op.start.saturating_sub(5 * SECOND);
+    let aftermath = op.start.saturating_sub(AFTERMATH);
     let disturbs = |is| !matches!(is, Condition::Stopped(life) if life != op.life);
     !timeline.life(op.life).troubled_by(op.end)
         && someone_is_dead()

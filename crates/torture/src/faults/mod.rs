@@ -23,8 +23,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::load::{Ambush, Mount};
 use crate::promise::Promise;
-use crate::rig::Rig;
-use crate::timeline::{LifeId, Micros};
+use crate::rig::{PATIENCE, Rig};
+use crate::timeline::{AFTERMATH, Condition, LifeId, Micros};
 
 /// Something that goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -127,6 +127,8 @@ struct Nemesis<'a> {
 pub fn inject(rig: &mut Rig, end: Micros) -> Result<()> {
     let mut rng = SmallRng::seed_from_u64(rig.options.seed);
     let (kinds, mut deck) = (rig.options.faults(), Vec::new());
+    let tests_bystanders = |fault: &Fault| fault.promises_tested().contains(&Promise::Bystanders);
+    let mut owed_in_calm = kinds.iter().copied().find(tests_bystanders);
     while rig.clock.now() < end || rig.timeline.faults.len() < kinds.len() {
         rig.idle(Duration::from_millis(rng.random_range(500..1500)))?;
         rig.revive()?;
@@ -135,13 +137,28 @@ pub fn inject(rig: &mut Rig, end: Micros) -> Result<()> {
             deck.shuffle(&mut rng);
         }
         let Some(fault) = deck.pop() else { continue };
-        let (mut rng, mut mounts) = (SmallRng::seed_from_u64(rng.random()), rig.mounts());
-        mounts.shuffle(&mut rng);
-        rig.timeline.faults.push((rig.clock.now(), fault.name()));
-        Nemesis { rig, rng, mounts }.inject(fault)?;
+        owed_in_calm.take_if(|_| tests_bystanders(&fault) && is_calm(rig));
+        inject_one(rig, fault, rng.random())?;
+    }
+    // Bystanders are judged only in calm, and the deck may have put each death just behind an outage.
+    if let Some(fault) = owed_in_calm {
+        rig.wait(PATIENCE, |rig| is_calm(rig))?;
+        inject_one(rig, fault, rng.random())?;
     }
     // The last fault needs some load after it, too.
     rig.idle(Duration::from_secs(1))
+}
+
+fn inject_one(rig: &mut Rig, fault: Fault, seed: u64) -> Result<()> {
+    let (mut rng, mut mounts) = (SmallRng::seed_from_u64(seed), rig.mounts());
+    mounts.shuffle(&mut rng);
+    rig.timeline.faults.push((rig.clock.now(), fault.name()));
+    Nemesis { rig, rng, mounts }.inject(fault)
+}
+
+fn is_calm(rig: &Rig) -> bool {
+    let now = rig.clock.now();
+    !rig.timeline.touches(now.saturating_sub(AFTERMATH), now, |is| !matches!(is, Condition::Stopped(_)))
 }
 
 impl Nemesis<'_> {

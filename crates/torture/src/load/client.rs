@@ -117,6 +117,9 @@ impl Client {
         if std::mem::take(&mut self.is_uncounted) && !matches!(answer, Answer::Failed(_)) {
             self.load.count_answer(object);
         }
+        if let (Call::Verify(promise), Answer::Done | Answer::Wrong(_)) = (call, &answer) {
+            self.load.verified.lock().unwrap().insert(promise);
+        }
         match answer {
             Answer::Failed(errno) => {
                 self.saw_failure |= errno != libc::ENOSPC;

@@ -47,6 +47,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
@@ -67,6 +68,7 @@ pub use space::Space;
 use target::{Target, Turns};
 
 use crate::history::{BLANK, Op, Stamp};
+use crate::promise::Promise;
 use crate::sys;
 use crate::timeline::{Clock, LifeId, Micros};
 
@@ -118,6 +120,8 @@ pub struct Load {
     answered: AtomicU64,
     /// How many of those were on assets.
     topped_up: AtomicU64,
+    /// The promises on which some client has recorded a verdict of its own.
+    verified: Mutex<BTreeSet<Promise>>,
     /// The frames that are waiting to be read back.
     frames: Mutex<Vec<Frame>>,
     /// The notes that were open when their mounts ended.
@@ -147,6 +151,7 @@ impl Load {
             schedule: OnceLock::new(),
             answered: AtomicU64::new(0),
             topped_up: AtomicU64::new(0),
+            verified: Mutex::default(),
             frames: Mutex::default(),
             notes: Mutex::default(),
             next_stamp: AtomicU32::new(BLANK + 1),

@@ -95,6 +95,9 @@ pub fn worker(load: &Arc<Load>, node: usize, rate: f64) {
                 sleep(AFTER_FAILURE);
             }
         }
+        if !load.is_running() {
+            client.visit(|client| pinned.into_iter().try_for_each(|file| client.unpin(file)));
+        }
     });
 }
 

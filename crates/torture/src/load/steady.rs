@@ -5,8 +5,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Load, Repertoire, roles};
+use super::{Extras, Load, Repertoire, roles};
 use crate::history::Object;
+use crate::promise::Promise;
 use crate::timeline::{Answered, Micros, SECOND};
 
 const WORKERS_PER_NODE: usize = 4;
@@ -73,6 +74,19 @@ impl Load {
     pub fn is_short_of(&self, time: Micros) -> bool {
         let due = |&(start, rate): &(Micros, u32)| time.saturating_sub(start) * u64::from(rate) / SECOND;
         self.assets() > 0 && self.answered().all < self.schedule.get().map_or(0, due)
+    }
+
+    /// Whether each check that the clients draw only now and then has had a turn. On a busy machine they make fewer
+    /// calls, and a short run could otherwise end before that.
+    pub fn has_made_rare_checks(&self) -> bool {
+        let Extras { crowd, probes, corners, races, .. } = self.extras;
+        let scripts =
+            [(probes, Repertoire::FinePrint), (corners, Repertoire::Corners), (races, Repertoire::Races)];
+        let verified = self.verified.lock().unwrap();
+        (scripts.into_iter().filter(|(is_played, _)| *is_played).flat_map(|(_, it)| it.promises()))
+            .chain([Promise::UnlinkedOpen, Promise::FreshMapping, Promise::Sparse, Promise::WholeWrite])
+            .chain(crowd.then_some(Promise::FreshWhenHot))
+            .all(|promise| verified.contains(&promise))
     }
 
     pub(super) fn count_answer(&self, object: Object) {
