@@ -150,6 +150,14 @@ impl Args {
                 None => {}
             }
         }
+        // Whatever their order, since `mount` does not keep it, and adds these for `user`.
+        for (denial, allowances) in
+            [("nosuid", ["--suid", "--allow-suid"]), ("nodev", ["--dev", "--allow-dev"])]
+        {
+            if self.options.iter().any(|option| option == denial) {
+                flags.retain(|flag| !allowances.contains(&flag.as_str()));
+            }
+        }
         Ok((flags, log))
     }
 

@@ -136,6 +136,17 @@ fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
     farm.finish();
 }
 
+#[test]
+fn nosuid_and_nodev_win_over_options_that_allow_those() {
+    let (farm, _) = volume();
+    let script = "findmnt -no VFS-OPTIONS mnt/0; umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done";
+    let output = mount_from_fstab(&farm, &farm.url(), "allow-suid,allow-dev,nosuid,nodev", script);
+    let flags = output.expect_success();
+    assert!(flags.contains("nosuid,nodev"), "{flags}");
+    farm.finish();
+}
+
 /// Runs `script` as root, where `user COMMAND...` runs as somebody else, and `/dev/fuse` is the script's to change.
 fn with_a_user(farm: &Farm, script: &str) -> Outcome {
     let script = format!(
