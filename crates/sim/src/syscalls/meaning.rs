@@ -25,7 +25,7 @@ use crate::model::{Ident, Kind, Outcome, file, names};
 pub enum Fault {
     /// No state of the volume explains it.
     Wrong(&'static str),
-    /// It came across a file whose attributes nobody ever saw, so its plot cannot be judged.
+    /// It came across a file that could not be identified, so it cannot be judged.
     Nameless,
 }
 
@@ -54,6 +54,8 @@ const OLD_PLACE: &str =
     "not judged: the kernel took a path from an open directory to lead below the source of a rename";
 const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another node was changing names";
 const MISCOUNTED: &str = "excepted: the kernel refused a link to a file that another node had just named";
+const RACED_CREATE: &str = "not judged: a create was refused while another node was changing names";
+const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -123,6 +125,11 @@ impl<'a> Meaning<'a> {
         if self.errno().is_none() || self.is_unanswered() { Ok(()) } else { Err(UNEXPLAINED) }
     }
 
+    /// The last name was absent, and the call makes none.
+    fn must_find_nothing(&self) -> Result<(), Fault> {
+        if self.errno() == Some(Errno::NOENT) || self.is_unanswered() { Ok(()) } else { Err(UNEXPLAINED) }
+    }
+
     /// `None` if the call ended before the last name was found or missed.
     fn walk(&mut self, steps: &[Step]) -> Result<Option<End>, Fault> {
         let mut end = None;
@@ -158,7 +165,7 @@ impl<'a> Meaning<'a> {
             (Call::Unlink, Some(end), _) => self.change_names(names::Op::Unlink(end.name()), end),
             (Call::Rmdir, Some(end), _) => self.change_names(names::Op::Rmdir(end.name()), end),
             (Call::Open(flags, made), Some(end), _) => self.open(end, *flags, *made),
-            (_, Some(End { found: None, .. }), _) => Ok(()),
+            (_, Some(End { found: None, .. }), _) => self.must_find_nothing(),
             (_, Some(end), _) if self.errno() == Some(Errno::NOENT) => self.has_gone(end),
             (_, Some(End { found: Some(file), .. }), _) => self.on_file(file),
         }
@@ -265,7 +272,7 @@ impl<'a> Meaning<'a> {
         let reads = if flags & O_ACCMODE != O_WRONLY { READ } else { 0 };
         let rights = reads | if flags & (O_ACCMODE | O_TRUNC) != O_RDONLY { WRITE } else { 0 };
         match (made, end.found) {
-            (None, None) => Ok(()),
+            (None, None) => self.must_find_nothing(),
             (Some(made), None) => self.create(end, flags, made),
             (Some(made), Some(file)) if made == file => self.create(end, flags, made),
             (_, Some(file)) => {
@@ -292,7 +299,10 @@ impl<'a> Meaning<'a> {
         match self.errno() {
             _ if flags & O_EXCL != 0 => {}
             Some(Errno::EXIST) => return Err(UNEXPLAINED),
-            Some(Errno::ACCESS) if self.record.uid != 0 => return Ok(()),
+            Some(Errno::ACCESS) if self.record.uid != 0 && self.census.rivals.overlap(self.record) => {
+                reached(RACED_CREATE);
+                return Ok(());
+            }
             Some(Errno::ISDIR) => {
                 self.sees_names(names::Op::SeesIrregular(end.name()));
                 return Ok(());
@@ -335,8 +345,11 @@ impl<'a> Meaning<'a> {
             (Call::List, Ok(Answer::Names(numbers))) => self.sees_listing(file, numbers)?,
             (Call::List, Err(Errno::NOENT)) => self.sees_names(names::Op::SeesLinks(file, 0)),
             // These ask nobody, so a node that has lost its lease cannot stop them.
-            (Call::Load(..) | Call::Store(..) | Call::Read(Reading::Splice | Reading::Async, ..), Ok(_))
-                if !record.had_lease => {}
+            (Call::Load(..) | Call::Store(..) | Call::Read(Reading::Splice, ..), Ok(_))
+                if !record.had_lease =>
+            {
+                reached(NO_LEASE)
+            }
             (Call::Load(..) | Call::Store(..), Ok(Answer::BusError)) if record.has_stopped => {}
             (Call::Load(offset) | Call::Store(offset, _), Ok(Answer::BusError)) => {
                 self.sees_file(file, file::Op::SeesSize(0..=offset - offset % PAGE));

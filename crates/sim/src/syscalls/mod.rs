@@ -14,7 +14,7 @@ mod rivals;
 mod workload;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use allmend_format::FileId;
 
@@ -71,6 +71,34 @@ impl Census {
         self.idents.get(&file).copied()
     }
 
+    /// Identifies each file that a lookup has found and whose group no reply has shown: its maker got no answer.
+    /// A wrong choice among several makers can only fail the seed, since the history must still have an order.
+    fn infer_idents(&mut self, records: &[Record]) {
+        for finder in records {
+            for step in finder.walks.iter().flatten() {
+                let Some(file) = step.found.flatten().filter(|file| !self.idents.contains_key(file)) else {
+                    continue;
+                };
+                let makers = records.iter().filter_map(|maker| {
+                    let (Call::Open(_, Some(made)) | Call::Mkdir(made)) = maker.call else { return None };
+                    let may_have_made = maker.plot == finder.plot
+                        && maker.sent_change
+                        && maker.result.is_err()
+                        && (maker.has_stopped || maker.was_killed)
+                        && maker.began.tick < finder.ended.tick
+                        && made.is_directory() == file.is_directory()
+                        && !self.idents.values().any(|known| *known == made);
+                    let place = maker.walks[0].last().map(|last| (last.directory, last.number));
+                    may_have_made.then_some((place == Some((step.directory, step.number)), made))
+                });
+                if let Some((_, made)) = makers.max_by_key(|(has_same_name, _)| *has_same_name) {
+                    allmend_env::reached("a file was identified by its unanswered maker");
+                    self.idents.insert(file, made);
+                }
+            }
+        }
+    }
+
     /// A common directory belongs to the user that its serial names.
     fn first_terms(&self, file: Ident) -> Terms {
         Terms {
@@ -118,9 +146,10 @@ impl Syscalls {
             self.records.borrow().iter().any(|it| matches!(it.call, Call::Link) && it.sent_change);
         census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
         census.idents.insert(layout.root, Ident { serial: 0, kind: Kind::Common });
-        let (mut events, mut unjudged) = (Vec::new(), BTreeSet::new());
+        census.infer_idents(&self.records.borrow());
+        let mut subjects = BTreeMap::<Subject, Vec<Event>>::new();
         for record in self.records.take() {
-            let Record { mount, plot, began, ended, .. } = record;
+            let Record { mount, began, ended, .. } = record;
             // Nothing can keep a program from storing to its page, or a kernel from knowing that it has removed a directory.
             let needs_no_node = match record.call {
                 Call::Store(..) => true,
@@ -140,36 +169,23 @@ impl Syscalls {
                 continue;
             }
             if record.follows_kill
-                && (is_bus_error
-                    || matches!(
-                        record.call,
-                        Call::Load(_) | Call::Read(Reading::Splice | Reading::Async, ..)
-                    ))
+                && (is_bus_error || matches!(record.call, Call::Load(_) | Call::Read(Reading::Splice, ..)))
             {
                 allmend_env::reached(LATE_SIZE);
                 continue;
             }
-            match Meaning::of(&record, &census, !workload.has_stores) {
-                Ok(ops) => events.extend(ops.into_iter().map(|(op, outcome)| {
-                    let ended = Some(ended)
-                        .filter(|_| record.was_cut_short() || !matches!(outcome, Outcome::Unanswered));
-                    (plot, Event { mount, op, began, ended, outcome })
-                })),
-                Err(Fault::Nameless) => _ = unjudged.insert(plot),
-                Err(Fault::Wrong(why)) => {
-                    let (Record { call, result, walks, .. }, time) = (record, ended.time);
-                    return Err(format!(
-                        "wrong answer: {why}: {call:?} gave {result:?}\non mount {mount} at {time:?}, by {walks:?}"
-                    ));
-                }
-            }
-        }
-        unjudged.iter().for_each(|_| allmend_env::reached("a plot could not be judged"));
-        let mut subjects = BTreeMap::<Subject, Vec<Event>>::new();
-        for (plot, event) in events {
-            let is_common = matches!(event.op.subject(), Subject::Rights(file) if file.kind == Kind::Common);
-            if is_common || !unjudged.contains(&plot) {
-                subjects.entry(event.op.subject()).or_default().push(event);
+            let (Record { call, result, walks, .. }, time) = (&record, ended.time);
+            let ops = Meaning::of(&record, &census, !workload.has_stores).map_err(|fault| {
+                let why = match fault {
+                    Fault::Wrong(why) => format!("wrong answer: {why}"),
+                    Fault::Nameless => "undecided: no call is known to have made its file".into(),
+                };
+                format!("{why}: {call:?} gave {result:?}\non mount {mount} at {time:?}, by {walks:?}")
+            })?;
+            for (op, outcome) in ops {
+                let ended =
+                    Some(ended).filter(|_| record.was_cut_short() || !matches!(outcome, Outcome::Unanswered));
+                subjects.entry(op.subject()).or_default().push(Event { mount, op, began, ended, outcome });
             }
         }
         for events in subjects.into_values() {
