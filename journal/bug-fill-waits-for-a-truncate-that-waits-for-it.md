@@ -1,23 +1,34 @@
-# Truncates of a mapped file can stop every call on it for ten seconds
-
-**Open.**
+# Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back
 
 ## How it showed
 
-Processes stored to a mapping and truncated its file through two names on one node. In one run of 10 s in three, all of them stood still for 10 s, and the node logged that
-"the kernel has not taken its size". With one name it takes truncates on two nodes, and is rarer. No byte was lost, and no fault ended in `SIGBUS`, though one could.
+Processes stored to a mapping and truncated its file through two names on one node. All of them stood still for 10 s at a time, and the node logged that
+"the kernel has not taken its size". A fault could then end in `SIGBUS`. And when a file was cut through one name and at once extended through the other, it got its old bytes back.
 
 ## Cause
 
-A thread that is clearing pages waits for a dirty one. A second truncate holds up that write-back, and waits for the thread. The node ends this cycle by
-[overtaking the thread](bug-stores-zeroed-a-synced-write.md), and the size changes again. If the thread then meets the last page while that is being filled, each waits for the other:
-the page would get bytes that the thread clears, or needs a smaller size, which the kernel refuses until that truncate has ended. After ten seconds the fill fails, the thread goes on, and the kernel asks again.
+Each name has an inode of its own in the kernel, and a truncate holds up the write-back of its inode's pages until it is answered.
 
-## What was tried
+A thread that was clearing the first inode's pages waited for one that was being filled. That fill waited for the second inode's dirty pages, and the truncate that held those up waited for the thread.
+The node ended this cycle by [overtaking the thread](bug-stores-zeroed-a-synced-write.md), after which the fill and the thread waited for each other.
 
-Failing a read-ahead at once, if it needs a smaller size, changed nothing: 16 stalls in twelve runs against 13.
-To answer the fill can lose a write. To fail it sooner risks `SIGBUS` where the thread is only slow.
+And a truncate dropped the other inode's pages before the cut and after it, but let them be filled in between. A page that was dirtied then could be held up until the file had been extended again.
+
+## Fix
+
+One rule in place of the two drops (`cache/truncators.rs`): a size is lowered only while the file's other inodes have no pages, and those of a mapped file get none until the thread has left its call.
+A thread is now overtaken for held-up write-backs only if that inode has pages.
+
+One inode for all names would end both bugs too. But the kernel then answers a `rename` between two of the names by itself, wrongly if another node has just moved the file (`cache/inodes.rs`).
+
+The simulator showed a third way into the stall, with one name. A write raised the size just after the node's own `stat` had lowered it, while that thread was still clearing pages.
+The next fill needed the size lowered again, and a truncate that waited for the thread forbade that. Now the `stat` waits for the writes that have been answered, and a write that raises the size waits for the thread.
 
 ## Test
 
-`tests/known-bugs/bytes/truncates_stall_a_mapping.py`.
+`truncates_that_overlap_do_not_stall_a_mapping` and `bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name` in `exactness::mappings`, and
+`a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it` in `crates/fuse/src/cache/size/tests.rs`.
+
+## Cost
+
+A fault through one name waits for a truncate through another.

@@ -1,6 +1,6 @@
 # A store to a file's last page turned another node's synced write into zeros
 
-Open for a punch, and for two truncates, on the machine that stores.
+Open for a punch on the machine that stores.
 
 ## How it showed
 
@@ -17,8 +17,19 @@ was too small, or while a thread had yet to do its clearing. The wait for such a
 [The rules for the size](bug-reads-gave-zeros-past-the-end.md), and one more (`cache/truncators.rs`): no page is filled with bytes that a thread may still clear.
 The file keeps its size and its lock meanwhile, so such a fill hardly ever comes. If that wait is given up, the fill fails and nothing is lost.
 
-Left: a store to a hole that its own machine is still punching can be erased, since the kernel holds nothing against a fault there. And if a file is cut through
-one name and at once extended through another, the second truncate holds up the write-back of its own dirty pages, which then land after both. Making it wait for the first deadlocks.
+Left: a store to a hole that its own machine is still punching can be erased.
+
+## Why there is no fix for the punch
+
+After a successful reply `fuse_file_fallocate` calls `truncate_pagecache_range`, which discards every page of the hole, dirty or not, and starts again until it finds none. A local file system holds the
+mapping's `invalidate_lock` against faults meanwhile. FUSE takes that lock only for DAX, and no request, notification or call of ours takes it.
+
+So a fault can lock a page of the hole at any moment before that thread has finished, and the thread then sleeps until we answer the `READ`. There are four answers:
+
+- None, until the thread has left. The two wait for each other.
+- Zeros. The faulting thread races the puncher for the page, and may see the hole and store to it first. This is what happens, and it takes a program that stores before the `fallocate` has returned.
+- The old bytes. A `read` or another node may have seen the hole already, and the page would be written back into it.
+- An error. `filemap_fault` asks again at once, without waiting for the puncher, and after two or three errors gives `SIGBUS`. That would kill programs that only read beside a punch.
 
 ## Test
 

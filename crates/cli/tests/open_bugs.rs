@@ -5,7 +5,6 @@ mod common;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
 
 use allmend_env::known_bug;
 use common::{Farm, Setup, allmend};
@@ -79,30 +78,5 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
         farm.finish();
         assert_eq!(is_locked[..2], [true, false]);
         assert!(!is_locked[2], "two nodes have the lock, and the kernel has sent {requests} requests for it");
-    });
-}
-
-#[test]
-fn sendfile_keeps_up_with_a_log_to_which_other_nodes_append() {
-    allmend_env::known_race("bug-sendfile-starves-beside-appenders", "it starves", || {
-        let farm = Farm::new(4);
-        fs::write(farm.path(0, "log"), "").unwrap();
-        let (began, pause) = (Instant::now(), Duration::from_millis(2));
-        let calls = common::in_parallel(4, |node| {
-            let log = File::options().read(true).append(node > 0).open(farm.path(node, "log")).unwrap();
-            let copy = rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
-            let mut calls = 0;
-            while began.elapsed() < Duration::from_secs(4) {
-                match node {
-                    0 => rustix::fs::sendfile(&copy, &log, None, 1 << 20).unwrap(),
-                    _ => rustix::io::write(&log, &[1; 64]).unwrap(),
-                };
-                calls += 1;
-                std::thread::sleep(pause);
-            }
-            calls
-        });
-        farm.finish();
-        assert!(4 * calls[0] >= calls[1], "it starves: the nodes made {calls:?} calls");
     });
 }

@@ -5,9 +5,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::common::{Mapping, in_parallel};
+use crate::common::{Farm, Mapping, in_parallel, wait_until};
 use crate::rig::{PAGE, Rig, beside, judge_mapped, read_write, tries};
 
 /// A node, and which of the file's names is used there.
@@ -239,12 +239,76 @@ fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_fi
     });
 }
 
+/// A truncate holds up the write-back of its own inode's pages, which must not land after a cut through another.
+#[test]
+fn bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), [1; PAGE]).unwrap();
+    fs::hard_link(node.path("file"), node.path("link")).unwrap();
+    let (cutter, extender) = (read_write(&node.path("file")), read_write(&node.path("link")));
+    let mapping = Mapping::new(&extender, PAGE, true);
+    node.set_failpoints("fuse.setattr.before_change hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| cutter.set_len(100).unwrap());
+        node.wait_for_failpoint("fuse.setattr.before_change");
+        let (store, began) = (scope.spawn(|| mapping.set(0, 2)), Instant::now());
+        // It may rightly wait for the cut.
+        wait_until("the store", || store.is_finished() || began.elapsed() > Duration::from_millis(500));
+        let truncates = node.counter("/fuse/calls/setattr");
+        scope.spawn(|| extender.set_len(PAGE as u64).unwrap());
+        wait_until("the second truncate", || node.counter("/fuse/calls/setattr") > truncates);
+        node.clear_failpoints();
+    });
+    mapping.sync();
+    let found = fs::read(node.path("file")).unwrap();
+    assert_eq!((found.len(), found[0], found[99]), (PAGE, 2, 1));
+    assert!(found[100..].iter().all(|byte| *byte == 0), "old bytes have come back");
+    drop((mapping, cutter, extender));
+    farm.finish();
+}
+
+/// Through each name on each node, threads store to a mapping, seek the end and move it about. No store is past the end.
+#[test]
+fn truncates_that_overlap_do_not_stall_a_mapping() {
+    const LEAST: usize = 17 * PAGE - 1000;
+    for places in [&[FIRST, OTHER_NAME][..], &[FIRST, OTHER_NAME, OTHER_NODE, OTHER_NODE_AND_NAME]] {
+        let farm = Farm::new(2);
+        fs::write(farm.path(0, "file"), [0; LEAST]).unwrap();
+        fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
+        let end = Instant::now() + Duration::from_secs(tries(5, 100) as u64);
+        let longest = in_parallel(5 * places.len(), |thread| {
+            let (node, name) = places[thread / 5];
+            let file = read_write(&farm.path(node, name));
+            let (mapping, mut longest) = (Mapping::new(&file, LEAST, true), Duration::ZERO);
+            while Instant::now() < end {
+                let (began, dice) = (Instant::now(), allmend_env::random() as usize);
+                match thread % 5 {
+                    0 => file.set_len((LEAST + dice % 9000) as u64).unwrap(),
+                    1 => _ = rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0)).unwrap(),
+                    other => {
+                        mapping.set([0, LEAST - 1][dice % 2], 1);
+                        if other > 2 {
+                            file.read_exact_at(&mut [0], (dice % LEAST) as u64).unwrap();
+                        }
+                    }
+                }
+                longest = longest.max(began.elapsed());
+                std::thread::sleep(Duration::from_micros(dice as u64 % 2000));
+            }
+            longest
+        });
+        assert!(longest.iter().all(|it| *it <= Duration::from_secs(8)), "at {places:?}: {longest:?}");
+        farm.finish();
+    }
+}
+
 /// The kernel clears its pages of a hole after the node has answered, and holds nothing against a fault meanwhile.
 #[test]
 fn a_store_to_a_hole_that_has_been_seen_outlasts_the_punch() {
     use rustix::fs::{FallocateFlags, fallocate};
     allmend_env::known_race("bug-stores-zeroed-a-synced-write", "the store", || {
-        let farm = crate::common::Farm::new(1);
+        let farm = Farm::new(1);
         fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
         let file = read_write(&farm.path(0, "file"));
         let (mapping, punch) =

@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::common::{Farm, Mapping, contents, wait_until};
+use crate::common::{Farm, Mapping, contents, in_parallel, wait_until};
 use crate::rig::{
     Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, tries,
 };
@@ -107,6 +107,29 @@ fn every_way_to_read_follows_a_log_that_nobody_stats() {
             }
         });
     });
+}
+
+#[test]
+fn sendfile_keeps_up_with_a_log_to_which_other_nodes_append() {
+    let farm = Farm::new(4);
+    fs::write(farm.path(0, "log"), "").unwrap();
+    let (began, pause) = (Instant::now(), Duration::from_millis(2));
+    let calls = in_parallel(4, |node| {
+        let log = File::options().read(true).append(node > 0).open(farm.path(node, "log")).unwrap();
+        let copy = rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+        let mut calls = 0;
+        while began.elapsed() < Duration::from_secs(4) {
+            match node {
+                0 => rustix::fs::sendfile(&copy, &log, None, 1 << 20).unwrap(),
+                _ => rustix::io::write(&log, &[1; 64]).unwrap(),
+            };
+            calls += 1;
+            std::thread::sleep(pause);
+        }
+        calls
+    });
+    farm.finish();
+    assert!(4 * calls[0] >= calls[1], "it starves: the nodes made {calls:?} calls");
 }
 
 #[test]

@@ -24,15 +24,22 @@ impl Fs {
 
     /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
     /// change is a write, so every node that has the file open first hears of its size.
+    ///
+    /// `prepare` is given the size, which no other node can change before the read. It must end without the lock.
     pub async fn read_for_cache(
         &self,
         handle: &Handle,
         offset: u64,
         length: usize,
         to_modify: bool,
+        prepare: impl AsyncFn(u64),
     ) -> Result<(Bytes, u64)> {
-        let read =
-            async |locked: &Shared| Ok((self.read_locked(locked, offset, length).await?, locked.size()));
+        let read = async |locked: &Shared| {
+            prepare(locked.size()).await;
+            self.expect_unfenced()?;
+            self.expect_not_void(locked.id)?;
+            Ok((self.read_locked(locked, offset, length).await?, locked.size()))
+        };
         if !to_modify {
             return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
         }

@@ -57,7 +57,7 @@ pub struct File {
     /// By id, so oldest first. A user decides how many there are.
     inodes: RefCell<BTreeMap<u64, Weak<Inode>>>,
     /// The replies that must take effect before the kernel is told anything newer about its size.
-    pub(super) receipts: Receipts,
+    pub receipts: Receipts,
     /// Held by whoever may change its size, or give the kernel a smaller one.
     pub resizing: tokio::sync::Mutex<()>,
     pub(super) pages: OnceCell<Box<Pages>>,

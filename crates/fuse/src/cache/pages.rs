@@ -102,6 +102,13 @@ impl Filled {
     }
 }
 
+impl Inode {
+    /// Whether another inode of its file may have pages.
+    pub(super) fn has_alias_with_pages(&self) -> bool {
+        self.file.any_inode(|other| other.id != self.id && !other.filled.is_empty())
+    }
+}
+
 /// A `READ` that puts pages in the cache, from its arrival until its reply.
 pub struct Fill<'a> {
     inode: &'a Inode,
@@ -264,6 +271,7 @@ impl Cache {
     /// Waits until pages of `inode` may be filled.
     pub async fn turn_to_fill<'a>(&self, inode: &'a Inode) -> RwLockReadGuard<'a, ()> {
         let (file, pages) = (&inode.file, inode.file.pages());
+        self.outlast_aliases(inode).await;
         file.admit_fill().await;
         let turn = pages.turn.read().await;
         if file.is_mapped() && file.has_aliases() {
@@ -276,11 +284,26 @@ impl Cache {
     /// Holds off fills, and leaves no pages in the aliases of `inode`.
     async fn take_pages_for<'a>(&self, inode: &'a Inode) -> RwLockWriteGuard<'a, ()> {
         let (file, turn) = (&inode.file, self.hold_off_fills(&inode.file).await);
-        if file.any_inode(|other| other.id != inode.id && !other.filled.is_empty()) {
+        if inode.has_alias_with_pages() {
             file.pages().outlast_hold().await;
             Box::pin(self.drop_pages(file, WHOLE_FILE, |other| other.id != inode.id)).await;
         }
         turn
+    }
+
+    /// The same for a truncate, which takes no turn once the aliases have no pages: whoever has the turn may then be
+    /// waiting for the write-backs that the truncate holds up.
+    pub(super) async fn empty_aliases<'a>(&self, inode: &'a Inode) -> Option<RwLockWriteGuard<'a, ()>> {
+        if !inode.has_alias_with_pages() {
+            return None;
+        }
+        let turn = tokio::select! {
+            biased;
+            () = inode.file.pages().until(|| !inode.has_alias_with_pages()) => return None,
+            turn = self.hold_off_fills(&inode.file) => turn,
+        };
+        self.drop_pages(&inode.file, WHOLE_FILE, |other| other.id != inode.id).await;
+        Some(turn)
     }
 
     /// Keeps pages from being filled, for as long as the result lives.
@@ -346,6 +369,7 @@ impl Cache {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
                 inode.filled.bytes.take();
+                inode.file.pages().change.notify_waiters();
             }
         }
     }

@@ -9,6 +9,10 @@
 //! So that this hardly ever happens, the file keeps its size and its lock while there is a truncator. That wait can be
 //! given up without harm, and it is once the thread is asleep for any reason but a request that we are working on: it
 //! may be behind the very call that waits for it. The truncator is then *overtaken*.
+//!
+//! A file's inodes take turns at that: **a size is lowered only while the aliases have no pages, and those of a mapped
+//! file get none until the truncator has left.** Or a truncate through one name would hold up the dirty pages that
+//! the other's truncator waits for, and they would land after the cut.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -85,12 +89,21 @@ impl Inode {
         self.sift_truncators();
         self.size.truncators.borrow().clone()
     }
+
+    fn has_truncators(&self) -> bool {
+        self.is_size_in_use() && self.truncators().iter().any(|it| it.holds_back())
+    }
+
+    /// Whether it must leave the pages to another inode of its file. A truncator of its own may be waiting for one.
+    pub fn yields_to_alias(&self) -> bool {
+        self.file.is_mapped() && self.file.has_truncators() && !self.has_truncators()
+    }
 }
 
 impl File {
     /// Whether it has one that has not been overtaken.
     pub fn has_truncators(&self) -> bool {
-        self.any_inode(|inode| inode.is_size_in_use() && inode.truncators().iter().any(|it| it.holds_back()))
+        self.any_inode(Inode::has_truncators)
     }
 }
 
@@ -118,7 +131,18 @@ impl Cache {
     }
 
     pub async fn outlast_truncators(&self, file: &File) {
-        for inode in file.inodes().iter().filter(|inode| inode.is_size_in_use()) {
+        self.outlast_chosen(file, |_| true).await;
+    }
+
+    /// Waits for the truncators to which `inode` yields.
+    pub async fn outlast_aliases(&self, inode: &Inode) {
+        if inode.yields_to_alias() {
+            Box::pin(self.outlast_chosen(&inode.file, |other| other.id != inode.id)).await;
+        }
+    }
+
+    async fn outlast_chosen(&self, file: &File, is_chosen: impl Fn(&Inode) -> bool) {
+        for inode in file.inodes().iter().filter(|inode| inode.is_size_in_use() && is_chosen(inode)) {
             for truncator in inode.truncators() {
                 self.watch(inode, &truncator);
                 while truncator.holds_back() {
@@ -129,11 +153,27 @@ impl Cache {
     }
 
     /// For a call that may change the size, or make a truncator. There is none for as long as the result lives.
-    pub async fn resizing<'a>(&self, file: &'a File) -> MutexGuard<'a, ()> {
+    /// If it `truncates`, the aliases have no pages for as long.
+    pub async fn resizing<'a>(&self, inode: &'a Inode, truncates: bool) -> MutexGuard<'a, ()> {
         loop {
-            self.outlast_truncators(file).await;
-            file.admit_change().await;
-            if let Some(alone) = self.try_resizing(file).await {
+            self.outlast_truncators(&inode.file).await;
+            inode.file.admit_change().await;
+            let _turn = if truncates { Box::pin(self.empty_aliases(inode)).await } else { None };
+            if let Some(alone) = self.try_resizing(&inode.file).await
+                && !(truncates && inode.has_alias_with_pages())
+            {
+                return alone;
+            }
+        }
+    }
+
+    /// The same for the node's own `stat`. The truncators of `inode` itself may be waiting for that, behind a fill.
+    pub async fn lowering<'a>(&self, inode: &'a Inode) -> MutexGuard<'a, ()> {
+        loop {
+            self.outlast_aliases(inode).await;
+            let _turn = if inode.file.is_mapped() { self.empty_aliases(inode).await } else { None };
+            let alone = inode.file.resizing.lock().await;
+            if !(inode.yields_to_alias() || inode.file.is_mapped() && inode.has_alias_with_pages()) {
                 return alone;
             }
         }
@@ -167,8 +207,10 @@ impl Cache {
     /// being written back. If no request of ours explains that, then another thread has the page and is about to run.
     async fn follow(&self, inode: &Inode, truncator: &Truncator) {
         let (receipt, began) = (&truncator.receipt, now());
-        let is_held_up =
-            || inode.file.is_mapped() && inode.file.any_inode(|it| it.size.holds_up_write_backs());
+        let is_held_up = || {
+            inode.file.is_mapped()
+                && inode.file.any_inode(|it| it.size.holds_up_write_backs() && !it.filled.is_empty())
+        };
         let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };

@@ -44,7 +44,7 @@ impl Adapter {
     /// The one reply that gives an open inode a smaller size.
     async fn own_stat(&self, inode: &Rc<Inode>, thread: u32) -> Answer {
         inode.attributes.outlast_timeout().await;
-        let _alone = inode.file.resizing.lock().await;
+        let _alone = self.cache.lowering(inode).await;
         loop {
             // With the lock that a fill needs, since this thread may come to wait for one while the lock stays.
             let is_mapped = inode.file.is_mapped();
@@ -53,6 +53,9 @@ impl Adapter {
                 return Err(Errno::AGAIN);
             } else if !inode.size.is_up_to(attr.size, false) {
                 self.cache.approach(inode, attr.size, false).await;
+            } else if !inode.file.receipts.are_in() {
+                // A writer that has yet to run would raise the size again.
+                inode.file.receipts.wait(&*self.cache.kernel).await;
             } else if is_mapped == inode.file.is_mapped() {
                 let (attributes, timeout) = self.cache.tell_ourselves(inode, &attr, thread);
                 return Ok(Reply::Attributes(attributes, [timeout]));

@@ -57,9 +57,12 @@ impl Adapter {
             let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
             self.cache.await_size(inode).await;
             let to_modify = file.is_mapped() && !planted(Bug::PageUnderSharedLock);
-            let (data, size) =
-                self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify).await.map_err(errno)?;
+            let catch_up = async |size| self.cache.catch_up(inode, size, request.header.thread).await;
+            let read = self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify, catch_up);
+            let (data, size) = read.await.map_err(errno)?;
             drop(alone);
+            // A truncate may count on the other inodes having no pages.
+            let is_early = !is_retry && file.has_aliases() && file.resizing.try_lock().is_err();
             expect_wanted()?;
             // A page outlasts its call, and without a lease the others may have passed over this node already. Only
             // where none is to be had does the fill go on, or it would never end.
@@ -71,6 +74,8 @@ impl Adapter {
                 return Err(Errno::NOTCONN);
             } else if needs_lease && cluster.lease_end() <= now() {
                 lease_misses += 1;
+            } else if is_early || inode.yields_to_alias() {
+                // The next try waits for it.
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
@@ -83,8 +88,8 @@ impl Adapter {
             } else {
                 effort.spend(file, size, sleep(PATIENCE)).await?;
             }
-            if inode.size.is_unstable() {
-                // The request that keeps the size as it is may be waiting for its turn.
+            if inode.size.is_unstable() || inode.yields_to_alias() {
+                // The request that keeps the size as it is, or a fill of the alias, may be waiting for its turn.
                 drop(turn);
                 turn = self.cache.turn_to_fill(inode).await;
             }
