@@ -1,6 +1,6 @@
 # Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were
 
-Open for `splice`, for a mapping beside a local appender, and for an ordinary user's mount that no path leads to.
+Open for `splice`, for a mapping beside a local appender, and for a mapping without a descriptor on an ordinary user's mount that no path leads to.
 
 ## How it showed
 
@@ -19,13 +19,13 @@ The rules changed (`crates/fuse/src/cache/size.rs`), and the special cases went:
 - Only the node moves an open inode's size: up by a notification, and down by a `stat` on its own mount, repeated until it has seen the result.
 - No page is filled and no seek answered until the kernel's size is the file's. If that cannot be had in ten seconds, the call fails.
 
-Root reaches its own inodes by file handle, and anybody else by a lookup of a name that no file can have. Those requests are answered without any lock.
+Root reaches its own inodes by file handle, and anybody else through a descriptor of the caller that waits, or by a lookup of a name that no file can have. Those requests are answered without any lock.
 
 The same rules cover a size that stayed short, a `chmod` that undid a raise, zeros beside an append that was announced and died with its node, and, before
 Linux 6.6, a `stat` that undid a cached write. A recall now also starts again if the kernel forgets the file's last inode during it and is given another.
 
-Left: `splice` takes a page and the size at different moments, which nothing here can prevent. An ordinary user's lookup waits while a call has the root directory
-locked, so a seek in a shortened file of that directory, beside its `unlink`, can end in `EIO`.
+Left: `splice` takes a page and the size at different moments, which nothing here can prevent. An ordinary user may not open a caller's mapping
+in `/proc`, and a descriptor of the node's own would keep the mount busy. So if no path leads to his mount, a mapping whose descriptor is closed cannot be given a smaller size, and its fault fails.
 
 A mapping has also shown a page past the end, once in some hundreds of tries, beside a local append that went by a size from before another node's truncate. The likely
 cause, not confirmed: the appender sleeps on the page that is being filled *before* it raises `i_size`, and after 50 ms that sleep counts as its receipt. The mend would
@@ -34,9 +34,9 @@ be to treat such a write as a truncator.
 ## Test
 
 `exactness::sizes`, the simulator and the torture's `save_over`, none of which excuses zeros any more.
-For the rest, `a_mapping_has_no_page_past_the_end_beside_an_appender` and `a_seek_on_a_detached_mount_without_file_handles_finds_the_end` there, and `ALLMEND_SIM=splits` in the simulator.
+For the rest, `a_mapping_has_no_page_past_the_end_beside_an_appender` and `a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_page` there, and `ALLMEND_SIM=splits` in the simulator.
 
 ## Cost
 
 A repeated 4 KiB `read` takes 50 to 100 µs instead of 1, and goes to the disk; there is no read-ahead for it. Before Linux 6.6 the kernel refuses every shared
-mapping of such a descriptor, with `ENODEV`. On an ordinary user's mount that no path leads to, seeks and last pages of files that others have shortened fail.
+mapping of such a descriptor, with `ENODEV`.

@@ -42,6 +42,13 @@ impl Mapping {
         state & 1 != 0
     }
 
+    /// Whether a load from its first page would not end in `SIGBUS`.
+    pub fn can_be_read(&self) -> bool {
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        // SAFETY: the kernel reads one byte of the mapping.
+        unsafe { libc::write(inlet.as_raw_fd(), self.start.cast(), 1) == 1 }
+    }
+
     /// Reads `source` from `offset` straight into all of it, by `pread` or in two parts by `preadv`.
     pub fn read_from(&self, source: &File, offset: u64, is_scattered: bool) {
         let part = |start: usize, end: usize| libc::iovec {

@@ -273,7 +273,7 @@ fn a_create_of_a_second_name_does_not_wait_for_a_write_that_waits_for_it() {
 }
 
 /// The file is shortened once no path leads to node 1's mount, where it is still open.
-fn seek_on_a_detached_mount(kind: Kind) {
+fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
     let farm = Farm::new(1);
     let node = farm.spawn(1, |command| confine(kind, command));
     node.wait_until_mounted();
@@ -281,7 +281,11 @@ fn seek_on_a_detached_mount(kind: Kind) {
     let file = File::open(node.path("file")).unwrap();
     rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::DETACH).unwrap();
     read_write(&farm.path(0, "file")).set_len(1).unwrap();
-    assert_eq!((&file).seek(SeekFrom::End(0)).ok(), Some(1), "the end");
+    look(file);
+}
+
+fn seek_on_a_detached_mount(kind: Kind) {
+    shorten_on_a_detached_mount(kind, |mut file| assert_eq!(file.seek(SeekFrom::End(0)).ok(), Some(1)));
 }
 
 #[test]
@@ -291,6 +295,16 @@ fn a_seek_on_a_detached_mount_finds_the_end_that_another_node_has_set() {
 
 #[test]
 fn a_seek_on_a_detached_mount_without_file_handles_finds_the_end() {
-    let seek = || seek_on_a_detached_mount(Kind::NoHandles);
-    allmend_env::known_bug("bug-reads-gave-zeros-past-the-end", "the end", seek);
+    seek_on_a_detached_mount(Kind::NoHandles);
+}
+
+#[test]
+fn a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_page() {
+    let look = |file: File| {
+        let mapping = Mapping::new(&file, PAGE, false);
+        drop(file);
+        assert!(mapping.can_be_read(), "the last page");
+    };
+    let scene = move || shorten_on_a_detached_mount(Kind::NoHandles, look);
+    allmend_env::known_bug("bug-reads-gave-zeros-past-the-end", "the last page", scene);
 }

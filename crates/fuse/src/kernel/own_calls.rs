@@ -1,10 +1,11 @@
 //! Calls that the node makes on its own mount, each from a thread of its own. `calls/own.rs` answers them.
 //!
-//! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks it up in the root
-//! directory, under a name that is too long for a real file, and so waits while a call has that directory locked.
+//! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks for it among the
+//! descriptors of the callers that are waiting. Failing that he looks it up in the root directory, under a name that is too
+//! long for a real file, and so waits while a call has that directory locked.
 //!
 //! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, root finds
-//! it among the files of the caller that is waiting.
+//! it among the files of those callers.
 //!
 //! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So root makes that call
 //! on a *spare* mount, which is attached nowhere, and which `umount` does not count.
@@ -12,7 +13,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -37,6 +38,8 @@ const NAME_BYTES: usize = 256;
 /// The kernel cuts a read short at 2 GiB.
 const READ_BYTES_MAX: usize = 1 << 30;
 
+const CALLERS_MAX: usize = 8;
+
 const STACK_BYTES: usize = 128 << 10;
 
 pub struct OwnCalls {
@@ -56,8 +59,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     threads: HashSet<u32>,
-    /// The last caller that has had to wait for a size.
-    caller: u32,
+    /// The last callers that have had to wait for a size, latest first.
+    callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
     reached: HashMap<u64, Weak<OwnedFd>>,
 }
@@ -80,7 +83,10 @@ impl OwnCalls {
 
     /// See [`Kernel::note_waiter`](super::Kernel::note_waiter).
     pub fn note_waiter(&self, thread: u32) {
-        self.shared.state().caller = thread;
+        let callers = &mut self.shared.state().callers;
+        callers.retain(|caller| *caller != thread);
+        callers.push_front(thread);
+        callers.truncate(CALLERS_MAX);
     }
 
     /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
@@ -181,7 +187,11 @@ impl Shared {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
             let root = self.root().or_else(|| self.held_by_caller())?;
-            let file = Arc::new(by_handle(&root, inode).or_else(|| by_name(&root, inode))?);
+            let file = Arc::new(
+                by_handle(&root, inode)
+                    .or_else(|| self.open_in_caller(inode))
+                    .or_else(|| by_name(&root, inode))?,
+            );
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })
@@ -201,9 +211,19 @@ impl Shared {
 
     /// Any file of the mount does as well as its root, for a file handle.
     fn held_by_caller(&self) -> Option<OwnedFd> {
-        let caller = self.state().caller;
-        let lists = ["fd", "map_files"].map(|list| std::fs::read_dir(format!("/proc/{caller}/{list}")));
-        lists.into_iter().flatten().flatten().find_map(|entry| self.root_at(&entry.ok()?.path()))
+        self.files_of_callers("fd").chain(self.files_of_callers("map_files")).next()
+    }
+
+    /// An ordinary user may not open what is in `map_files`.
+    fn open_in_caller(&self, inode: NodeId) -> Option<OwnedFd> {
+        self.files_of_callers("fd").find(|file| inode_of(file) == Some(inode))
+    }
+
+    /// The files of the mount that are in this `list` of theirs in `/proc`.
+    fn files_of_callers(&self, list: &str) -> impl Iterator<Item = OwnedFd> {
+        let callers = self.state().callers.clone();
+        let lists = callers.into_iter().flat_map(move |it| std::fs::read_dir(format!("/proc/{it}/{list}")));
+        lists.flatten().filter_map(|entry| self.root_at(&entry.ok()?.path()))
     }
 
     /// The mount may have been moved, or bound elsewhere and then detached.
@@ -258,6 +278,17 @@ fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
         unsafe { libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle.as_mut_ptr(), how) };
     // SAFETY: the call has just made that descriptor.
     (fd >= 0).then(|| unsafe { OwnedFd::from_raw_fd(fd as i32) })
+}
+
+/// Anybody may ask for a file's handle.
+fn inode_of(file: &OwnedFd) -> Option<NodeId> {
+    let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0 as libc::c_int);
+    // SAFETY: `handle` is a whole `file_handle`, and it and `mount` outlive the call.
+    let outcome = unsafe {
+        let (fd, how) = (file.as_raw_fd(), libc::AT_EMPTY_PATH);
+        libc::syscall(libc::SYS_name_to_handle_at, fd, c"".as_ptr(), handle.as_mut_ptr(), &raw mut mount, how)
+    };
+    (outcome == 0).then(|| NodeId(u64::from(handle[2]) << 32 | u64::from(handle[3])))
 }
 
 fn by_name(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
