@@ -21,6 +21,7 @@ use allmend_format::FileId;
 pub use self::famine::{end_famine, fill_volume, starve};
 pub use self::machine::Machine;
 use self::meaning::{Fault, Meaning};
+use self::overlap::Part;
 use self::program::Program;
 use self::record::{Answer, Call, Reading, Record};
 use self::rivals::Rivals;
@@ -147,7 +148,7 @@ impl Syscalls {
         census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
         census.idents.insert(layout.root, Ident { serial: 0, kind: Kind::Common });
         census.infer_idents(&self.records.borrow());
-        let mut subjects = BTreeMap::<Subject, Vec<Event>>::new();
+        let mut subjects = BTreeMap::<Subject, Vec<Part>>::new();
         for record in self.records.take() {
             let Record { mount, began, ended, .. } = record;
             // Nothing can keep a program from storing to its page, or a kernel from knowing that it has removed a directory.
@@ -182,16 +183,26 @@ impl Syscalls {
                 };
                 format!("{why}: {call:?} gave {result:?}\non mount {mount} at {time:?}, by {walks:?}")
             })?;
+            let released = ended.tick;
+            let goes_by_kernel = matches!(
+                call,
+                Call::Load(_) | Call::Store(..) | Call::Read(Reading::Splice | Reading::Async, ..)
+            );
             for (op, outcome) in ops {
                 let ended =
                     Some(ended).filter(|_| record.was_cut_short() || !matches!(outcome, Outcome::Unanswered));
-                subjects.entry(op.subject()).or_default().push(Event { mount, op, began, ended, outcome });
+                let event = Event { mount, op, began, ended, outcome };
+                subjects.entry(event.op.subject()).or_default().push(Part {
+                    event,
+                    released,
+                    goes_by_kernel,
+                });
             }
         }
-        for events in subjects.into_values() {
-            let changes = Vec::from_iter(events.iter().filter(|event| event.role() == Role::Change));
-            let allowances = Vec::from_iter(events.iter().map(|event| overlap::allowance(event, &changes)));
-            for (event, (began, follows)) in events.into_iter().zip(allowances) {
+        for parts in subjects.into_values() {
+            let changes = Vec::from_iter(parts.iter().filter(|part| part.event.role() == Role::Change));
+            let allowances = Vec::from_iter(parts.iter().map(|part| overlap::allowance(part, &changes)));
+            for (Part { event, .. }, (began, follows)) in parts.into_iter().zip(allowances) {
                 farm.history.add_after(Event { began, ..event }, follows);
             }
         }

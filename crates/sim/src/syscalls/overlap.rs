@@ -1,41 +1,53 @@
 //! The one way in which system calls may be less than linearizable. It ends when a change returns.
 //!
 //! **A change may be missed.** A kernel learns of its own node's change only when the caller runs again, and by then another node may have seen
-//! it. Likewise a node hears that a file has grown only just before the call that extended it returns. So an
-//! observation that begins during such a change may show the state from before it. It must still show every change
-//! that had returned by then.
+//! it. Likewise a kernel's own size rises only just before the call that extended the file returns, and some calls go by
+//! that. So an observation that begins during such a change may show the state from before it. It must still show every
+//! change that had returned by then.
 
 use crate::history::{Event, Moment, Op};
 use crate::model::search::Tick;
 use crate::model::{Role, file, names};
 
-/// When `event` is taken to have begun, and the ends of the changes that it must follow all the same. `changes` are
+/// An event, with what matters here of the system call that it is a part of.
+pub struct Part {
+    pub event: Event,
+    /// When the caller ran again, even if with no true answer.
+    pub released: Tick,
+    /// Whether it takes the kernel's size without asking the node: a load, a store, a `splice` or an asynchronous read.
+    pub goes_by_kernel: bool,
+}
+
+/// When `part` is taken to have begun, and the ends of the changes that it must follow all the same. `changes` are
 /// those of its subject.
-pub fn allowance(event: &Event, changes: &[&Event]) -> (Moment, Vec<Tick>) {
+pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
+    let event = &part.event;
     // A store depends on the size, which it does not ask for.
     if event.role() != Role::Observation && !matches!(event.op, Op::File(_, file::Op::Store(..))) {
         return (event.began, Vec::new());
     }
-    let earlier = || changes.iter().filter(|change| change.began.tick < event.began.tick);
+    let earlier = || changes.iter().filter(|change| change.event.began.tick < event.began.tick);
     let returned_at =
         |change: &Event| change.ended.map(|ended| ended.tick).filter(|tick| *tick < event.began.tick);
-    let is_about_size = matches!(event.op, Op::File(_, file::Op::SeesSize(_)));
-    let may_be_missed = |change: &Event| {
-        returned_at(change).is_none()
-            && (change.mount == event.mount || (is_about_size && change.ended.is_some()))
+    let takes_old_size = part.goes_by_kernel && matches!(event.op, Op::File(_, file::Op::SeesSize(_)));
+    let may_be_missed = |change: &&&Part| match change.event.mount == event.mount {
+        true => returned_at(&change.event).is_none(),
+        false => takes_old_size && event.began.tick <= change.released,
     };
-    let Some(missed) =
-        earlier().filter(|change| may_be_missed(change)).min_by_key(|change| change.began.tick)
+    let Some(missed) = earlier().filter(may_be_missed).map(|it| &it.event).min_by_key(|it| it.began.tick)
     else {
         return (event.began, Vec::new());
     };
-    let seen = || earlier().filter(|change| returned_at(change).is_some() && bears_on(&change.op, &event.op));
+    let seen = || {
+        let events = earlier().map(|change| &change.event);
+        events.filter(|change| returned_at(change).is_some() && bears_on(&change.op, &event.op))
+    };
     let last = seen()
         .chain([missed])
         .map(|change| change.began)
         .max_by_key(|began| began.tick)
         .expect("there is one");
-    let follows = seen().filter_map(|change| returned_at(change)).filter(|tick| *tick > last.tick);
+    let follows = seen().filter_map(returned_at).filter(|tick| *tick > last.tick);
     (Moment { tick: last.tick + 1, ..last }, follows.collect())
 }
 
