@@ -1,10 +1,10 @@
-//! Linux's additions to POSIX: files without a name, times of birth, and zeroing a range.
+//! Linux's additions to POSIX: files without a name, times of birth, zeroing a range, and file handles.
 
 mod common;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
@@ -105,4 +105,56 @@ fn a_zeroed_range_reads_as_zeros_on_every_node_and_has_its_space() {
     assert!(file.metadata().unwrap().blocks() * 512 >= 200_000);
     drop(file);
     farm.finish();
+}
+
+/// The inode number of what the handle of `file` opens on `mount`.
+#[allow(unsafe_code, reason = "file handles have no safe wrappers")]
+fn open_by_handle(file: &File, mount: &Path) -> Result<u64, Option<i32>> {
+    // A `file_handle`, which begins with the room that it has.
+    let (mut handle, mut mount_id, mount) = ([128u32; 34], 0i32, File::open(mount).unwrap());
+    let (fd, handle) = (file.as_raw_fd(), handle.as_mut_ptr());
+    // SAFETY: the kernel stores at most 128 bytes behind the handle's header, and one `int`.
+    let named = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            fd,
+            c"".as_ptr(),
+            handle,
+            &raw mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    assert_eq!(named, 0);
+    // SAFETY: the kernel only reads the handle.
+    match unsafe { libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle, libc::O_RDONLY) } {
+        -1 => Err(std::io::Error::last_os_error().raw_os_error()),
+        // SAFETY: the call has just made that descriptor.
+        fd => Ok(unsafe { File::from_raw_fd(fd as i32) }.metadata().unwrap().ino()),
+    }
+}
+
+#[test]
+fn a_file_handle_from_another_mount_never_opens_another_file() {
+    let farm = Farm::new(2);
+    let file = File::create_new(farm.path(0, "file")).unwrap();
+    let others =
+        Vec::from_iter((0..20).map(|name| File::create_new(farm.path(1, name.to_string())).unwrap()));
+    let own = Ok(file.metadata().unwrap().ino());
+    assert_eq!(open_by_handle(&file, &farm.path(0, "")), own);
+    let opened = open_by_handle(&file, &farm.path(1, ""));
+    assert!(opened == own || opened == Err(Some(libc::ESTALE)), "{opened:?} instead of {own:?}");
+    drop((file, others));
+    farm.finish();
+}
+
+#[test]
+fn a_file_handle_opens_its_file_on_another_mount() {
+    allmend_env::known_bug("bug-file-handles-do-not-last", "the handle is stale", || {
+        let farm = Farm::new(2);
+        let file = File::create_new(farm.path(0, "file")).unwrap();
+        let (own, opened) = (file.metadata().unwrap().ino(), open_by_handle(&file, &farm.path(1, "")));
+        drop(file);
+        farm.finish();
+        assert_eq!(opened, Ok(own), "the handle is stale");
+    });
 }

@@ -116,6 +116,12 @@ impl Inodes {
         inodes
     }
 
+    /// Goes on with ids that no other mount is likely to have used. The kernel makes file handles of them, which
+    /// programs and NFS clients keep, and may bring to another mount.
+    pub fn scatter_ids(&mut self) {
+        self.last_id += allmend_env::random() >> 1;
+    }
+
     pub fn len(&self) -> usize {
         self.by_id.len()
     }
