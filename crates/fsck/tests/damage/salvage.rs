@@ -110,7 +110,16 @@ fn a_journal_whose_head_is_damaged_loses_nothing() {
 /// One node makes `/docs/old` and gives it to another, which does `work` and leaves. Then the first dies, and
 /// the disk cannot read the end of its journal, where it released the file. A repair must change nothing.
 fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'static) {
-    Specimen::with(Image::unmounted(), 0, async |specimen| {
+    lose_the_release_garbled(0, 0.0, work);
+}
+
+/// The same, but with a `flip_rate` a first repair is tried while the path garbles so many reads.
+fn lose_the_release_garbled(
+    seed: u64,
+    flip_rate: f64,
+    work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'static,
+) {
+    Specimen::with(Image::unmounted(), seed, async |specimen| {
         let (first, second) = (Node::mount(specimen, 1).await, Node::mount(specimen, 2).await);
         let (docs, frames, copy) = (specimen.file("/docs"), specimen.file("/frames"), specimen.clone());
         let make = async move |fs: &Fs| {
@@ -133,8 +142,14 @@ fn lose_the_release_before(work: impl AsyncFnOnce(&Fs, &Specimen, FileId) + 'sta
 
         let bad = BadRange { offset: release, bytes: 64 << 10, reads: true, writes: false };
         let given = specimen.disk.peek(old.block().offset(), BLOCK_BYTES);
-        specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..Faults::default() });
-        let report = specimen.repair().await.unwrap();
+        let faults = Faults { bad_ranges: vec![bad], ..Faults::default() };
+        specimen.disk.set_faults(Faults { flip_rate, ..faults.clone() });
+        let mut report = specimen.repair().await;
+        if report.is_err() && flip_rate > 0.0 {
+            specimen.disk.set_faults(faults);
+            report = specimen.repair().await;
+        }
+        let report = report.unwrap();
         assert!(report.is_sound() && kinds(&report) == [Problem::Slot], "{report}");
         assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == given);
         specimen.disk.set_faults(Faults::default());
@@ -154,6 +169,15 @@ fn a_salvage_does_not_undo_a_later_owners_work() {
     lose_the_release_before(async |fs, specimen, _| {
         _ = fs.unlink(specimen.file("/docs"), b"old").await.unwrap()
     });
+}
+
+#[test]
+fn a_salvage_takes_no_home_for_older_because_its_read_was_garbled() {
+    for seed in 0..40 {
+        lose_the_release_garbled(seed, 0.15, async |fs, _, old| {
+            fs.write(&fs.open(old).await.unwrap().0, WriteAt::End, b"more").await.unwrap();
+        });
+    }
 }
 
 #[test]
