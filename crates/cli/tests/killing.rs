@@ -357,6 +357,47 @@ fn a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it() {
     farm.node(1).resume();
 }
 
+/// The kernel can move a dentry in a lookup only while no other rename is under way. Otherwise it says `ESTALE`.
+#[test]
+fn a_directory_whose_rename_was_killed_is_found_under_its_new_name() {
+    for step in ["fs.rename.after_commit", "fuse.rename.made"] {
+        let farm = Farm::new(1);
+        let node = farm.node(0);
+        farm.shell("mkdir -p 0/old/dir 0/new 0/from 0/to; touch 0/from/file");
+        let _in_use = fs::File::open(node.path("old/dir")).unwrap();
+        let job = start(&farm, "", "os.rename('old/dir', 'new/dir')");
+        let other = start(&farm, "", "os.rename('from/file', 'to/file')");
+        node.set_failpoints(&format!("{step} hold"));
+        job.resume();
+        node.wait_for_failpoint(step);
+        kill(&job, Signal::KILL);
+        node.set_failpoints("fuse.rename.begin hold\nfuse.rename.made hold");
+        other.resume();
+        node.wait_for_failpoint("fuse.rename.begin");
+        let found = fs::metadata(node.path("new/dir"));
+        node.set_failpoints("");
+        assert!(found.is_ok(), "{step}: {found:?}");
+        assert!(other.wait().success());
+    }
+}
+
+#[test]
+fn other_nodes_hear_of_an_extension_whose_call_was_killed_before_its_end() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.ftruncate(fd, 9000)");
+    let file = fs::File::open(farm.path(1, "file")).unwrap();
+    node.set_failpoints("fs.truncate.before_commit hold");
+    job.resume();
+    node.wait_for_failpoint("fs.truncate.before_commit");
+    kill(&job, Signal::KILL);
+    node.set_failpoints("");
+    wait_until("the call to be undone", || node.counter("/fuse/unanswered") == 0);
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    let sent = rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 9000).unwrap();
+    assert_eq!(sent as u64, fs::metadata(node.path("file")).unwrap().len());
+}
+
 /// The kernel lets the caller go by itself, and sends no `INTERRUPT`.
 #[test]
 fn a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards() {

@@ -102,6 +102,14 @@ impl Fs {
             .clone())
     }
 
+    /// Announces the size of `file`, if a call that has failed has extended it first.
+    pub async fn announce_size(&self, file: FileId) -> Result<()> {
+        let locked = self.exclusive(file).await?;
+        let growth = Growth::prepare(self, &locked, locked.size()).await?;
+        drop(locked);
+        growth.announce(self).await
+    }
+
     /// Whom to tell if `file` is given this `size`.
     pub(crate) async fn to_tell_of_shrinking(&self, file: &Exclusive, size: u64) -> Result<Vec<NodeId>> {
         if size >= file.size() {

@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use allmend_env::{Instant, now, sleep};
 use allmend_fs::{FileId, Interrupt};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 use tokio::sync::Notify;
 use zerocopy::FromBytes;
@@ -33,6 +33,8 @@ use crate::kernel::request::Request;
 #[derive(Default)]
 pub struct Interrupts {
     waiting: RefCell<FxHashMap<u64, Rc<Waiting>>>,
+    /// The renames that have been made, and that the kernel must therefore not take for failed.
+    made: RefCell<FxHashSet<u64>>,
     pub abandoned: Cell<u64>,
     /// There is no grace until then. A dying process closes its files one after another.
     hurried_until: Cell<Instant>,
@@ -94,7 +96,14 @@ impl Interrupts {
         waiting.values().filter(|call| !call.saves_pages).for_each(|call| call.interrupt.raise());
     }
 
-    /// Whether the kernel has been told that `request` failed.
+    /// Does the `rest` of a rename that has been made. A sender that is killed meanwhile is told that it has succeeded.
+    pub async fn succeeding(&self, request: &Request, rest: impl Future<Output = ()>) {
+        self.made.borrow_mut().insert(request.header.unique);
+        rest.await;
+        self.made.borrow_mut().remove(&request.header.unique);
+    }
+
+    /// Whether the kernel has had an answer to `request` already.
     pub fn is_abandoned(&self, request: &Request) -> bool {
         self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.is_abandoned.get())
     }
@@ -158,7 +167,10 @@ impl Adapter {
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
-        self.cache.kernel.reply(waiting.header.unique, Err(Errno::INTR));
+        let is_made = self.interrupts.made.borrow().contains(&waiting.header.unique);
+        self.cache
+            .kernel
+            .reply(waiting.header.unique, if is_made { Ok(Reply::Empty) } else { Err(Errno::INTR) });
         if waiting.fills_pages
             && let Ok(inode) = self.inode(NodeId(waiting.header.node))
         {
@@ -191,6 +203,7 @@ impl Adapter {
                 if let Ok(attr) = self.fs.getattr(inode.file.id).await {
                     self.cache.raise_unless_current(&inode.file, attr.size).await;
                 }
+                _ = self.fs.announce_size(inode.file.id).await;
             }
             _ => {}
         }
