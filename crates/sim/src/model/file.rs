@@ -9,9 +9,10 @@ use std::ops::{Range, RangeInclusive};
 use allmend_fs::{Error, Seek, SetXattr};
 
 use super::contents::{Contents, Noise, Seen};
+use super::needs::{self, Need};
 use super::{Outcome, Role, State, Step};
 
-const SECTOR: u64 = 512;
+pub const SECTOR: u64 = 512;
 const PAGE: u64 = 4096;
 
 /// What every file is made with. Changes only add to it, so anyone may always open a file.
@@ -129,6 +130,19 @@ impl State for File {
 
     fn may_linger(op: &Op) -> bool {
         matches!(op, Op::Store(..))
+    }
+
+    fn needs(ops: &[(&Op, &Outcome)]) -> Option<Vec<Need>> {
+        Some(needs::of_file(ops))
+    }
+
+    fn pinned(ops: &[&Op]) -> Option<Vec<Op>> {
+        needs::with_appends_placed(ops)
+    }
+
+    fn outline(&self) -> Self {
+        let (contents, rivals, doomed) = Default::default();
+        Self { contents, rivals, doomed, xattrs: self.xattrs.clone(), ..*self }
     }
 
     fn upholds(&self, _: &Self, _: &Op) -> bool {

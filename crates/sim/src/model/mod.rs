@@ -6,7 +6,9 @@
 
 pub mod contents;
 pub mod file;
+mod foresight;
 pub mod names;
+mod needs;
 pub mod rights;
 pub mod search;
 #[cfg(test)]
@@ -103,6 +105,21 @@ pub trait State: Clone + Default + Eq + std::hash::Hash + fmt::Debug {
     /// Whether `op` may stay in its node's memory for as long as nobody asks for it.
     fn may_linger(_op: &Self::Op) -> bool {
         false
+    }
+
+    /// What each of `ops` needs of the others, if that can be told. Every confirmation must then cover every change.
+    fn needs(_ops: &[(&Self::Op, &Outcome)]) -> Option<Vec<needs::Need>> {
+        None
+    }
+
+    /// A guess at `ops` with more said of them, so that any order of those is one of these too.
+    fn pinned(_ops: &[&Self::Op]) -> Option<Vec<Self::Op>> {
+        None
+    }
+
+    /// This state without what those needs look after.
+    fn outline(&self) -> Self {
+        self.clone()
     }
 
     /// Whether this, which a crash would leave, has all of `seen` that the confirmation `op` covers.

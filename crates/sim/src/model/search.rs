@@ -6,10 +6,12 @@
 //! missed it while its node could still answer, and no `close` or sync covered it.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 
+use super::foresight::Foresight;
 use super::{Outcome, Role, State, Step};
 
 /// A search that has given up this many dead ends gives up altogether, and the seed fails.
@@ -63,6 +65,8 @@ struct World<S> {
     kept: Rc<S>,
     /// What each mount with doomed changes sees.
     views: Vec<(usize, Rc<S>)>,
+    /// The changes that those views have and `kept` has not.
+    doomed: Vec<usize>,
     /// The mount of each unanswered call that has taken effect, in order and until its burial.
     /// Kept only while their number is limited.
     ventures: Vec<usize>,
@@ -71,7 +75,7 @@ struct World<S> {
 struct Search<'a, S: State> {
     calls: &'a [Call<'a, S::Op>],
     points: &'a [Point],
-    /// Whether a node loses only its last changes. No document says so, but it is the quickest guess.
+    /// Whether a node loses only its last changes, and those that may linger. No document says so, but it is the quickest guess.
     loses_in_order: bool,
     /// Whether a burst shares one fate, with nothing in between. That is a guess too: without it, the ways
     /// to cut hundreds of writes, times the places for an unanswered call among them, are too many to try.
@@ -79,6 +83,20 @@ struct Search<'a, S: State> {
     /// How many unanswered calls of mounts that are not yet buried may take effect. Another guess: eight of
     /// them have millions of orders and fates, and that none happened is tried last.
     ventures_max: Option<usize>,
+    /// Whether two worlds that differ only in their bytes count as one. With foresight that is nearly true: whatever
+    /// bytes are still to be read, both have them.
+    goes_by_outlines: bool,
+    /// With this, no choice is made that a later call would rule out.
+    foresight: Option<&'a Foresight>,
+}
+
+/// How a search has ended that found no order.
+struct Stuck {
+    /// Whether it has tried all that its guesses allow.
+    is_certain: bool,
+    /// The furthest point that it got to, and the calls up to there.
+    point: usize,
+    story: String,
 }
 
 /// Fails with the story of the first call that no order explains. `label` says who made a call and when.
@@ -100,31 +118,64 @@ pub fn check<S: State>(calls: &[Call<'_, S::Op>], label: impl Fn(usize) -> Strin
     points.dedup();
     let points = &Vec::from_iter(points.into_iter().map(|(_, point)| point));
 
-    let plain =
-        Search::<S> { calls, points, loses_in_order: true, keeps_bursts_whole: false, ventures_max: None };
-    let has_burst = (0..calls.len()).any(|index| plain.is_in_burst(index));
+    let blind = Search::<S> {
+        calls,
+        points,
+        loses_in_order: true,
+        keeps_bursts_whole: false,
+        ventures_max: None,
+        goes_by_outlines: false,
+        foresight: None,
+    };
+    let has_burst = (0..calls.len()).any(|index| blind.is_in_burst(index));
+    if has_burst && (Search { keeps_bursts_whole: true, ..blind }).run(DEAD_ENDS_FEW, &label).is_ok() {
+        return Ok(());
+    }
+    let Err(mut furthest) = blind.run(DEAD_ENDS_FEW, &label) else { return Ok(()) };
+
+    if let Some(ops) = S::pinned(&Vec::from_iter(calls.iter().map(|call| call.op))) {
+        let calls = &Vec::from_iter(calls.iter().zip(&ops).map(|(call, op)| Call { op, ..*call }));
+        let foresight = Foresight::new::<S>(calls, blind.spans());
+        let pinned = Search { calls, foresight: foresight.as_ref(), goes_by_outlines: true, ..blind };
+        if pinned.run(DEAD_ENDS_MAX, &label).is_ok() {
+            return Ok(());
+        }
+    }
+    let foresight = Foresight::new::<S>(calls, blind.spans());
+    let plain = Search { foresight: foresight.as_ref(), ..blind };
+    let whole = Search { loses_in_order: false, ..plain };
     let by_bursts = || has_burst.then_some(Search { keeps_bursts_whole: true, ..plain }).into_iter();
     let by_ventures = || (0..=VENTURES_FEW).map(|max| Search { ventures_max: Some(max), ..plain });
+    let by_outlines = [&plain, &whole].map(|search| Search { goes_by_outlines: true, ..*search });
     // A guess only leaves orders out, so whatever order it finds is as good as any. The long searches come
     // last because they remember their dead ends, and a million states of a large file take many gigabytes.
-    let is_guessed = by_bursts().any(|search| search.run(DEAD_ENDS_FEW, &label).is_ok())
-        || plain.run(DEAD_ENDS_FEW, &label).is_ok()
-        || plain.finds_by_detours(1)
+    for search in by_outlines.iter().filter(|_| foresight.is_some()) {
+        let Err(stuck) = search.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
+        furthest = std::cmp::max_by_key(stuck, furthest, |it| it.point);
+    }
+    let story = furthest.story;
+    let refuted = || format!("no order of these calls explains the one marked\n{story}");
+    match whole.run(DEAD_ENDS_FEW, &label) {
+        Err(Stuck { is_certain: false, .. }) => {}
+        outcome => return outcome.map_err(|_| refuted()),
+    }
+    let is_guessed = plain.finds_by_detours(1)
         || by_ventures().any(|search| search.finds_by_detours(1))
-        || by_bursts().chain(by_ventures()).any(|search| search.run(DEAD_ENDS_MAX, &label).is_ok());
+        || by_bursts().chain(by_ventures()).any(|search| search.run(DEAD_ENDS_MAX, &label).is_ok())
+        || plain.run(DEAD_ENDS_MAX, &label).is_ok()
+        || plain.finds_by_detours(2);
     if is_guessed {
         return Ok(());
     }
-    let Err(story) = plain.run(DEAD_ENDS_MAX, &label) else { return Ok(()) };
-    if plain.finds_by_detours(2) {
-        return Ok(());
-    }
-    Search { loses_in_order: false, ..plain }.run(DEAD_ENDS_MAX, &label).map_err(|_| story)
+    whole.run(DEAD_ENDS_MAX, &label).map_err(|stuck| match stuck.is_certain {
+        true => refuted(),
+        false => format!("the search found no order in time; it got as far as the call marked\n{story}"),
+    })
 }
 
 impl<S: State> Search<'_, S> {
     /// Depth first. A call takes effect only when its own end, or another's, forces the choice.
-    fn run(&self, dead_ends_max: usize, label: impl Fn(usize) -> String) -> Result<(), String> {
+    fn run(&self, dead_ends_max: usize, label: impl Fn(usize) -> String) -> Result<(), Stuck> {
         let Some(first) = self.advance(World::start()) else { return Ok(()) };
         let (mut furthest, mut path, mut dead_ends) = (first.clone(), vec![(first, 0)], FxHashSet::default());
         while let Some((world, tried)) = path.last_mut().filter(|_| dead_ends.len() < dead_ends_max) {
@@ -133,15 +184,23 @@ impl<S: State> Search<'_, S> {
                 if world.point > furthest.point {
                     furthest = world.clone();
                 }
-                dead_ends.extend(path.pop().map(|(world, _)| world));
+                dead_ends.extend(path.pop().map(|(world, _)| self.key(&world)));
             } else if let Some(chosen) = self.choose(world, *tried - 1) {
                 let Some(next) = self.advance(chosen) else { return Ok(()) };
-                if dead_ends.is_empty() || !dead_ends.contains(&next) {
+                if dead_ends.is_empty() || !dead_ends.contains(&self.key(&next)) {
                     path.push((next, 0));
                 }
             }
         }
-        Err(self.story(&furthest, path.is_empty(), label))
+        Err(Stuck { is_certain: path.is_empty(), point: furthest.point, story: self.story(&furthest, label) })
+    }
+
+    /// What a dead end is remembered by.
+    fn key(&self, world: &World<S>) -> World<S> {
+        let mut key = World { doomed: Vec::new(), ..world.clone() };
+        key.views.sort_by_key(|(mount, _)| *mount);
+        key.states().filter(|_| self.goes_by_outlines).for_each(|state| *state = Rc::new(state.outline()));
+        key
     }
 
     /// Another guess: that wherever the likeliest choices get stuck, `detours_max` others will get further.
@@ -192,6 +251,7 @@ impl<S: State> Search<'_, S> {
                 Point::Deadline(_) => {}
                 Point::Burial(mount) => {
                     world.bury(mount);
+                    world.doomed.retain(|index| self.calls[*index].mount != mount);
                     self.close_observations(&mut world);
                 }
             }
@@ -238,14 +298,20 @@ impl<S: State> Search<'_, S> {
                 return None;
             }
         }
+        let ends_its_log =
+            |it: &usize| self.calls[*it].mount == call.mount && !S::may_linger(self.calls[*it].op);
         let mut next = world.clone();
         next.open.retain(|open| *open != index);
         match choice / count {
             _ if self.is_early(world, call) => return None,
             _ if matches!(S::role(call.op, call.outcome), Role::Confirmation | Role::Fsync) => return None,
-            0 if self.loses_in_order && world.view(call.mount).is_some() => return None,
+            0 | 1 if self.is_hopeless(world, index, choice / count == 1) => return None,
+            0 if self.loses_in_order && world.doomed.iter().any(ends_its_log) => return None,
             0 => next.keep(call)?,
-            1 if call.is_losable && call.buried.is_some() => next.doom(call)?,
+            1 if call.is_losable && call.buried.is_some() => {
+                next.doom(call)?;
+                next.doomed.push(index);
+            }
             2 if matches!(call.outcome, Outcome::Unanswered) => {}
             _ => return None,
         }
@@ -257,6 +323,30 @@ impl<S: State> Search<'_, S> {
         Some(next)
     }
 
+    /// Whether a later call rules out that the call with this `index` takes effect now, to be kept or doomed.
+    fn is_hopeless(&self, world: &World<S>, index: usize, is_doomed: bool) -> bool {
+        let Some(foresight) = self.foresight else { return false };
+        let is_to_come = |call| world.point < foresight.span(call).start || world.open.contains(&call);
+        let would_see = |call: usize| !is_doomed || self.calls[call].mount == self.calls[index].mount;
+        // A write that is lost may leave traces at its node's burial.
+        let may_come = |call: usize| is_to_come(call) || world.doomed.contains(&call);
+        is_doomed && foresight.is_sure(index)
+            || foresight.is_ruinous(index, |call| is_to_come(call) && would_see(call), may_come)
+    }
+
+    /// For each call, the points at which it begins and is due.
+    fn spans(&self) -> Vec<Range<usize>> {
+        let mut spans = vec![0..0; self.calls.len()];
+        for (number, point) in self.points.iter().enumerate() {
+            match *point {
+                Point::Begin(index) => spans[index].start = number,
+                Point::Deadline(index) => spans[index].end = number,
+                Point::Burial(_) => {}
+            }
+        }
+        spans
+    }
+
     fn is_in_burst(&self, index: usize) -> bool {
         let is_alike = |call: &Call<'_, S::Op>| {
             call.mount == self.calls[index].mount
@@ -266,12 +356,9 @@ impl<S: State> Search<'_, S> {
         index >= BURST_CALLS && self.calls[index - BURST_CALLS..=index].iter().all(is_alike)
     }
 
-    fn story(&self, world: &World<S>, is_certain: bool, label: impl Fn(usize) -> String) -> String {
+    fn story(&self, world: &World<S>, label: impl Fn(usize) -> String) -> String {
         let Point::Deadline(due) = self.points[world.point] else { unreachable!("choices are forced") };
-        let mut story = match is_certain {
-            true => "no order of these calls explains the one marked\n".to_owned(),
-            false => "the search found no order in time; it got as far as the call marked\n".to_owned(),
-        };
+        let mut story = String::new();
         let begun = self.points[..world.point].iter().filter_map(|point| match point {
             Point::Begin(index) => Some(*index),
             _ => None,
@@ -290,7 +377,14 @@ impl<S: State> Search<'_, S> {
 
 impl<S: State> World<S> {
     fn start() -> Self {
-        Self { point: 0, open: Vec::new(), kept: Rc::default(), views: Vec::new(), ventures: Vec::new() }
+        Self {
+            point: 0,
+            open: Vec::new(),
+            kept: Rc::default(),
+            views: Vec::new(),
+            doomed: Vec::new(),
+            ventures: Vec::new(),
+        }
     }
 
     fn view(&self, mount: usize) -> Option<&Rc<S>> {
