@@ -58,6 +58,9 @@ pub enum Error {
     /// See [`Caller::may_remove`](crate::Caller::may_remove) and [`WriteAt::EndAt`](crate::WriteAt::EndAt).
     #[error("what the caller found is elsewhere by now")]
     Displaced,
+    /// The call starts again, so no caller sees this.
+    #[error("another node has taken a directory while the call waited for its other locks")]
+    Contended,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,
     #[error("block {block} is corrupt: {damage}")]
@@ -105,7 +108,7 @@ impl Error {
             Self::TooDeep => libc::EXDEV,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Interrupted => libc::EINTR,
-            Self::Stale | Self::Displaced | Self::LeaseVoid => libc::ESTALE,
+            Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Blocked | Self::Stopped => {
                 libc::EIO
             }

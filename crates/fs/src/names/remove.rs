@@ -5,7 +5,8 @@ use allmend_format::inode::{FileKind, Time};
 use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
-use super::owner::{Asker, Call, CallId};
+use super::owner::{Asker, Call};
+use super::scope::Origin;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
@@ -42,7 +43,7 @@ impl Fs {
                 tries += 1;
             }
             self.provisionally(async |it| {
-                self.remove_here(it, (dir, name), is_directory, caller, space, None).await
+                self.remove_here(it, (dir, name), is_directory, caller, space, Origin::insisting()).await
             })
             .await
         })
@@ -74,7 +75,7 @@ impl Fs {
             || hints.guess(dir, name).is_some_and(|it| self.is_owned_elsewhere(it.file))
     }
 
-    /// Removes a name in one transaction here, for this node or as a call that was `forwarded` to it.
+    /// Removes a name in one transaction here, for this node or another.
     pub(super) async fn remove_here(
         &self,
         provisional: &Provisional<'_>,
@@ -82,9 +83,9 @@ impl Fs {
         is_directory: bool,
         caller: &dyn Caller,
         space: &Reservation,
-        forwarded: Option<CallId>,
+        origin: Origin,
     ) -> Result<FileId> {
-        let scope = self.lock_names(provisional, [(dir, name)]).await?;
+        let scope = self.lock_names(provisional, [(dir, name)], origin).await?;
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
@@ -95,7 +96,8 @@ impl Fs {
         edits[1].lose_name(time)?;
         edits[1].remover = Some(caller.uid());
         failpoint("fs.unlink.before_commit").await;
-        self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
+        self.commit_call(origin.forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None })
+            .await?;
         self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)

@@ -2,17 +2,23 @@
 //!
 //! A rename is one transaction under the locks of both names. Those include what it takes to know that no
 //! directory ends up below itself: see `lineage`.
+//!
+//! Directories that many nodes move into each other gather at one owner. Such a move is forwarded without a fetch of
+//! its other parent, and a call that loses a directory to another node follows it there.
 
-use allmend_env::failpoint;
+use allmend_env::{self as env, failpoint};
 use allmend_format::{FileId, NodeId};
+use allmend_locks::Mode;
+use futures::future::try_join_all;
 
 use super::entries::check_name;
-use super::owner::{Asker, Call, CallId, TRIES_MAX};
+use super::owner::{Asker, Call, TRIES_MAX};
 use super::remove::expect_removable;
+use super::scope::Origin;
 use crate::inode::{Provisional, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
-use crate::{Caller, Error, Fs, Rename, Renamed, Result, Root, WRITE};
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
@@ -33,27 +39,82 @@ impl Fs {
     /// [`Fs::rename`], for `caller`.
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
+        let began = env::now();
         self.with_space(async |space| {
             let mut tries = 0;
-            while let owners @ ([Some(_), _] | [_, Some(_)]) = self.owners_of(names, tries).await? {
-                let ask = self.rename_through(owners, names, rule, caller, space, &mut tries);
-                if let Some(renamed) = Box::pin(ask).await? {
+            loop {
+                let renamed = match self.owners_of(names, tries).await? {
+                    [None, None] => {
+                        let is_owned = |(dir, _)| self.locks.is_sticky(Lock::File(dir).key());
+                        if self.moves_directory(names) && names.into_iter().any(is_owned) {
+                            Box::pin(self.own_together(names)).await?;
+                        }
+                        let origin = Origin { forwarded: None, began, insists: tries >= TRIES_MAX };
+                        let here = async |it: &Provisional<'_>| {
+                            self.rename_here(it, names, rule, caller, space, origin).await
+                        };
+                        match self.provisionally(here).await {
+                            Err(Error::Contended) => None,
+                            renamed => Some(renamed?),
+                        }
+                    }
+                    owners => {
+                        Box::pin(self.rename_through(owners, names, rule, caller, space, &mut tries)).await?
+                    }
+                };
+                if let Some(renamed) = renamed {
                     return Ok(renamed);
                 }
                 tries += 1;
             }
-            self.provisionally(async |it| self.rename_here(it, names, rule, caller, space, None).await).await
         })
         .await
     }
 
-    async fn owners_of(
-        &self,
-        [(from_dir, _), (to_dir, _)]: Names<'_>,
-        tries: u32,
-    ) -> Result<[Option<NodeId>; 2]> {
+    /// The other nodes that are thought to own the two directories. If there is none, the locks are fetched.
+    async fn owners_of(&self, names: Names<'_>, tries: u32) -> Result<[Option<NodeId>; 2]> {
+        let [from_dir, to_dir] = names.map(|(dir, _)| dir);
+        // An owner that moves a directory takes both parents, so to fetch the other one here would be in vain.
+        let is_enough = |owners: [Option<NodeId>; 2]| {
+            tries < TRIES_MAX && owners != [None; 2] && self.moves_directory(names)
+        };
+        let known = [from_dir, to_dir].map(|dir| self.known_owner(dir));
+        if is_enough(known) {
+            return Ok(known);
+        }
         let first = self.owner_of(from_dir, tries).await?;
-        Ok([first, if to_dir == from_dir { first } else { self.owner_of(to_dir, tries).await? }])
+        Ok(match [first, None] {
+            _ if to_dir == from_dir => [first; 2],
+            owners if is_enough(owners) => owners,
+            _ => [first, self.owner_of(to_dir, tries).await?],
+        })
+    }
+
+    /// Whether a directory probably gets another parent, or is replaced from another parent.
+    fn moves_directory(&self, names: Names<'_>) -> bool {
+        let is_directory =
+            |(dir, name)| self.directories.hints.guess(dir, name).is_some_and(|it| it.is_directory());
+        names[0].0 != names[1].0 && names.into_iter().any(is_directory)
+    }
+
+    /// Becomes the owner of both directories of a rename, and of those that it moves. If they were only locked, the
+    /// next node to want one would take it, and no node would ever have all that a move needs.
+    pub(super) async fn own_together(&self, names: Names<'_>) -> Result<()> {
+        let targets = names.into_iter().filter_map(|(dir, name)| self.directories.hints.guess(dir, name));
+        let moved = targets.filter(|it| it.is_directory()).map(|it| it.file);
+        let take = async |dir| {
+            self.owner_of(dir, TRIES_MAX).await?;
+            match self.locks.is_sticky(Lock::File(dir).key()) {
+                true => Ok(()),
+                false => self.own_if_in_demand(&self.exclusive(dir).await?).await,
+            }
+        };
+        let own = async |dir| match take(dir).await {
+            // The guess was out of date.
+            Err(Error::Stale) => Ok(()),
+            taken => taken,
+        };
+        try_join_all(names.into_iter().map(|(dir, _)| dir).chain(moved).map(own)).await.map(drop)
     }
 
     /// One try at a rename whose directories are thought to have these `owners` on other nodes, one at least.
@@ -67,23 +128,30 @@ impl Fs {
         tries: &mut u32,
     ) -> Result<Option<Renamed>> {
         let ([(from_dir, from), (to_dir, to)], hints) = (names, &self.directories.hints);
+        let key = |side: usize| Lock::File(names[side].0).key();
         let is_shared = |side: usize| {
             let is_served_here =
                 self.inodes.borrow().get(&names[side].0).is_some_and(|it| it.tenure.is_serving());
-            owners[side].is_some() || is_served_here
+            let is_unknown =
+                self.moves_directory(names) && self.locks.holds(key(side)) != Some(Mode::Exclusive);
+            owners[side].is_some() || is_served_here || is_unknown
         };
-        // Two shared directories that trade names get one owner. All nodes pick the same, so that they stay there.
+        // Two shared directories that trade names get one owner. It is the one in the lower slot, so that however
+        // many directories are tangled, they all end up on one node and stay there.
         let joins = from_dir != to_dir && is_shared(0) && is_shared(1);
-        let side = usize::from(if joins { to_dir < from_dir } else { owners[0].is_none() });
+        let rank = |side: usize| {
+            let me = (joins && self.locks.is_sticky(key(side))).then(|| self.cluster.me());
+            owners[side].or(me).map_or(u32::MAX, |owner| owner.slot.0.into())
+        };
+        let side = usize::from(rank(1) < rank(0));
         let (dir, Some(owner)) = (names[side].0, owners[side]) else {
             *tries = TRIES_MAX;
             return Ok(None);
         };
 
-        let guesses = names.map(|(dir, name)| hints.guess(dir, name));
         let is_plain = from_dir == to_dir
-            || !guesses.iter().flatten().any(|it| it.is_directory())
-                && (side == 1 || guesses[1].is_none() && caller.may_remove(None));
+            || !self.moves_directory(names)
+                && (side == 1 || hints.guess(to_dir, to).is_none() && caller.may_remove(None));
         let is_for_owner = names.iter().any(|(dir, name)| self.is_for_owner(*dir, name));
         if *tries == 0
             && is_plain
@@ -103,7 +171,7 @@ impl Fs {
         self.forward((dir, owner), &call, caller, tries).await
     }
 
-    /// Renames in one transaction here, for this node or as a call that was `forwarded` to it.
+    /// Renames in one transaction here, for this node or another.
     pub(super) async fn rename_here(
         &self,
         provisional: &Provisional<'_>,
@@ -111,10 +179,10 @@ impl Fs {
         rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
-        forwarded: Option<CallId>,
+        origin: Origin,
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
-        let scope = self.lock_names(provisional, names).await?;
+        let scope = self.lock_names(provisional, names, origin).await?;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
         let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
@@ -175,7 +243,7 @@ impl Fs {
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;
-        self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
+        self.commit_call(origin.forwarded, &scope.inodes, edits, renamed).await?;
         self.directories.hints.note(from_dir, from, swapped);
         self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use allmend_format::inode::Flag;
 use allmend_locks::{Guard, Key, Mode};
@@ -16,12 +16,29 @@ use rustc_hash::FxHashMap;
 
 use super::entries::Target;
 use super::lineage::Lineage;
+use super::owner::{CallId, TRIES_MAX};
 use crate::inode::{Exclusive, Provisional, Shared};
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
 
-/// How long one directory is held at first while another is waited for.
+/// How long one directory is held at least while another is waited for.
 const PATIENCE: Duration = Duration::from_millis(20);
+
+/// Where a call that is run on this node comes from.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    /// `None` if it is this node's own.
+    pub forwarded: Option<CallId>,
+    pub began: Instant,
+    /// Whether it takes a directory back from a node that has taken it away. Otherwise it fails as [`Error::Contended`].
+    pub insists: bool,
+}
+
+impl Origin {
+    pub fn insisting() -> Self {
+        Self { forwarded: None, began: env::now(), insists: true }
+    }
+}
 
 /// Exclusive locks on `N` names.
 pub struct Scope<const N: usize> {
@@ -77,9 +94,10 @@ impl Fs {
         &self,
         provisional: &Provisional<'_>,
         names: [(FileId, &[u8]); N],
+        origin: Origin,
     ) -> Result<Scope<N>> {
         let mut guesses = names.map(|(dir, name)| self.directories.hints.guess(dir, name));
-        let (mut above, mut described) = (Vec::new(), Vec::new());
+        let (mut above, mut described, mut has_tried) = (Vec::new(), Vec::new(), false);
         loop {
             let dirs = names.iter().map(|(dir, _)| Lock::File(*dir));
             let changed = dirs
@@ -90,7 +108,12 @@ impl Fs {
             let mut keys: Vec<_> = changed.chain(read).collect();
             keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
             keys.dedup_by_key(|(key, _)| *key);
-            let guards = self.lock_inodes(&keys).await?;
+            let is_lost = |(dir, _): &(FileId, _)| self.locks.holds(Lock::File(*dir).key()).is_none();
+            if std::mem::replace(&mut has_tried, true) && !origin.insists && names.iter().any(is_lost) {
+                env::reached("a call left a directory to the node that had taken it");
+                return Err(Error::Contended);
+            }
+            let Some(guards) = self.try_lock_inodes(&keys, origin.began).await? else { continue };
             let mut scope = Scope {
                 targets: [None; N],
                 encloses: [false; N],
@@ -182,28 +205,44 @@ impl Fs {
         }
     }
 
-    /// Takes the locks of inodes in their order.
-    ///
-    /// A directory whose link is prepared is held while its parent is waited for, whichever comes first
-    /// in that order. So whoever wants two directories lets go of all from time to time. And since one of
-    /// them may be serving other nodes, it first fetches each lock with nothing held.
+    /// Takes the locks of inodes in their order, however often it has to start again.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
+        let began = env::now();
+        loop {
+            if let Some(guards) = self.try_lock_inodes(locks, began).await? {
+                return Ok(guards);
+            }
+        }
+    }
+
+    /// Takes the locks of inodes in their order, for a call that `began` then. `None` if it has had to let go.
+    ///
+    /// A directory whose link is prepared is held while its parent is waited for, whichever comes first in that
+    /// order. So whoever wants two directories lets go of all after a while: after as long as the call has taken so
+    /// far, so that an old call outlasts the young ones. And since one of the directories may be serving other nodes,
+    /// it first fetches each lock with nothing held.
+    async fn try_lock_inodes(&self, locks: &[(Key, Mode)], began: Instant) -> Result<Option<Vec<Guard>>> {
         let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
         if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
-            return self.unless_blocked(locks, self.locks.lock_all(locks)).await;
+            return self.unless_blocked(locks, self.locks.lock_all(locks)).await.map(Some);
         }
-        let mut patience = PATIENCE;
-        loop {
-            let missing = locks
-                .iter()
-                .filter(|(key, mode)| self.locks.holds(*key) < Some(*mode) || patience > PATIENCE);
-            try_join_all(missing.map(async |&(key, mode)| self.take_lock(key, mode).await.map(drop))).await?;
-            if let Ok(guards) = env::timeout(patience, self.locks.lock_all(locks)).await {
-                return Ok(guards?);
-            }
-            env::reached("a caller let go of one directory to wait for another");
-            patience *= 2;
+        let is_old = began.elapsed() >= PATIENCE;
+        let missing = locks.iter().filter(|(key, mode)| is_old || self.locks.holds(*key) < Some(*mode));
+        try_join_all(missing.map(|&(key, mode)| self.fetch(key, mode))).await?;
+        let guards = env::timeout(began.elapsed().max(PATIENCE), self.locks.lock_all(locks)).await;
+        let let_go = |_: &_| env::reached("a caller let go of one directory to wait for another");
+        Ok(guards.inspect_err(let_go).ok().transpose()?)
+    }
+
+    /// Brings a lock here. A directory that is in demand is owned too, or the next node in its queue would take it.
+    async fn fetch(&self, key: Key, mode: Mode) -> Result<()> {
+        if let (Some(Lock::File(dir)), Mode::Exclusive) = (Lock::from_key(key), mode)
+            && dir.is_directory()
+            && Box::pin(self.owner_of(dir, TRIES_MAX)).await.is_ok()
+        {
+            return Ok(());
         }
+        self.take_lock(key, mode).await.map(drop)
     }
 
     /// Adds the targets' inodes to `scope`. To wait now for a lock that was not guessed would break the

@@ -18,6 +18,7 @@ use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
 use crate::inode::{Exclusive, Provisional};
 use crate::names::entries::Target;
+use crate::names::scope::Origin;
 use crate::space::Reservation;
 use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
@@ -144,6 +145,7 @@ impl Fs {
                 Ok(files) => Reply::Done(files),
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
+                Err(Error::Contended) => Reply::NotOwner,
                 Err(error) => {
                     let is_it =
                         |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);
@@ -163,28 +165,29 @@ impl Fs {
         guess: Option<Target>,
         caller: &Credentials,
     ) -> Result<Renamed> {
-        // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
-        // by side.
-        if let Some(guess) = guess.filter(|guess| self.is_plausible(guess.file)) {
-            let (dir, name) = &call.names()[0];
-            self.directories.hints.note(*dir, name, Some(guess));
-            drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
+        let origin = Origin { forwarded: Some(id), began: env::now(), insists: false };
+        let guess = guess.filter(|guess| self.is_plausible(guess.file));
+        if let (Some(_), (dir, name)) = (guess, &call.names()[0]) {
+            self.directories.hints.note(*dir, name, guess);
         }
         if let Call::Rename { names, joins: true, .. } = call {
-            for (dir, _) in names {
-                self.owner_of(*dir, TRIES_MAX).await?;
-            }
+            self.own_together(names.each_ref().map(|(dir, name)| (*dir, &**name))).await?;
+        }
+        // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
+        // by side.
+        if let Some(guess) = guess {
+            drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
         }
         let run = async |provisional: &Provisional<'_>, space: &Reservation| {
             let outcome = match call {
                 Call::Remove { name: (dir, name), is_directory } => {
                     let removed =
-                        self.remove_here(provisional, (*dir, name), *is_directory, caller, space, Some(id));
+                        self.remove_here(provisional, (*dir, name), *is_directory, caller, space, origin);
                     removed.await.map(|moved| Renamed { moved, other: None })
                 }
                 Call::Rename { names, rule, .. } => {
                     let names = names.each_ref().map(|(dir, name)| (*dir, &**name));
-                    self.rename_here(provisional, names, *rule, caller, space, Some(id)).await
+                    self.rename_here(provisional, names, *rule, caller, space, origin).await
                 }
             };
             provisional.rest_on(self.journal.last());

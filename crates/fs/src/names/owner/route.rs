@@ -171,6 +171,17 @@ impl Fs {
             && self.locks.holds(Lock::File(dir).key()).is_none()
     }
 
+    /// The other node that owns `dir`, if it has been heard from lately. This asks nobody.
+    pub(crate) fn known_owner(&self, dir: FileId) -> Option<NodeId> {
+        let follow = |route: &mut Route| {
+            route.uses += 1;
+            // An owner that has not been heard from for so long may have given the directory up, and died.
+            let is_blocked = self.cluster.is_blocked(Blockage::Recovery(route.owner));
+            (route.heard_at.elapsed() <= LULL && !is_blocked).then_some(route.owner)
+        };
+        self.is_owned_elsewhere(dir).then(|| self.directories.routes.with(dir, follow)?)?
+    }
+
     /// Takes the lock of `dir`, or names the node that is thought to own it. `tries` counts how often the
     /// caller has turned to an owner in vain.
     pub(crate) async fn reach(&self, dir: FileId, mode: Mode, tries: u32) -> Result<Reach> {
@@ -211,12 +222,7 @@ impl Fs {
         let (key, routes) = (Lock::File(dir).key(), &self.directories.routes);
         let held = self.locks.holds(key);
         let is_blocked = |owner| self.cluster.is_blocked(Blockage::Recovery(owner));
-        let follow = |route: &mut Route| {
-            route.uses += 1;
-            // An owner that has not been heard from for so long may have given the directory up, and died.
-            (route.heard_at.elapsed() <= LULL && !is_blocked(route.owner)).then_some(route.owner)
-        };
-        if let Some(owner) = (!insists && held.is_none()).then(|| routes.with(dir, follow)?).flatten() {
+        if let Some(owner) = (!insists).then(|| self.known_owner(dir)).flatten() {
             return Ok(Reach::There(owner));
         }
         let taken = match insists {

@@ -119,7 +119,7 @@ impl Exclusive {
 
 impl Fs {
     /// Makes this node the owner of `dir` if that is in demand.
-    pub(super) async fn own_if_in_demand(&self, dir: &Exclusive) -> Result<()> {
+    pub(crate) async fn own_if_in_demand(&self, dir: &Exclusive) -> Result<()> {
         if !dir.is_in_demand() || dir.expect_directory().is_err() || dir.is_prepared() {
             return Ok(());
         }

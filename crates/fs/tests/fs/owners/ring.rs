@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_disk::Faults;
-use allmend_env::{known_bug, random, sim, sleep};
+use allmend_env::{random, sim, sleep};
 use allmend_fs::{FileId, Fs, Rename};
 use futures::future::join_all;
 
@@ -45,8 +45,8 @@ async fn keep_moving(fs: &Fs, top: FileId) -> Vec<Duration> {
 fn no_move_starves_while_all_nodes_tangle_a_few_directories() {
     const DISK_LATENCY: Duration = Duration::from_millis(20);
     const NODES: u16 = 48;
-    known_bug("bug-tangled-moves-starve", "a move waited", || {
-        on_volume_with_slots(1, NODES, 1024 * MIB, async |rig| {
+    for seed in 1..=3 {
+        on_volume_with_slots(seed, NODES, 1024 * MIB, async |rig| {
             let mut nodes = Vec::new();
             for _ in 0..NODES {
                 nodes.push(rig.mount().await);
@@ -68,5 +68,5 @@ fn no_move_starves_while_all_nodes_tangle_a_few_directories() {
             let is_fair = median < 5 * DISK_LATENCY && longest < 300 * DISK_LATENCY;
             assert!(is_fair, "a move waited {longest:?}, and half of them {median:?}");
         });
-    });
+    }
 }
