@@ -12,8 +12,7 @@ On `0840c75`, 5 of the 20,000 seeds from 2000000 failed with `--syscalls`. No ze
 | 2004054, 2005828, 2007213, 2007385 | [The search gave up](bug-the-search-gives-up-on-a-right-history.md). They may be right or wrong. |
 
 Slightly earlier code failed two more ways. In seed 1002642 a store to a mapping succeeded beside a local truncate to 0. In seed 200747 a mapping went by the old size after
-the node that was extending its file had died. With `--kills all`, 13 of 5,000 seeds failed: seven searches gave up, five look like
-[punches left half done](bug-crash-leaves-a-punch-half-done.md), and one was a gap in the model of the kernel.
+the node that was extending its file had died.
 
 ## Cause
 

@@ -232,3 +232,23 @@ fn a_loss_may_come_to_light_only_after_hundreds_of_later_writes() {
     history.push((LIVING, 1010, 1011, stat(8192 * 299 + NEW.length)));
     assert!(is_allowed::<File>(&history));
 }
+
+#[test]
+fn a_late_read_may_show_either_write_of_each_of_many_pairs_but_no_third() {
+    let history = |last: u64| {
+        let read = move |number: u64| {
+            let from = if number == 39 { last } else { 2000 * u64::from(number.is_multiple_of(3)) };
+            let seen = Seen(Noise { from, ..NEW }.bytes().into());
+            (
+                LIVING,
+                500 + 2 * number,
+                501 + 2 * number,
+                file::Op::SeesBytes { offset: 8192 * number, asked: 1024, seen },
+            )
+        };
+        Vec::from_iter(two_streams([LIVING, LIVING], 1, 40).chain((0..40).map(read)))
+    };
+    assert!(is_allowed::<File>(&history(0)) && is_allowed::<File>(&history(2000)));
+    let wrong = history(7000);
+    assert!(!is_allowed::<File>(&[wrong[78].clone(), wrong[79].clone(), wrong[119].clone()]));
+}
