@@ -15,6 +15,8 @@ The calls that can wait for long (a walk, a `stat`, a read and the `syncfs`) are
 The lookups that lead to an inode are not, but each is answered in the turn in which it is read.
 
 **Still open for a notification** that waits for a locked page. Its thread cannot do without the device.
+A clone of the device (`FUSE_DEV_IOC_CLONE`) would not do: `fuse_dev_release` fails only the requests that have been read, and ends the connection only with the last clone.
+The page's reader would ask again, or the drop would write a dirty page, and nobody would read that request. Only a process that survives can end the connection.
 
 ## Test
 

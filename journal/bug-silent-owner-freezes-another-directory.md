@@ -23,6 +23,9 @@ A change of the directory's mode, owner or attributes still waits, since the mov
 A listing must show the name or not, and only the owner knows which is true: others may have seen the file in `out` already. Having the asker decide would leave the doubt in the hot directory.
 What would do is to prepare no moves, and take both directories' locks. Every such move would then take the hot directory from its owner, at three disk writes one after another.
 
+The listing could also answer at once with the state from before the move. A program that had seen the file leave `out` would then miss it in `project` too, and a mirror would delete it.
+That is worse than a wait which ends with the owner's recovery.
+
 ## Test
 
 `fs/tests/fs/owners/bystanders.rs`. There, `a_move_that_waits_for_a_silent_owner_holds_up_no_listing_of_the_other_directory` is expected to fail.
