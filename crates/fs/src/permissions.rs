@@ -1,7 +1,7 @@
 //! Who may do what to a file, by the rules of a local Linux file system.
 //!
-//! The kernel checks no permissions for us, since it could only go by what it last looked up. Every check is
-//! made here, against [`Permissions`] that were read under the file's lock. What cannot be learned about a
+//! The kernel checks first, but another node can change the file before the request is served. So every check is
+//! made again here, against [`Permissions`] that were read under the file's lock. What cannot be learned about a
 //! caller counts against it.
 
 use allmend_format::FileId;

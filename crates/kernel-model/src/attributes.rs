@@ -40,12 +40,12 @@ impl Process {
         self.stat_inode(&file.0.inode).await
     }
 
-    /// `open_by_handle_at` and `statx`, with `AT_STATX_FORCE_SYNC` or else `AT_STATX_DONT_SYNC`. It gives the size.
-    pub async fn stat_by_handle(&self, nodeid: u64, forces: bool) -> Result<u64> {
+    /// `open_by_handle_at` and `statx`, with `AT_STATX_FORCE_SYNC` or else `AT_STATX_DONT_SYNC`.
+    pub async fn stat_by_handle(&self, nodeid: u64, forces: bool) -> Result<Attr> {
         let inode = self.find_by_handle(nodeid).await?.positive();
-        let size = if forces { self.getattr(&inode, None).await?.size } else { inode.size() };
+        let attr = if forces { self.getattr(&inode, None).await? } else { inode.attr() };
         self.kernel.preempt().await;
-        Ok(size)
+        Ok(attr)
     }
 
     /// `lseek` to the end.

@@ -9,8 +9,8 @@
 //! 2. Then the new attributes are stored, without a timeout.
 //! 3. Once they have stood for a while they get one, in a reply that changes nothing.
 //!
-//! The kernel itself acts on the mode and the owner. A reply that changes those must
-//! be stored, so it waits out the earlier timeout instead of step 1. That is why timeouts are short. Nothing is
+//! The kernel checks permissions by the mode and the owner that it has stored. A change of those waits out the
+//! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short. Nothing is
 //! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
 
 use std::cell::Cell;
@@ -23,6 +23,7 @@ use allmend_fs::{Attr, Entry};
 
 use super::inodes::{File, Inode};
 use super::receipts::WAIT_MAX;
+use super::rights::{StoredRights, rights_in};
 use super::{Cache, count};
 use crate::kernel::abi;
 use crate::kernel::reply::Timeout;
@@ -46,8 +47,7 @@ pub struct Attributes {
     told: Cell<abi::Attr>,
     /// From when `told` may get a timeout. `None` until it has been sent in a reply that the kernel may store.
     settled_from: Cell<Option<Instant>>,
-    /// Whether `told` has a change that the kernel acts on, and has not settled.
-    must_be_stored: Cell<bool>,
+    pub rights: StoredRights,
     /// When the last timeout ends, if its caller has run at once.
     timeout_end: Cell<Instant>,
     /// Whether a timeout has been granted since they were last expired, or a reply sent that must not come late.
@@ -63,7 +63,7 @@ impl Attributes {
             told: attr.into(),
             // Another thread can find the new inode before it has its mode and its owner.
             settled_from: None.into(),
-            must_be_stored: false.into(),
+            rights: StoredRights::default(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
             is_placeholder: false,
@@ -72,6 +72,15 @@ impl Attributes {
 
     pub fn told(&self) -> abi::Attr {
         self.told.get()
+    }
+
+    /// Notes what a reply is to say. False if it says the same as the last.
+    fn replace(&self, new: abi::Attr) -> bool {
+        let old = self.told.replace(new);
+        if rights_in(&new) != rights_in(&old) {
+            self.rights.are_behind.set(true);
+        }
+        new != old
     }
 
     pub(super) fn needs_expiry(&self) -> bool {
@@ -104,33 +113,27 @@ impl Cache {
     /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`. The reply must follow at once.
     pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
         let (state, new) = (&inode.attributes, to_wire(attr));
-        let old = state.told.replace(new);
-        if new != old && !planted(Bug::TornAttributes) {
+        if state.replace(new) && !planted(Bug::TornAttributes) {
             state.unsettle();
         }
-        if (new.mode, new.uid, new.gid) != (old.mode, old.uid, old.gid) {
-            state.must_be_stored.set(true);
+        state.rights.withheld_since.take();
+        if state.rights.may_differ() && Box::pin(self.store_rights(inode, thread)).await {
+            return self.discard(inode, new, thread);
         }
         let is_regular = attr.kind == FileKind::Regular;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
         if is_settled && !would_resize() {
-            state.must_be_stored.set(false);
+            state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
             return (new, self.grant(state, attr.valid_until));
         }
-        if state.must_be_stored.get() {
-            Box::pin(state.outlast_timeout()).await;
-        }
-        if would_resize() || !state.must_be_stored.get() && state.timeout_may_be_running() {
-            if state.must_be_stored.get() {
-                // Only the node's own call can bring an open inode the new mode together with another size.
-                Box::pin(self.stat_ourselves(inode, WAIT_MAX)).await;
-            }
+        let must_be_stored = state.rights.are_behind.get();
+        if would_resize() || !must_be_stored && state.timeout_may_be_running() {
             return self.discard(inode, new, thread);
         }
-        if state.must_be_stored.get() {
+        if must_be_stored {
             // A notification would make the kernel discard this reply, or be undone by it.
             inode.file.receipts.add(self.receipts.expect(thread));
         }
@@ -159,18 +162,26 @@ impl Cache {
 
     /// The attributes for the node's own `stat`, once no timeout runs.
     pub fn tell_ourselves(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        inode.attributes.told.set(to_wire(attr));
+        inode.attributes.replace(to_wire(attr));
         inode.attributes.unsettle();
         inode.size.mention(attr.size);
         self.lowered_by(inode, attr.size, thread);
         (to_wire(attr), Timeout::NONE)
     }
 
-    /// The attributes of a directory that the node's own call passes through, which the kernel is made to discard.
-    pub fn tell_root_again(&self, inode: &Inode) -> (abi::Attr, Timeout) {
+    /// The last attributes again, for a check of permissions that must not wait. The kernel is made to discard them.
+    pub fn tell_again(&self, inode: &Inode) -> (abi::Attr, Timeout) {
         self.try_expire(inode);
         let told = inode.attributes.told();
-        (abi::Attr { mode: told.mode | libc::S_IFDIR, ..told }, Timeout::NONE)
+        // The root may have been told nothing yet.
+        let kind = if inode.file.id.is_directory() { libc::S_IFDIR } else { 0 };
+        (abi::Attr { mode: told.mode | kind, ..told }, Timeout::NONE)
+    }
+
+    /// The last attributes again, for the kernel to store, while no timeout runs and nothing goes by the size.
+    pub fn tell_to_store(&self, inode: &Inode, thread: u32) -> (abi::Attr, Timeout) {
+        self.offer(inode, inode.attributes.told(), thread);
+        (inode.attributes.told(), Timeout::NONE)
     }
 
     /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.
@@ -195,10 +206,13 @@ impl Cache {
     /// The attributes for a reply that the kernel stores whenever `thread` runs, whatever has happened by then.
     pub fn tell_firmly(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
         let new = to_wire(attr);
-        inode.attributes.told.set(new);
+        if rights_in(&inode.attributes.told.replace(new)) != rights_in(&new) {
+            inode.attributes.rights.on_their_way.add(self.receipts.expect(thread));
+        }
         inode.attributes.unsettle();
-        if attr.kind == FileKind::Regular {
-            self.set_by(inode, new.size, thread);
+        match attr.kind {
+            FileKind::Regular => self.set_by(inode, new.size, thread),
+            _ => inode.file.receipts.add(self.receipts.expect(thread)),
         }
         (new, Timeout::NONE)
     }
@@ -246,11 +260,11 @@ impl Cache {
 }
 
 /// For the inode of a file whose lock is withheld. The kernel keeps a directory locked during a lookup, so the
-/// lookup must not wait. The call that follows does, and no call goes by these: they only let an `execve` get as
-/// far as its `OPEN`.
-pub fn placeholder(found: &Entry, uid: u32) -> Attributes {
-    let mode = found.kind.mode_bits() | 0o111;
-    let attr = abi::Attr { ino: found.file.block().0, mode, nlink: 1, uid, ..Default::default() };
+/// lookup must not wait. The check of permissions that follows does. Where the kernel asks only who owns the file, it
+/// finds the caller, and so leaves the verdict to the node.
+pub fn placeholder(found: &Entry, uid: u32, gid: u32) -> Attributes {
+    let mode = found.kind.mode_bits() | 0o700;
+    let attr = abi::Attr { ino: found.file.block().0, mode, nlink: 1, uid, gid, ..Default::default() };
     Attributes { is_placeholder: true, ..Attributes::new(attr) }
 }
 

@@ -23,6 +23,11 @@ pub struct Sender<'a> {
 }
 
 impl Sender<'_> {
+    /// The user and the group that the request names.
+    pub fn ids(&self) -> (u32, u32) {
+        (self.header.uid, self.header.gid)
+    }
+
     fn credentials(&self) -> Option<&Credentials> {
         let InHeader { thread, uid, gid, .. } = self.header;
         self.credentials.get_or_init(|| self.kernel.credentials(thread, uid, gid)).as_ref()

@@ -6,10 +6,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, reached, timeout};
+use allmend_env::{Instant, failpoint, now, reached, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Error, Handle, READ, WRITE};
+use allmend_fs::{Attr, Error, Handle};
 use rustix::io::Errno;
 
 use super::caller::Sender;
@@ -18,11 +18,14 @@ use super::sightings::Sighting;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, placeholder, to_wire};
-use crate::kernel::reply::{Entry, Reply, Timeout};
+use crate::kernel::reply::{Entry, Reply};
 use crate::kernel::request::Request;
 
 /// How long the attributes of a directory that is new to the kernel are waited for.
 const PATIENCE: Duration = Duration::from_millis(30);
+
+/// How long the owner of a file that the kernel knows is waited for, by all lookups together. Most of these hold no lock.
+const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a name is looked up while its directories keep moving. The last one is followed instead.
 const FINDS_MAX: usize = 3;
@@ -32,8 +35,6 @@ struct Found {
     entry: allmend_fs::Entry,
     /// For a caller that is retrying.
     handle: Option<Handle>,
-    /// Whether it is a FIFO, a socket or a device that the caller may not use.
-    is_forbidden: bool,
 }
 
 impl Adapter {
@@ -62,7 +63,7 @@ impl Adapter {
         let obstacle = self.retries.obstacle(request, name);
         let mut finds = 0;
         // A move that is announced before its directory has an inode finds nothing to put right.
-        let (Found { entry, handle, is_forbidden }, is_private, missed) = loop {
+        let (Found { entry, handle }, is_private, missed) = loop {
             let heard = self.moves.heard();
             let found = match self.find(parent, name, &sender, is_retrying, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
@@ -80,15 +81,12 @@ impl Adapter {
                 _ => reached("a directory was moved while it was being looked up"),
             }
         };
-        if let Some(attr) = entry.attr.filter(|_| is_forbidden) {
-            return Ok((self.isolate(&attr), Sighting::Private, entry.kind));
-        }
         let inode = match self.moves.offer(request.header.thread, name, entry.file) {
             Some(offered) => {
                 self.cache.inodes.borrow().repeat(&offered);
                 offered
             }
-            None => self.inode_for(name, &entry, request.header.uid, is_private),
+            None => self.inode_for(name, &entry, request, is_private),
         };
         missed.into_iter().for_each(|place| self.check_place(place));
         if let Some(handle) = handle {
@@ -130,15 +128,40 @@ impl Adapter {
                 _ => false,
             };
             if is_enough && !holds {
-                return Ok(Found { entry, handle: None, is_forbidden: false });
+                let attr = match entry.attr {
+                    None => Box::pin(self.if_given_away(name, entry.file, sender)).await,
+                    attr => attr,
+                };
+                return Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle: None });
             }
-            match Box::pin(self.complete(entry, sender, holds)).await {
+            match Box::pin(self.complete(entry, holds)).await {
                 Err(Error::Stale) if vanished.replace(entry.file) != Some(entry.file) => {}
                 // A name outlives its file only on a damaged volume.
                 Err(Error::Stale) => return Err(Errno::IO),
                 found => return found.map_err(in_directory),
             }
         }
+    }
+
+    /// The attributes of `file`, if the kernel has another owner or group for it, and might refuse `sender` for that. It
+    /// does not ask before it checks who owns a file (`setattr_prepare`, `check_sticky`).
+    async fn if_given_away(&self, name: &Name, file: FileId, sender: &Sender<'_>) -> Option<Attr> {
+        let inode = self.cache.inodes.borrow().find(name, file)?;
+        let (told, since) = (inode.attributes.told(), &inode.attributes.rights.withheld_since);
+        if sender.ids().0 == 0 || sender.ids() == (told.uid, told.gid) {
+            return None;
+        }
+        let give_up = since.get().unwrap_or(now()) + OWNER_PATIENCE;
+        since.set(Some(give_up - OWNER_PATIENCE));
+        let learn = async {
+            let is = self.fs.permissions(file).await.ok()?;
+            since.take();
+            match (is.uid, is.gid) == (told.uid, told.gid) {
+                true => None,
+                false => self.fs.getattr(file).await.ok(),
+            }
+        };
+        timeout(give_up.saturating_duration_since(now()), learn).await.ok()?
     }
 
     /// The kernel removes only what it has looked up. So root is given an inode for a damaged file, with which every
@@ -148,16 +171,11 @@ impl Adapter {
         let (file, kind) = found.ok().flatten().ok_or(Errno::IO)?;
         let kind = if kind == FileKind::Directory { kind } else { FileKind::Regular };
         let entry = allmend_fs::Entry { file, kind, attr: None, valid_until: Instant::ZERO };
-        Ok(Found { entry, handle: None, is_forbidden: false })
+        Ok(Found { entry, handle: None })
     }
 
     /// Adds to `entry` what takes a further wait. The lock may be recalled meanwhile, so nothing has any validity.
-    async fn complete(
-        &self,
-        entry: allmend_fs::Entry,
-        sender: &Sender<'_>,
-        holds: bool,
-    ) -> Result<Found, Error> {
+    async fn complete(&self, entry: allmend_fs::Entry, holds: bool) -> Result<Found, Error> {
         let (handle, attr) = match entry.kind {
             _ if holds => self.fs.open(entry.file).await.map(|(handle, attr)| (Some(handle), Some(attr)))?,
             FileKind::Directory => {
@@ -165,20 +183,19 @@ impl Adapter {
             }
             _ => (None, Some(self.fs.getattr(entry.file).await?)),
         };
-        let rights = match entry.kind {
-            FileKind::Regular | FileKind::Directory | FileKind::Symlink => 0,
-            FileKind::Socket => WRITE,
-            _ => READ | WRITE,
-        };
-        let is_forbidden =
-            rights != 0 && self.fs.permissions(entry.file).await?.check(sender, rights).is_err();
         let attr = attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr });
-        Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle, is_forbidden })
+        Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle })
     }
 
     /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
     /// given one that `is_private`.
-    fn inode_for(&self, name: &Name, found: &allmend_fs::Entry, uid: u32, is_private: bool) -> Rc<Inode> {
+    fn inode_for(
+        &self,
+        name: &Name,
+        found: &allmend_fs::Entry,
+        request: &Request,
+        is_private: bool,
+    ) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
         let is_outgrown = |inode: &Inode| {
@@ -192,21 +209,14 @@ impl Adapter {
             inodes.repeat(&inode);
             return inode;
         }
+        let (uid, gid) = (request.header.uid, request.header.gid);
         let attributes =
-            found.attr.map_or_else(|| placeholder(found, uid), |attr| Attributes::new(to_wire(&attr)));
+            found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
         inode.is_private.set(is_private);
         if !is_private {
             inodes.displace(name.clone(), inode.clone());
         }
         inode
-    }
-
-    /// The kernel opens a FIFO, a socket or a device without asking us, so we cannot refuse that. Instead a caller
-    /// who may not use one gets an inode of its own, which is connected to nothing.
-    fn isolate(&self, attr: &Attr) -> Entry {
-        let attributes = to_wire(&Attr { device: 0, ..*attr });
-        let inode = self.cache.inodes.borrow_mut().add(attr.file, Attributes::new(attributes));
-        Entry::new(inode.id, (attributes, Timeout::NONE))
     }
 }

@@ -1,8 +1,9 @@
 //! The requests that come of the node's own calls on its mount (`kernel/own_calls.rs`).
 //!
 //! Such a call is made for a request that is waiting, and that may hold a lock or keep one from going. So the way to the
-//! inode is answered at once: it takes no lock, checks no right, and tells the kernel nothing that it may keep. Only the
-//! `stat` at the end needs a lock, that of the file itself, and whoever waits for it holds none.
+//! inode is answered at once: it takes no lock, checks no right, and tells the kernel nothing that it may keep. So are the
+//! requests with which the kernel checks permissions on that way. Only the `stat` of an open file needs a lock, that of
+//! the file itself, and whoever waits for it holds none.
 
 use std::rc::Rc;
 
@@ -28,15 +29,30 @@ impl Adapter {
             Opcode::Read | Opcode::Flush => Ok(Reply::Empty),
             Opcode::Lookup => {
                 let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
-                let inode = named.filter(|inode| self.cache.is_in_use(inode)).ok_or(Errno::NOENT)?;
+                let inode = named
+                    .filter(|inode| self.cache.is_in_use(inode) && !inode.file.id.is_directory())
+                    .ok_or(Errno::NOENT)?;
                 self.cache.inodes.borrow().repeat(&inode);
                 Ok(Reply::Entry(Entry::new(inode.id, self.cache.tell_nothing(&inode, thread))))
             }
-            Opcode::Getattr if inode.file.id.is_directory() => {
-                let (attributes, timeout) = self.cache.tell_root_again(inode);
+            Opcode::Getattr => {
+                let is_stat = self.cache.kernel.is_own_stat(thread);
+                let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
+                let (attributes, timeout) = match is_stat {
+                    true if is_regular && self.cache.is_in_use(inode) => {
+                        return self.own_stat(inode, thread).await;
+                    }
+                    true if inode.attributes.rights.are_being_stored() => {
+                        self.cache.tell_to_store(inode, thread)
+                    }
+                    _ => self.cache.tell_again(inode),
+                };
                 Ok(Reply::Attributes(attributes, [timeout]))
             }
-            Opcode::Getattr => self.own_stat(inode, thread).await,
+            Opcode::Getxattr => {
+                self.cache.keep_no_acl(inode);
+                Err(Errno::NODATA)
+            }
             _ => Err(Errno::ACCESS),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use allmend_env::{sleep, spawn};
 use allmend_format::inode::FileKind;
-use allmend_fs::{Error, Permissions};
+use allmend_fs::Error;
 use rustix::io::Errno;
 
 use super::Adapter;
@@ -60,14 +60,5 @@ impl Adapter {
         };
         matches!(self.fs.getattr(inode.file.id).await.map(|attr| attr.links), Ok(0) | Err(Error::Stale))
             && matches!(self.fs.resolve(parent, &name).await, Ok((None, _)) | Err(Error::Stale))
-    }
-
-    /// Who could last use a file that has been freed. A call that has just found it by its name is always sent back.
-    pub(super) fn last_permissions(&self, inode: &Inode, request: &Request) -> Result<Permissions, Errno> {
-        if self.sightings.has_just_found(request.header.thread, inode.id) {
-            return Err(Errno::STALE);
-        }
-        let Attr { mode, uid, gid, .. } = self.last_known(inode, request)?;
-        Ok(Permissions { mode, uid, gid, acl: None })
     }
 }

@@ -5,8 +5,9 @@
 //! an `ESTALE` is held open for a moment, and its second try cannot lose. To hold every file that is looked up
 //! would cost a message for each that is deleted.
 //!
-//! A thread counts as retrying until a request of its has been answered that can end a call. If it counts for
-//! too long, that costs only a hold.
+//! A thread counts as retrying until a request of its has been answered that can end a call. A `GETATTR` may be a
+//! `stat` or a check of permissions, so it ends none. But no walk goes on from a file that is no directory. If a thread
+//! counts for too long, that costs only a hold.
 //!
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
@@ -29,6 +30,7 @@ use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::inodes::Name;
 use crate::kernel::abi::{NodeId, Opcode};
+use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
 /// How long the threads outside our PID namespace count as retrying. They all have the id 0, so no answer ends that.
@@ -53,6 +55,14 @@ struct Retry {
     obstacle: Option<(Name, Entry)>,
     /// What it has looked up last.
     found: Vec<(NodeId, Weak<Handle>)>,
+    /// Whether it has asked for the attributes of a file that is no directory.
+    has_arrived: bool,
+}
+
+impl Retry {
+    fn new(target: Option<Target>, obstacle: Option<(Name, Entry)>) -> Self {
+        Self { since: now(), target, obstacle, found: Vec::new(), has_arrived: false }
+    }
 }
 
 /// The name under which a call that was sent back is to find a private inode.
@@ -84,6 +94,14 @@ impl Retries {
             && self.threads.borrow()[&request.header.thread].target.as_ref().is_some_and(is_for)
     }
 
+    /// A lookup has come. If its thread's second try had arrived, it belongs to the next call.
+    pub fn walks_on(&self, request: &Request) {
+        let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
+        if thread != 0 && threads.get(&thread).is_some_and(|retry| retry.has_arrived) {
+            threads.remove(&thread);
+        }
+    }
+
     /// Notes a lookup. A second try that meets a dead end sends no request that would end it. But then the kernel
     /// asks at most for that name again, so a lookup of any other belongs to the next call.
     pub fn looked_up(&self, request: &Request, name: &Name, is_dead_end: bool) {
@@ -100,7 +118,7 @@ impl Retries {
     pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
         let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
         let target = Some(Target { name: target.1.clone(), spared, dead_end: None });
-        let retry = Retry { since: now(), target, obstacle: None, found: Vec::new() };
+        let retry = Retry::new(target, None);
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
     }
@@ -123,6 +141,11 @@ impl Retries {
     pub fn answered(&self, opcode: Opcode, request: &Request, answer: Answer) -> Answer {
         let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
         let is_stale = matches!(answer, Err(Errno::STALE));
+        if let (Opcode::Getattr, Ok(Reply::Attributes(attr, _))) = (opcode, &answer) {
+            let is_directory = attr.mode & libc::S_IFMT == libc::S_IFDIR;
+            threads.entry(thread).and_modify(|retry| retry.has_arrived = !is_directory);
+            return answer;
+        }
         // The threads outside our PID namespace all have the id 0, so one's answer says nothing of another. Nor
         // does the answer to a read-ahead or a release, for which its thread has not waited.
         let may_end_call = thread != 0
@@ -140,8 +163,7 @@ impl Retries {
         }
         count(&self.sent_back);
         make_room(&mut threads, |retry| retry.since);
-        threads.entry(thread).or_insert(Retry { since: now(), target, obstacle, found: Vec::new() }).since =
-            now();
+        threads.entry(thread).or_insert(Retry::new(target, obstacle)).since = now();
         answer
     }
 }
@@ -150,7 +172,7 @@ impl Adapter {
     /// Sends back a create that has met `obstacle` under `name`, and keeps that open for its second try.
     pub(super) fn send_back_to(&self, request: &Request, obstacle: (Name, Entry), handle: Handle) -> Errno {
         self.keep_for_a_moment(Rc::new(handle));
-        let retry = Retry { since: now(), target: None, obstacle: Some(obstacle), found: Vec::new() };
+        let retry = Retry::new(None, Some(obstacle));
         self.retries.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
     }
@@ -186,7 +208,6 @@ mod tests {
 
     use super::*;
     use crate::kernel::abi::InHeader;
-    use crate::kernel::reply::Reply;
 
     /// Sends a rename back, lets `meanwhile` happen, and says whether its second try gets a private inode.
     fn is_remembered(meanwhile: impl AsyncFnOnce(&Retries, &Request)) -> bool {

@@ -56,6 +56,18 @@ pub fn system_call(thread: u32) -> SystemCall {
     }
 }
 
+/// See [`Kernel::is_reading_xattr`](super::Kernel::is_reading_xattr).
+pub fn is_reading_xattr(thread: u32, name: &str) -> bool {
+    let Some((libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..])) =
+        registers(thread)
+    else {
+        return false;
+    };
+    let mut bytes = vec![0; name.len() + 1];
+    File::open(format!("/proc/{thread}/mem")).and_then(|it| it.read_exact_at(&mut bytes, address)).is_ok()
+        && bytes.strip_suffix(b"\0") == Some(name.as_bytes())
+}
+
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
 pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> Buffer {
     let Some((number, [fd, address, count, offset, ..])) = registers(thread) else {

@@ -29,7 +29,7 @@ use super::own_calls::OwnCalls;
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
-use super::{Buffer, Credentials, Kernel, Sight, SystemCall, Walker, callers, walker};
+use super::{Buffer, Credentials, Kernel, Rights, Sight, SystemCall, Walker, callers, walker};
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
@@ -148,6 +148,10 @@ impl Kernel for Device {
         self.own_calls.size_of(inode).boxed_local()
     }
 
+    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+        self.own_calls.rights_of(inode, is_open).boxed_local()
+    }
+
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
         self.own_calls.stat(inode).boxed_local()
     }
@@ -174,6 +178,15 @@ impl Kernel for Device {
 
     fn is_ours(&self, thread: u32) -> bool {
         self.own_calls.is_ours(thread)
+    }
+
+    fn is_own_stat(&self, thread: u32) -> bool {
+        self.own_calls.is_stat(thread)
+    }
+
+    fn is_reading_xattr(&self, thread: u32, name: &'static str) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || callers::is_reading_xattr(thread, name));
+        look.map(|is_reading| is_reading.unwrap_or(false)).boxed_local()
     }
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {

@@ -1,6 +1,8 @@
 //! The first request of a connection, which settles the features.
 //!
-//! Five are left out on purpose. `POSIX_ACL` would have the kernel check permissions. `WRITEBACK_CACHE` would
+//! `POSIX_ACL` has the kernel check permissions, as `default_permissions` does, before the node checks them again.
+//!
+//! Four are left out on purpose. `WRITEBACK_CACHE` would
 //! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`. With
 //! `ASYNC_DIO` one thread could send requests without limit. With `AUTO_INVAL_DATA` any `stat` could wait for pages.
 
@@ -21,6 +23,7 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::DONT_MASK
     | feature::EXPLICIT_INVAL_DATA
     | feature::PARALLEL_DIROPS
+    | feature::POSIX_ACL
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
 const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;

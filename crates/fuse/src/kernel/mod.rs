@@ -78,6 +78,9 @@ pub trait Kernel {
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
 
+    /// The same for the attributes by which it checks permissions. Unless the inode `is_open`, only a file handle is tried.
+    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>>;
+
     /// Starts a `stat` of the node's own that must send a request. Once that call has returned, the result is its thread.
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32>;
 
@@ -105,6 +108,14 @@ pub trait Kernel {
     /// Whether `thread` is one that makes those calls.
     fn is_ours(&self, thread: u32) -> bool;
 
+    /// Whether it is making a [`Kernel::stat`]. The others send a `GETATTR` only for a check of permissions.
+    fn is_own_stat(&self, thread: u32) -> bool;
+
+    /// Whether `thread`, which is waiting for a reply, is in a call that reads the extended attribute `name`.
+    fn is_reading_xattr(&self, _thread: u32, _name: &'static str) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
     /// The sender of a read-ahead does not wait, and may also be gone.
     fn killed(&self, _thread: u32, _may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
@@ -128,6 +139,15 @@ pub trait Kernel {
     fn page_bytes(&self) -> u64 {
         4096
     }
+}
+
+/// The attributes by which the kernel checks permissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "as in `struct stat`")]
+pub struct Rights {
+    pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
 }
 
 /// What a thread is doing.

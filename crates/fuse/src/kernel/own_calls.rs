@@ -26,6 +26,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
+use super::Rights;
 use super::abi::NodeId;
 use super::apart::apart;
 
@@ -59,6 +60,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     threads: HashSet<u32>,
+    /// Those of them that are in a `statx` that must send a request.
+    stats: HashSet<u32>,
     /// The last callers that have had to wait for a size, latest first.
     callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
@@ -81,6 +84,10 @@ impl OwnCalls {
         self.shared.state().threads.contains(&thread)
     }
 
+    pub fn is_stat(&self, thread: u32) -> bool {
+        self.shared.state().stats.contains(&thread)
+    }
+
     /// See [`Kernel::note_waiter`](super::Kernel::note_waiter).
     pub fn note_waiter(&self, thread: u32) {
         let callers = &mut self.shared.state().callers;
@@ -96,10 +103,24 @@ impl OwnCalls {
         self.spawn(size).map(|(_, size)| size)
     }
 
+    /// See [`Kernel::rights_of`](super::Kernel::rights_of).
+    pub fn rights_of(&self, inode: NodeId, is_open: bool) -> impl Future<Output = Option<Rights>> + use<> {
+        let look = move |shared: &Shared| statx(&*shared.reach_by(inode, is_open)?, AtFlags::STATX_DONT_SYNC);
+        let rights = |it: Statx| Rights { mode: it.stx_mode.into(), uid: it.stx_uid, gid: it.stx_gid };
+        self.spawn(look).map(move |(_, seen)| seen.map(rights))
+    }
+
     /// Starts a `statx` that must send one. The result is its thread.
     pub fn stat(&self, inode: NodeId) -> impl Future<Output = u32> + use<> {
-        let stat = |file: &OwnedFd| statx(file, AtFlags::STATX_FORCE_SYNC).map(drop);
-        let call = self.spawn(move |shared| Some(shared.call_apart(&*shared.reach(inode)?, stat).0));
+        let call = self.spawn(move |shared| {
+            let stat = |file: &OwnedFd| {
+                let thread = rustix::thread::gettid().as_raw_pid() as u32;
+                shared.state().stats.insert(thread);
+                statx(file, AtFlags::STATX_FORCE_SYNC);
+                shared.state().stats.remove(&thread).then_some(())
+            };
+            Some(shared.call_apart(&*shared.reach(inode)?, stat).0)
+        });
         call.map(|(outer, inner)| inner.unwrap_or(outer))
     }
 
@@ -184,14 +205,15 @@ impl Shared {
     }
 
     fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
+        self.reach_by(inode, true)
+    }
+
+    fn reach_by(&self, inode: NodeId, may_look_up: bool) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
             let root = self.root().or_else(|| self.held_by_caller())?;
-            let file = Arc::new(
-                by_handle(&root, inode)
-                    .or_else(|| self.open_in_caller(inode))
-                    .or_else(|| by_name(&root, inode))?,
-            );
+            let looked_up = || may_look_up.then(|| by_name(&root, inode))?;
+            let file = Arc::new(by_handle(&root, inode).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })

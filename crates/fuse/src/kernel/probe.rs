@@ -100,7 +100,9 @@ fn serve(device: &OwnedFd) -> io::Result<()> {
         };
         let reply = match request.opcode() {
             Some(Opcode::Init) => {
-                let (answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
+                let (mut answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
+                // Checks of rights would add to the requests that are counted here.
+                answer.flags &= !(abi::feature::POSIX_ACL as u32);
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
             }
             Some(Opcode::Lookup) => Ok(Reply::Entry(Entry::new(FILE, (attr(1), Timeout::NONE)))),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
-use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Sight, Walk, Walker};
+use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Rights, Sight, Walk, Walker};
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
 use allmend_kernel_model::{Device, Kernel, Process, Release};
 use bytes::Bytes;
@@ -37,6 +37,7 @@ pub struct Machine {
     files: RefCell<BTreeMap<u64, FileId>>,
     /// The threads that have made the node's own calls.
     own_threads: RefCell<BTreeSet<u32>>,
+    own_stats: RefCell<BTreeSet<u32>>,
 }
 
 impl Machine {
@@ -60,6 +61,7 @@ impl Machine {
             adapter: OnceCell::new(),
             files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
             own_threads: RefCell::default(),
+            own_stats: RefCell::default(),
         });
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
@@ -241,14 +243,20 @@ impl allmend_fuse::Kernel for Machine {
 
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
         self.own_call(async move |own| own.stat_by_handle(inode.0, false).await)
-            .map(|(_, size)| size)
+            .map(|(_, attr)| Some(attr?.size))
+            .boxed_local()
+    }
+
+    fn rights_of(&self, inode: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+        self.own_call(async move |own| own.stat_by_handle(inode.0, false).await)
+            .map(|(_, attr)| attr.map(|it| Rights { mode: it.mode, uid: it.uid, gid: it.gid }))
             .boxed_local()
     }
 
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
-        self.own_call(async move |own| own.stat_by_handle(inode.0, true).await)
-            .map(|(thread, _)| thread)
-            .boxed_local()
+        let call = self.own_call(async move |own| own.stat_by_handle(inode.0, true).await);
+        self.own_stats.borrow_mut().extend(self.own_threads.borrow().last());
+        call.map(|(thread, _)| thread).boxed_local()
     }
 
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
@@ -258,6 +266,10 @@ impl allmend_fuse::Kernel for Machine {
 
     fn is_ours(&self, thread: u32) -> bool {
         self.own_threads.borrow().contains(&thread)
+    }
+
+    fn is_own_stat(&self, thread: u32) -> bool {
+        self.own_stats.borrow().contains(&thread)
     }
 
     fn grace(&self) -> Duration {

@@ -1,0 +1,99 @@
+//! Having the kernel check permissions by the file's own mode, owner and ACL.
+//!
+//! Before a check the kernel asks for attributes, unless it has valid ones. But it then judges by what the inode has
+//! (`fuse_permission`), and the inode takes no reply that a write, a notification or another reply has crossed. So:
+//!
+//! 1. **No program is told of a new mode or owner until the node has seen the inode have it.** The node stores it by a
+//!    `stat` of its own, which it repeats until then. Writes and ACLs, whose replies would cross that, wait meanwhile.
+//! 2. **The kernel keeps no ACL.** It would use one without a timeout (`get_inode_acl`).
+//!
+//! An ordinary user's node can reach only open files in that way. Any other inode is given a reply that it may store.
+//! Little can cross that, and the mount serves nobody else.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, reached, sleep, timeout};
+use tokio::sync::Mutex;
+
+use super::Cache;
+use super::attributes::RETRY;
+use super::inodes::Inode;
+use super::receipts::{Receipts, WAIT_MAX};
+use crate::kernel::{Rights, abi};
+
+/// How long the node's own `stat` is waited for between two looks. It can take effect long before it returns.
+const LOOK_AFTER: Duration = Duration::from_millis(20);
+
+/// What is known of the mode and the owner in one inode.
+#[derive(Default)]
+pub struct StoredRights {
+    /// Whether they may be others than were last told.
+    pub(super) are_behind: Cell<bool>,
+    /// The replies with new ones that the kernel is sure to store.
+    pub(super) on_their_way: Receipts,
+    /// Held while the node stores them.
+    storing: Mutex<()>,
+    /// Since when lookups have waited in vain for the file's.
+    pub withheld_since: Cell<Option<Instant>>,
+}
+
+impl StoredRights {
+    pub(super) fn may_differ(&self) -> bool {
+        self.are_behind.get() || !self.on_their_way.are_in()
+    }
+
+    pub fn are_being_stored(&self) -> bool {
+        self.storing.try_lock().is_err()
+    }
+
+    /// Lets the node finish storing them, if it is doing so.
+    pub async fn outlast_storing(&self) {
+        if self.are_being_stored() {
+            drop(Box::pin(self.storing.lock()).await);
+        }
+    }
+}
+
+pub(super) fn rights_in(attr: &abi::Attr) -> Rights {
+    Rights { mode: attr.mode, uid: attr.uid, gid: attr.gid }
+}
+
+impl Cache {
+    /// Gives the inode the mode and the owner that it was last told, for `thread`, which waits. False if it cannot, and no
+    /// timeout is running then.
+    pub(super) async fn store_rights(&self, inode: &Inode, thread: u32) -> bool {
+        let state = &inode.attributes.rights;
+        state.on_their_way.wait(&*self.kernel).await;
+        if !state.are_behind.get() {
+            return true;
+        }
+        inode.attributes.outlast_timeout().await;
+        // The time in line counts, or each of a crowd would wait for all before it.
+        let give_up = now() + WAIT_MAX;
+        let _storing = state.storing.lock().await;
+        self.kernel.note_waiter(thread);
+        while state.are_behind.get() && now() < give_up {
+            // The kernel stores some replies however late they are.
+            inode.file.receipts.wait(&*self.kernel).await;
+            let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
+            let Ok(Some(seen)) = timeout(WAIT_MAX, self.kernel.rights_of(inode.id, is_open)).await else {
+                break;
+            };
+            if seen == rights_in(&inode.attributes.told()) {
+                state.are_behind.set(false);
+            } else {
+                reached("the node gave the kernel a new mode or owner");
+                let next = now() + RETRY;
+                self.stat_ourselves(inode, LOOK_AFTER).await;
+                sleep(next.saturating_duration_since(now())).await;
+            }
+        }
+        !state.are_behind.get()
+    }
+
+    /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.
+    pub fn keep_no_acl(&self, inode: &Inode) {
+        self.try_expire(inode);
+    }
+}
