@@ -41,6 +41,9 @@ impl Protocols {
     /// The first version in which a node hears that a file has shrunk.
     pub const SHRINKING: u16 = 5;
 
+    /// The first version in which a node hears that a file has another owner.
+    pub const NEW_OWNERS: u16 = 6;
+
     /// The first in which members are told that a recovery or a takeover cannot go on.
     pub const BLOCKAGES: u16 = 5;
 

@@ -82,6 +82,7 @@ impl Fs {
             let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
             let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
             let to_tell = self.to_tell_of_shrinking(&locked, change.size.unwrap_or(u64::MAX)).await?;
+            let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
             if change.permissions.is_some() {
@@ -95,12 +96,13 @@ impl Fs {
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
             }
-            Ok((self.attr(&locked), growth, to_tell))
+            Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner))
         });
-        let (attr, growth, to_tell) = set.await?;
-        if growth.is_empty() && to_tell.is_empty() {
+        let (attr, growth, to_tell, to_tell_of_owner) = set.await?;
+        if growth.is_empty() && to_tell.is_empty() && to_tell_of_owner.is_empty() {
             return Ok(attr);
         }
+        Box::pin(self.tell_of_new_owner(to_tell_of_owner, file)).await;
         Box::pin(self.tell_of_shrinking(to_tell, file, attr.size)).await;
         growth.announce(self).await?;
         self.getattr(file).await

@@ -30,6 +30,11 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// Another node has given a file, which is open here, another owner or group.
+    fn given_away(&self, _attr: crate::Attr) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Whether programs may be storing to pages of `file`, which the file system does not see.
     fn is_mapped(&self, _file: FileId) -> bool {
         false

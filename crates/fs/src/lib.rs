@@ -18,6 +18,7 @@ mod blocked;
 mod data;
 mod error;
 mod geometry;
+mod given_away;
 mod grow;
 mod handoff;
 mod inode;

@@ -59,6 +59,9 @@ pub const MOVED: Channel = Channel(52);
 /// This file has shrunk to this size.
 pub const SHRUNK: Channel = Channel(56);
 
+/// This file has another owner or group.
+pub const GIVEN_AWAY: Channel = Channel(62);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

@@ -115,8 +115,13 @@ impl Fs {
         if size >= file.size() {
             return Ok(Vec::new());
         }
+        self.openers_from(file, Protocols::SHRINKING).await
+    }
+
+    /// The other nodes that may have `file` open, and that speak this version of the protocol.
+    pub(crate) async fn openers_from(&self, file: &Exclusive, version: u16) -> Result<Vec<NodeId>> {
         let mut nodes = self.openers(file).await?.nodes.borrow().clone();
-        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::SHRINKING));
+        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= version));
         Ok(nodes)
     }
 

@@ -75,7 +75,7 @@ impl Attributes {
     }
 
     /// Notes what a reply is to say. False if it says the same as the last.
-    fn replace(&self, new: abi::Attr) -> bool {
+    pub(super) fn replace(&self, new: abi::Attr) -> bool {
         let old = self.told.replace(new);
         if rights_in(&new) != rights_in(&old) {
             self.rights.are_behind.set(true);
@@ -117,8 +117,11 @@ impl Cache {
             state.unsettle();
         }
         state.rights.withheld_since.take();
-        if state.rights.may_differ() && Box::pin(self.store_rights(inode, thread)).await {
-            return self.discard(inode, new, thread);
+        if state.rights.may_differ() {
+            self.kernel.note_waiter(thread);
+            if Box::pin(self.store_rights(inode)).await {
+                return self.discard(inode, new, thread);
+            }
         }
         let is_regular = attr.kind == FileKind::Regular;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);

@@ -14,11 +14,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, reached, sleep, timeout};
+use allmend_fs::Attr;
 use tokio::sync::Mutex;
 
 use super::Cache;
-use super::attributes::RETRY;
-use super::inodes::Inode;
+use super::attributes::{RETRY, to_wire};
+use super::inodes::{File, Inode};
 use super::receipts::{Receipts, WAIT_MAX};
 use crate::kernel::{Rights, abi};
 
@@ -60,9 +61,9 @@ pub(super) fn rights_in(attr: &abi::Attr) -> Rights {
 }
 
 impl Cache {
-    /// Gives the inode the mode and the owner that it was last told, for `thread`, which waits. False if it cannot, and no
-    /// timeout is running then.
-    pub(super) async fn store_rights(&self, inode: &Inode, thread: u32) -> bool {
+    /// Gives the inode the mode and the owner that it was last told. False if it cannot, and no timeout
+    /// is running then.
+    pub(super) async fn store_rights(&self, inode: &Inode) -> bool {
         let state = &inode.attributes.rights;
         state.on_their_way.wait(&*self.kernel).await;
         if !state.are_behind.get() {
@@ -72,7 +73,6 @@ impl Cache {
         // The time in line counts, or each of a crowd would wait for all before it.
         let give_up = now() + WAIT_MAX;
         let _storing = state.storing.lock().await;
-        self.kernel.note_waiter(thread);
         while state.are_behind.get() && now() < give_up {
             // The kernel stores some replies however late they are.
             inode.file.receipts.wait(&*self.kernel).await;
@@ -90,6 +90,25 @@ impl Cache {
             }
         }
         !state.are_behind.get()
+    }
+
+    /// Gives the owner in `attr` to the `chosen` among a file's open inodes. The kernel asks for none before a change
+    /// through a descriptor.
+    pub async fn bring_owner(&self, file: &File, attr: &Attr, is_chosen: impl Fn(&Inode) -> bool) {
+        let is_behind = |inode: &Inode| {
+            let (told, state) = (inode.attributes.told(), &inode.attributes.rights);
+            is_chosen(inode)
+                && inode.opens.get() > 0
+                && ((told.uid, told.gid) != (attr.uid, attr.gid) || state.may_differ())
+        };
+        if !file.any_inode(is_behind) {
+            return;
+        }
+        for inode in file.inodes().iter().filter(|inode| is_behind(inode)) {
+            inode.attributes.replace(to_wire(attr));
+            inode.attributes.unsettle();
+            Box::pin(self.store_rights(inode)).await;
+        }
     }
 
     /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.

@@ -213,7 +213,8 @@ impl Shared {
         known.or_else(|| {
             let root = self.root().or_else(|| self.held_by_caller())?;
             let looked_up = || may_look_up.then(|| by_name(&root, inode))?;
-            let file = Arc::new(by_handle(&root, inode).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
+            let file =
+                Arc::new(by_handle(&root, inode).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })

@@ -159,7 +159,10 @@ impl Machine {
         let (EntryOut { nodeid, attr, .. }, _) = EntryOut::read_from_prefix(payload).expect("it is an entry");
         if let Some(file) = self.adapter().file_of(NodeId(nodeid)) {
             self.files.borrow_mut().insert(nodeid, file);
-            farm.syscalls.recognise(file, attr.gid);
+            // A placeholder has no block size, and its caller's group.
+            if attr.blksize != 0 {
+                farm.syscalls.recognise(file, attr.gid);
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::cache::pages::PATIENCE;
 use crate::kernel::abi::{Attr, NodeId};
 use crate::kernel::handshake::Features;
 use crate::kernel::reply::Reply;
-use crate::kernel::{Credentials, Kernel, Sight, Walker};
+use crate::kernel::{Credentials, Kernel, Rights, Sight, Walker};
 
 #[derive(Default)]
 struct Slow {
@@ -27,6 +27,14 @@ impl Kernel for Slow {
     fn notify(&self, _: Notification) -> LocalBoxFuture<'static, bool> {
         self.notifications.update(|count| count + 1);
         Box::pin(pending())
+    }
+
+    fn rights_of(&self, _: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+        unreachable!()
+    }
+
+    fn is_own_stat(&self, _: u32) -> bool {
+        unreachable!()
     }
 
     fn size_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<u64>> {

@@ -1,0 +1,51 @@
+//! Telling the other nodes that have a file open that it has another owner or group.
+//!
+//! Before a change through a descriptor, a kernel checks who owns the file, and never asks (`setattr_prepare`,
+//! `set_posix_acl`). It would refuse the new owner. Only that depends on the news, so it is not waited for long: the
+//! former owner is refused under the lock.
+
+use std::time::Duration;
+
+use allmend_env::{spawn, timeout};
+use allmend_format::{FileId, NodeId, Protocols};
+use futures::future::join_all;
+
+use crate::inode::Exclusive;
+use crate::{Fs, Result, SetAttr, peers};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Fs {
+    /// Whom to tell if `change` is made to `file`.
+    pub(crate) async fn to_tell_of_new_owner(
+        &self,
+        file: &Exclusive,
+        change: SetAttr,
+    ) -> Result<Vec<NodeId>> {
+        let (uid, gid) = (file.fields().uid.get(), file.fields().gid.get());
+        let stays = change.uid.is_none_or(|it| it == uid) && change.gid.is_none_or(|it| it == gid);
+        if stays || file.id.is_directory() {
+            return Ok(Vec::new());
+        }
+        self.openers_from(file, Protocols::NEW_OWNERS).await
+    }
+
+    /// The caller must hold no lock, since those nodes will need the file's.
+    pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
+        let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
+        let tell = spawn(async move {
+            join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::GIVEN_AWAY, &file))).await;
+        });
+        let _ = timeout(PATIENCE, tell).await;
+    }
+
+    pub(crate) fn serve_new_owners(&self) {
+        self.serve(peers::GIVEN_AWAY, async |fs, _, file: FileId| {
+            if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file))
+                && let Ok(attr) = fs.getattr(file).await
+            {
+                kernel.given_away(attr).await;
+            }
+        });
+    }
+}
