@@ -1,19 +1,31 @@
-# A file's new owner cannot set its ACL through an old descriptor
+# A file's new owner was refused a change through an old descriptor
 
-**Open.**
+**Open for directories.**
 
 ## How it showed
 
-`fsetxattr` says `EPERM` if another node has given the caller the file since it was opened. After an `fstat` it works.
+`fsetxattr` of an ACL said `EPERM` if another node had given the caller the file since it was opened. After an `fstat` it worked. Once [the kernel checked permissions](bug-kernel-allows-without-asking.md), so did `fchmod`, `fchown` and `futimens`.
 
 ## Cause
 
-`set_posix_acl` goes by the owner that the kernel last heard of, and no notification can tell it a new one.
+`set_posix_acl` and `setattr_prepare` go by the owner that the kernel last heard of, and no notification can tell it a new one.
+
+## Fix
+
+A `chown` tells the nodes that have the file open, once it has let go of its locks (`fs/src/given_away.rs`). Each gives its kernel the new owner by a `stat` of its own.
+A lookup whose caller might be refused for an old owner waits up to a second for the file's, and not 30 ms.
 
 ## What was tried
 
-Nothing yet. The node would have to `statx` each open name of the file before the other node's `chown` returns.
+No node knows which others have a directory open, or a file with `O_PATH`, since those take no pin. Nothing was built for them.
+A node that is cut off misses the news too. The simulator excuses its kernel's refusals for as long as it has no lease.
 
 ## Test
 
-`a_new_owner_sets_an_acl_through_an_old_descriptor`, in `crates/cli/tests/exactness/exceptions.rs`, is expected to fail.
+`a_new_owner_sets_an_acl_through_an_old_descriptor` in `crates/cli/tests/exactness/unasked.rs`, and `a_new_owner_is_obeyed_at_once` in `rights.rs` beside it.
+`a_directorys_new_owner_is_obeyed_through_an_old_descriptor`, in `crates/cli/tests/permissions.rs`, is expected to fail.
+
+## Cost
+
+A message in version 6 of the protocol. A `chown` of a file that other nodes have open takes a round trip to them, and waits up to a second for one that is silent.
+A `mkdir` or an exclusive create that meets another user's file, whose lock is withheld, keeps its directory locked on that machine for up to a second, once.

@@ -1,7 +1,5 @@
 # A user reads what is not his, in ways that the node is not asked about
 
-**Open.**
-
 ## How it showed
 
 An ordinary user read root's FIFO of mode 600 through `/proc/self/fd`, read past a denying ACL through an overlay, passed through a directory of mode 700 by `..`, saw its names by `inotify`, and read a program of mode 711.
@@ -12,11 +10,10 @@ A user who was allowed one end of a FIFO of mode 622 or 644 hung. An io_uring wo
 Without `default_permissions`, `fuse_permission` allows all of these without a request. An overlay asks in its mounter's name. A caller who may not both read and write a FIFO is given one that is connected to nothing.
 And the node reads groups and capabilities from `/proc`, which shows a worker's own, not those that it has borrowed for the call.
 
-## What was tried
+## Fix
 
-With `default_permissions` every case passed, at the price that [bug-protected-symlinks-do-nothing.md](bug-protected-symlinks-do-nothing.md) describes.
-Nobody has tried the reuse of a pid, a set-ID `exec` during a call, fanotify, file handles or loop devices.
+[The kernel checks too](bug-kernel-allows-without-asking.md), with the credentials that the call really has.
 
 ## Test
 
-`tests/known-bugs/users/unchecked.py` and `uring_worker.c`.
+`crates/cli/tests/exactness/unasked.rs` has a test for each.

@@ -74,9 +74,7 @@ fn a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before() {
 
 #[test]
 fn nor_does_a_check_on_the_way_to_a_dot() {
-    allmend_env::known_bug("bug-kernel-allows-without-asking", "were wrong", || {
-        expect_no_change_of_mode_missed("dir/.")
-    });
+    expect_no_change_of_mode_missed("dir/.");
 }
 
 #[test]
@@ -185,6 +183,23 @@ fn a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_ne
          if as_root true && as_root perl -e 'exit !chmod 0777, *STDIN' <&3; then exit 1; fi",
     );
     farm.finish();
+}
+
+#[test]
+fn a_directorys_new_owner_is_obeyed_through_an_old_descriptor() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir");
+    let dir = File::open(farm.path(1, "dir")).unwrap();
+    farm.shell("chown 7000 0/dir");
+    let outcome = in_parallel(1, |_| {
+        rustix::thread::set_thread_uid(Uid::from_raw(7000))
+            .and_then(|()| rustix::fs::fchmod(&dir, 0o700.into()))
+    })[0];
+    drop(dir);
+    farm.finish();
+    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+        assert_eq!(outcome, Ok(()))
+    });
 }
 
 #[test]

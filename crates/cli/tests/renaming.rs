@@ -412,7 +412,8 @@ fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_togethe
 fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
     allmend_env::known_bug("bug-link-misses-a-file-that-has-a-name", "has a name", || {
         let farm = Farm::new(2);
-        farm.shell("touch 0/old 0/new");
+        // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
+        farm.shell("touch 0/old 0/new; chmod u+s 0/old");
         let old = File::open(farm.path(1, "old")).unwrap();
         farm.node(1).set_failpoints("fuse.rename.begin hold");
         thread::scope(|scope| {

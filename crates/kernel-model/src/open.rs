@@ -116,7 +116,8 @@ impl Process {
     pub(crate) async fn find_by_handle(&self, nodeid: u64) -> Result<Rc<Dentry>> {
         let _root = self.open_existing(self.kernel.root.clone(), O_DIRECTORY).await?;
         let inode = self.kernel.inodes.get(nodeid).ok_or(Errno::STALE)?;
-        Ok(self.kernel.dcache.root(inode))
+        // `d_obtain_alias` gives a directory no second dentry.
+        Ok(self.kernel.dcache.alias_of(&inode).unwrap_or_else(|| self.kernel.dcache.root(inode)))
     }
 
     /// `open_last_lookups` and `lookup_open`.

@@ -4,11 +4,9 @@
 //! compared, because POSIX lets a call that is wrong in two ways give either error.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, lchown, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, lchown, symlink};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use allmend_env::known_bug;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -210,20 +208,6 @@ impl Caller {
     }
 }
 
-/// Whether the kernel allows this without asking the node. These are counted apart, as a known bug.
-fn is_unasked(what: &str, caller: &Caller, top: &Path) -> bool {
-    let is_fifo = fs::symlink_metadata(top.join("a/x")).is_ok_and(|it| it.file_type().is_fifo());
-    let overrides =
-        caller.capabilities.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH);
-    let is_reachable = || caller.make(|top| sys::lstat(top.join("a/x")).map(drop), top).is_ok();
-    match what {
-        "stat a/." | "stat a/.." => true,
-        "stat a/x/../x" | "watch" => is_reachable(),
-        "access by the real user" => overrides && caller.user != 0,
-        _ => is_fifo && what.starts_with("O_") && is_reachable(),
-    }
-}
-
 #[test]
 fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
     let local = tempfile::tempdir().unwrap();
@@ -233,7 +217,6 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             "the temporary directory has no ACLs or extended attributes to compare with",
         );
     }
-    let unasked = AtomicUsize::new(0);
     judge(2, |rig| {
         for case in 0..tries(400, 20_000) {
             let rng = &mut SmallRng::seed_from_u64(case as u64);
@@ -249,9 +232,7 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             let before = describe(&model);
             let (due, got) = (caller.make(call, &model), caller.make(call, &used));
             let (due_state, state) = (describe(&model), describe(&made));
-            let is_excused = due == Err(Errno::ACCESS) && got.is_ok() && is_unasked(what, &caller, &model);
-            unasked.fetch_add(is_excused.into(), SeqCst);
-            rig.check((due.is_ok() == got.is_ok() || is_excused) && due_state == state, || {
+            rig.check(due.is_ok() == got.is_ok() && due_state == state, || {
                 let changes: Vec<_> = state.iter().zip(&due_state).filter(|(is, due)| is != due).collect();
                 format!(
                     "{what}: {got:?} instead of {due:?}, {changes:?}, for {caller:?} on {:?}",
@@ -260,9 +241,5 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             });
             fs::remove_dir_all(model).unwrap();
         }
-    });
-    let unasked = unasked.into_inner();
-    known_bug("bug-kernel-allows-without-asking", "were allowed", move || {
-        assert!(unasked == 0, "{unasked} calls were allowed that ext4 refuses")
     });
 }

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::time::Duration;
 
-use allmend_env::known_bug;
 use allmend_torture::calls::{has_io_uring, rename_by_io_uring};
 use rustix::fs::{Access, AtFlags, CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::{Errno, Result};
@@ -149,10 +148,7 @@ fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_rem
             wait_until("the directory to be freed", || {
                 rustix::fs::fgetxattr(&open, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
             });
-            let answer = may_enter();
-            known_bug("bug-removed-directory-is-stale-outside-the-container", "Stale", move || {
-                assert!(answer.is_ok(), "{}", answer.unwrap_err())
-            });
+            rig.check_eq(may_enter(), Ok(()), "access after the removal");
         }
     });
 }

@@ -67,10 +67,6 @@ fn act_after_chown(old: u32, new: u32) {
             let state =
                 || fs::metadata(&there).map(|it| (it.mode(), it.gid(), it.modified().unwrap())).unwrap();
             let before = state();
-            if (what, new) == ("setting an ACL", USER) {
-                // See `exceptions.rs`.
-                file.metadata().unwrap();
-            }
             let outcome = as_user(USER, &[TEAM], || {
                 rustix::thread::set_name(thread_name).unwrap();
                 act(&file, &here)

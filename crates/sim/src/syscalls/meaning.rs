@@ -56,6 +56,8 @@ const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another
 const MISCOUNTED: &str = "excepted: the kernel refused a link to a file that another node had just named";
 const RACED_CREATE: &str = "not judged: a create was refused while another node was changing names";
 const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
+const OLD_OWNER: &str =
+    "excepted: the kernel of a node that had no lease refused a change through a descriptor";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -380,6 +382,9 @@ impl<'a> Meaning<'a> {
                 if is_by_path && errno.is_none() {
                     self.judged(file, WRITE, true);
                 }
+            }
+            (_, Some(Errno::PERM)) if !is_by_path && !self.record.sent_change && !self.record.had_lease => {
+                reached(OLD_OWNER)
             }
             (_, Some(Errno::PERM)) => self.sees_rights(file, Act::Obeys { by, is_obeyed: false }),
             (Change::Mode(mode), _) => self.changes(self.rights(file, Act::Chmod { by, mode }))?,
