@@ -202,6 +202,7 @@ impl Adapter {
                 self.cache.expire_attributes(&inode.file).await;
                 if let Ok(attr) = self.fs.getattr(inode.file.id).await {
                     self.cache.raise_unless_current(&inode.file, attr.size).await;
+                    self.cache.bring_owner(&inode.file, &attr, |_| true).await;
                 }
                 _ = self.fs.announce_size(inode.file.id).await;
             }
