@@ -1,4 +1,4 @@
-# A node that loses both controllers holds its locks for 90 s
+# A node that lost both controllers held its locks for 90 s
 
 ## How it showed
 
@@ -6,13 +6,18 @@ All of one node's paths to a disk with two controllers were cut. It still answer
 
 ## Cause
 
-From the outside, such a node looks like one that the array is holding in a failover, and a failover of 60 s must fence nobody. So it is given `--failover-time`.
+From the outside, such a node looked like one that the array is holding in a failover, and a failover of 60 s must fence nobody. So it was given `--failover-time`.
 
-## What was tried
+## Fix
 
-Nothing has been built. The node itself could tell its guardian that no portal answers it, neither a ping nor a login, and be fenced sooner if the guardian reaches those portals. That tells a pulled cable from an array that
-holds commands. It does not tell it from an array that takes some nodes' logins back a minute later than others', and a wrong guess there costs each of those nodes its mount.
+The node itself can tell the two apart: an array that holds its commands still answers its pings, or the first step of a login. It counts all that it hears from any portal. After 3 s without a heartbeat, its
+guardian asks for that count once a second, and fences it when the count has stood for 15 s (`cluster/src/stranded.rs`). That time passes only while the guardian's own heartbeats succeed.
 
 ## Test
 
-`tests/known-bugs/hangs/lost_disk_90s.py`, which is expected to fail.
+`cluster/tests/simulated/failovers.rs`: `a_node_that_no_portal_answers_is_recovered_within_30_s`, and the tests on either side of it. The test that gave a cut node 85 s now gives them to a node whose heartbeat the array holds.
+
+## Cost
+
+A node loses its mount if, for 18 s, the array serves others and does not answer it at all. That includes a node whose only working cable leads to a controller that is restarting. `--fence-after` raises that time.
+A node of an older release does not answer the question, and keeps its 90 s.

@@ -37,7 +37,7 @@ pub struct Timing {
     /// in a large cluster, before the smaller side is fenced.
     pub partition_after: Duration,
     /// A node that answers its peers is given this long to get the disk back, if the disk has several
-    /// controllers. It must outlast the array's slowest failover.
+    /// controllers and some portal still answers it. It must outlast the array's slowest failover.
     pub failover: Duration,
     /// For measurements: how much later than it could every message to a peer arrives.
     pub added_latency: Duration,

@@ -37,6 +37,7 @@ mod slot_lock;
 mod slots;
 mod stats;
 mod status;
+mod stranded;
 mod strays;
 mod view;
 mod view_batch;

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, net, now, timeout};
@@ -14,6 +15,7 @@ use allmend_format::slot::{Heartbeat, ReservationKey, Writer};
 use crate::heartbeat::Pulse;
 use crate::registrant::Registrant;
 use crate::slots::Reading;
+use crate::stranded::Stranding;
 use crate::{Result, Timing, Visit};
 
 /// How often a heartbeat must change to show life. Once is not enough: a dead node's last write may land
@@ -119,6 +121,7 @@ pub(crate) async fn find_dead(
     own_address: Option<SocketAddr>,
 ) -> Result<Option<Silence>> {
     let (mut silence, mut beats, mut answered) = (Silence::new(me), 0, None);
+    let stranding = Rc::new(Stranding::default());
     while beats < BEATS_OF_THE_LIVING {
         let began = me.clock.now();
         match me.pulse(writer).await? {
@@ -144,8 +147,11 @@ pub(crate) async fn find_dead(
                 }
                 _ => {}
             }
+            if port == Port::Answers && stranding.is_due(me, &silence) {
+                stranding.clone().ask(me, node, own_address.map(|own| own.ip())).await;
+            }
         }
-        if silence.length() >= port.patience(me) {
+        if silence.length() >= port.patience(me) || stranding.is_hopeless(me) {
             return Ok(Some(silence));
         }
         me.next_tick().await;

@@ -10,6 +10,7 @@
 //! | silent         | beating                 | a survey, for `partition` to judge     |
 //! | any            | still beyond its lease  | void, by its guardian (see `void`)     |
 //! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
+//! | answers        | still, hearing nothing  | the same, sooner (see `stranded`)      |
 //! | any            | far slower than ours    | the same, in the end (see `lag`)       |
 //!
 //! Suspicion is cheap and harmless: a suspect that lives clears itself.
@@ -29,6 +30,7 @@ use crate::lag::Lag;
 use crate::registrant::Pace;
 use crate::ring::Ring;
 use crate::silence::{Port, Silence};
+use crate::stranded::Stranding;
 use crate::{Result, Stopped, Timing, void};
 
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
@@ -48,6 +50,7 @@ struct Case {
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
     darkness: Rc<Darkness>,
+    stranding: Rc<Stranding>,
 }
 
 /// What this node has seen of the others.
@@ -186,12 +189,13 @@ impl Watch {
                 let mut silence = Silence::new(me);
                 silence.observe(me, &pulses[&node.slot]);
                 peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
-                Case { silence, beats_unanswered: 0, voiding: None, darkness: Rc::default() }
+                let (darkness, stranding) = Default::default();
+                Case { silence, beats_unanswered: 0, voiding: None, darkness, stranding }
             });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
             if has_beaten {
-                case.darkness = Rc::default();
+                (case.darkness, case.stranding) = Default::default();
             }
             if let Some(heartbeat) = &pulses[&node.slot] {
                 self.lags.entry(node).or_default().observe(heartbeat, me.clock.now(), &me.timing);
@@ -263,7 +267,13 @@ impl Watch {
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
-        let Case { silence, darkness, .. } = &self.cases[&ward];
+        let Case { silence, darkness, stranding, .. } = &self.cases[&ward];
+        if peers.port(ward) == Port::Answers && stranding.is_due(me, silence) {
+            me.spawn((stranding.clone(), self.node.clone()), async move |(stranding, node)| {
+                stranding.ask(&node.me, ward, Some(node.peers.ip)).await;
+            });
+        }
+        let is_stranded = stranding.is_hopeless(me);
         let lags = self.lags.get(&ward).is_some_and(|lag| lag.is_hopeless(&me.timing));
         let is_dead = match me.views.roster().state(ward) {
             Some(State::Void)
@@ -274,7 +284,9 @@ impl Watch {
                 reached("a dark machine was fenced early");
                 true
             }
-            Some(State::Suspect | State::Void) => lags || silence.length() >= peers.port(ward).patience(me),
+            Some(State::Suspect | State::Void) => {
+                lags || is_stranded || silence.length() >= peers.port(ward).patience(me)
+            }
             Some(State::Evicted | State::Expired) => true,
             _ => false,
         };
@@ -284,6 +296,8 @@ impl Watch {
                 tracing::warn!(
                     "node {ward} has long been far slower to reach the disk than this one; fencing it"
                 );
+            } else if is_stranded {
+                tracing::warn!("node {ward} has long had no answer from any portal of the disk; fencing it");
             }
             me.spawn((duty, silence.clone()), async |(duty, silence)| duty.fulfil(silence).await);
         }

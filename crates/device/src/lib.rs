@@ -81,6 +81,9 @@ pub trait Device: Fencing {
     /// Whether the disk has several controllers. A failover may hold one node's commands long after another's.
     fn can_fail_over(&self) -> bool;
 
+    /// A count that changes whenever any controller answers anything, be it only a ping or one step of a login.
+    fn times_heard(&self) -> u64;
+
     /// The address from which this node reaches the disk. Unless told otherwise, it meets its peers there.
     fn local_ip(&self) -> IpAddr;
 

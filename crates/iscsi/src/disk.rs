@@ -71,6 +71,10 @@ impl Device for Initiator {
         self.shared.session.0.has_several_paths()
     }
 
+    fn times_heard(&self) -> u64 {
+        self.shared.session.0.paths.borrow().iter().map(|path| path.portal.times_heard.get()).sum()
+    }
+
     fn local_ip(&self) -> IpAddr {
         self.shared.local_ip
     }

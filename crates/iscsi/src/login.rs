@@ -3,7 +3,7 @@
 //! Every login through one [`Portal`] names a new session under the same ISID. The target must then end the old
 //! one first, so no command that was sent earlier to the same [`TargetPort`] can still land.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 use std::{fmt, io};
@@ -38,6 +38,8 @@ pub(crate) struct Portal {
     isid: u64,
     /// Unless the URL names the target, each portal is asked for it.
     target: OnceCell<String>,
+    /// How often anything has come from the target, in a login or after one.
+    pub times_heard: Cell<u64>,
 }
 
 /// The target's end of a path. Sessions with different ones know nothing of each other.
@@ -82,6 +84,7 @@ impl Portal {
             options,
             isid,
             target: target.map(OnceCell::from).unwrap_or_default(),
+            times_heard: Cell::new(0),
         }
     }
 
@@ -160,6 +163,7 @@ impl Portal {
             let request = request.with_stages(present, Some(next));
             let answered = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await;
             let (header, answer) = answered.map_err(|error| explain_hang_up(error, present))?;
+            self.times_heard.update(|count| count + 1);
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
             }

@@ -56,7 +56,7 @@ pub(crate) struct Peers {
     me: Rc<Registrant>,
     id: NodeId,
     protocols: Protocols,
-    ip: IpAddr,
+    pub ip: IpAddr,
     links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,

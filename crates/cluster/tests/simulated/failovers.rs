@@ -5,6 +5,7 @@ use allmend_disk::ControllerState::{Dead, Hung, Optimized, Standby, Transitionin
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep};
+use allmend_format::slot::Fencers;
 use allmend_format::{NodeId, SECTOR_BYTES};
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
@@ -80,15 +81,71 @@ fn nor_do_several_such_holds_with_a_moment_between_them() {
 }
 
 #[test]
-fn a_node_that_never_gets_the_disk_back_is_fenced_once_any_failover_would_be_over() {
-    simulate(2, async || {
+fn a_node_that_the_array_never_lets_go_is_fenced_once_any_failover_would_be_over() {
+    simulate(4, async || {
         let farm = two_controllers(3).await;
         farm.chatter.set(Some(ms(200)));
         let victim = farm.node(0).me();
-        sim::cut(farm.host(0), farm.disk.host());
+        // Its next heartbeat is held beyond recall, and so is the end of each login that would abort it.
+        let offset = farm.superblock.heartbeat_offset(victim.slot);
+        let slow = SlowRange { offset, bytes: 512, delay_ms: 100_000 };
+        let held = Faults { unabortable_writes: true, late_writes_ms: 1, ..Faults::default() };
+        farm.disk.set_faults(Faults { slow_ranges: vec![slow], ..held.clone() });
+        sleep(ms(110)).await;
+        farm.disk.set_faults(held);
         sleep(ms(85_000)).await;
-        assert!(farm.replays.borrow().is_empty());
+        assert!(farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None);
         until("it is gone", || farm.node(1).view().standing(victim).is_none()).await;
+    });
+}
+
+#[test]
+fn a_node_that_no_portal_answers_is_recovered_within_30_s() {
+    simulate(24, async || {
+        let farm = two_controllers(4).await;
+        farm.chatter.set(Some(ms(200)));
+        let (victim, began) = (farm.node(0).me(), sim::elapsed());
+        let (from, to) = pick(&[(farm.host(0), farm.disk.host()), (farm.disk.host(), farm.host(0))]);
+        sim::cut(from, to);
+        // Its guardian may be one that it has never heard of.
+        sleep(ms(1000)).await;
+        match random() % 3 {
+            0 => drop(farm.mount(4)),
+            1 => farm.disk.set_controller(pick(&[0, 1]), Dead),
+            _ => {}
+        }
+        until("it is gone", || farm.node(1).view().standing(victim).is_none()).await;
+        assert!(sim::elapsed() - began < ms(25_000));
+        assert_eq!(farm.replays.borrow().len(), 1);
+    });
+}
+
+#[test]
+fn nor_does_it_keep_a_new_mount_waiting_for_longer_if_it_was_alone() {
+    simulate(4, async || {
+        let farm = two_controllers(1).await;
+        let victim = farm.node(0).me();
+        sim::cut(farm.host(0), farm.disk.host());
+        farm.mount(1);
+        until("it is replayed", || !farm.replays_of(victim).is_empty()).await;
+    });
+}
+
+#[test]
+fn an_array_that_answers_nobody_for_a_minute_and_then_some_sooner_than_others_gets_nobody_fenced() {
+    simulate(8, async || {
+        let farm = two_controllers(4).await;
+        farm.chatter.set(Some(ms(200)));
+        sim::cut(farm.host(0), farm.disk.host());
+        sleep(ms(6000)).await;
+        let away = pick(&[Dead, Hung]);
+        (0..2).for_each(|controller| farm.disk.set_controller(controller, away));
+        sleep(ms(60_000)).await;
+        farm.disk.set_controller(pick(&[0, 1]), Optimized);
+        sleep(ms(8000)).await;
+        sim::mend_all();
+        farm.settle().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (4, 0));
     });
 }
 
