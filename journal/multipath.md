@@ -42,6 +42,7 @@ on the same path, or after another path p has *drained* it:
 
 Step 2 is a proof if each preemption was answered GOOD at its first attempt, no change of registration was in doubt, and p has had K since before the
 oldest write in doubt was sent. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
+If the reset is refused, a key that was gone already is forgiven too, provided that the node's slot then shows no fencer's note.
 
 **COMPARE AND WRITE** is a write like any other. After a second attempt a miscompare may be its own first one, so it is flushed and read again, as before.
 **Read, flush, act:** a flush goes to every path that carries data, and the session number rises whenever that set changes or one of them reconnects.

@@ -10,7 +10,8 @@
  *
  * With -DSLOT the node has a slot, and the array may lose a registration that has no command in flight. A path that
  * finds no older registration may then still take the key, if the control sector has no fencer's note. And a path that
- * has been registered is vetted: it carries and drains nothing until it has found no note there.
+ * has been registered is vetted: it carries and drains nothing until it has found no note there. A drain that finds
+ * the key gone needs no reset if there is no note either.
  *
  * No write may land after the fence has been recorded, nor after the node has taken it to be over.
  *
@@ -23,6 +24,7 @@
  * and with -DSLOT:
  *   -DNO_EARLY_NOTE     a fencer leaves its note only after it has preempted
  *   -DNO_VETTING        a path carries writes as soon as it has the key
+ *   -DNO_LOOK_FOR_NOTE  a drain takes any missing key for one that the array has lost
  */
 
 #define PATHS  2
@@ -140,10 +142,10 @@ inline admit() {
 
 active proctype registrar() provided (!IS_OVER) {
     byte p, took, victim;
-    bool good, is_proved;
+    bool good, is_proved, was_gone;
     atomic { key[0] = KEY; is_admitted[0] = true; has_joined = true };
 next:
-    atomic { took = 0; victim = 0; good = false; is_proved = false; p = 0; chosen = PATHS; is_cut = false };
+    atomic { took = 0; victim = 0; good = false; is_proved = false; was_gone = false; p = 0; chosen = PATHS; is_cut = false };
     if
     :: atomic { if :: NEEDS_ADMISSION(0) -> p = 0 :: NEEDS_ADMISSION(1) -> p = 1 fi; chosen = p };
         if
@@ -178,9 +180,13 @@ next:
         do
         :: atomic { victim != NONE && (is_cut || key[p] != DRAINING(p)) -> is_draining[p] = false; goto next }
         :: atomic { victim != NONE && !is_cut && key[p] == DRAINING(p) -> preempt(victim) };
-            atomic { is_proved = is_proved && good && victim < DRAINING(0); good = false; victim = key[OTHER] }
+            atomic { is_proved = is_proved && victim < DRAINING(0); was_gone = was_gone || !good;
+                     good = false; victim = key[OTHER] }
         :: victim == NONE -> break
         od;
+#ifndef NO_LOOK_FOR_NOTE
+        atomic { is_proved = is_proved && !(was_gone && MAY_BE_FENCED); was_gone = false };
+#endif
         if :: !is_proved -> reset_unit() :: else fi;
         atomic { if :: !is_up[OTHER] -> pass_over(OTHER); key_in_doubt[OTHER] = false :: else fi };
         change_key(DRAINING(p), KEY);
@@ -189,7 +195,10 @@ next:
     goto next
 }
 
-/* The fencers are alike, so it is enough to check what one records. Of the other, only the preemptions matter. */
+/*
+ * The fencers are alike, so it is enough to check what one records. Of the other, only the preemptions matter.
+ * One that finds no key listed sends none and leaves no note. It records after a reset, as this one may.
+ */
 active proctype rival() provided (!IS_OVER) {
     byte victim;
     atomic { has_joined -> has_rival = true };

@@ -8,6 +8,7 @@
 //! the fence there, and the others go by that record.
 //!
 //! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk.
+//! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
 
 use std::time::Duration;
 
@@ -63,7 +64,18 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
     let key = tenant.key;
     if !tenant.fenced && tenant.fencers != sole {
         reached("another fencer was first");
-        await_record(me, node).await?;
+        let is_recorded = await_record(me, node, RECORD_PATIENCE).await?;
+        if !is_recorded && !is_listed(&me.disk, key).await? {
+            reached("a fence was never recorded");
+            me.check_reservation().await?;
+            tokio::select! {
+                biased;
+                drained = me.disk.drain() => drained?,
+                recorded = await_record(me, node, Duration::MAX) => recorded.map(drop)?,
+            }
+            let tenant = edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
+            return Ok(tenant.map(|_| Fenced { node, key }));
+        }
         let contest = |tenant: &mut Tenant| {
             if !tenant.fenced {
                 reached("a fence was never recorded");
@@ -98,16 +110,27 @@ async fn edit_tenant(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)
     Ok(me.edit_control(node.slot, change).await?.tenant_if(node).cloned())
 }
 
-/// Gives the first fencer of `node` a while to finish.
-async fn await_record(me: &Registrant, node: NodeId) -> Result<()> {
+/// Gives the first fencer of `node` this much `time` to finish, and says whether it has.
+async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<bool> {
     let (began, mut pause) = (now(), RECORD_POLL);
-    while began.elapsed() < RECORD_PATIENCE
-        && me.control(node.slot, Reading::Hint).await?.tenant_if(node).is_some_and(|tenant| !tenant.fenced)
-    {
+    while me.control(node.slot, Reading::Hint).await?.tenant_if(node).is_some_and(|tenant| !tenant.fenced) {
+        if began.elapsed() >= time {
+            return Ok(false);
+        }
         sleep(pause).await;
-        pause *= 2;
+        pause = (pause * 2).min(RECORD_PATIENCE);
     }
-    Ok(())
+    Ok(true)
+}
+
+/// Whether any path has `key`. It fails if this node has been fenced itself.
+async fn is_listed(disk: &Disk, key: ReservationKey) -> Result<bool> {
+    let keys = disk.read_keys().await?;
+    if !disk.registered_key().is_some_and(|own| keys.contains(&own)) {
+        reached("a fencer found itself fenced");
+        return Err(allmend_device::Error::Fenced.into());
+    }
+    Ok(keys.contains(&key.0))
 }
 
 /// Removes `key` from all its paths. True if the disk's answers show that its writes have ended.
@@ -115,18 +138,11 @@ async fn shut_out(disk: &Disk, key: ReservationKey) -> Result<bool> {
     if planted(Bug::NoFencing) || disk.preempt_and_abort(key.0).await? == Preempt::Done {
         return Ok(true);
     }
-    loop {
-        let keys = disk.read_keys().await?;
-        if !disk.registered_key().is_some_and(|own| keys.contains(&own)) {
-            reached("a fencer found itself fenced");
-            return Err(allmend_device::Error::Fenced.into());
-        }
-        if !keys.contains(&key.0) {
-            return Ok(false);
-        }
+    while is_listed(disk, key).await? {
         sleep(RECORD_POLL).await;
         let _ = disk.preempt_and_abort(key.0).await?;
     }
+    Ok(false)
 }
 
 /// Returns once no write can land any more under `key`, whose owner has no slot.

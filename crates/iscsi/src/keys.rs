@@ -38,21 +38,32 @@ pub(crate) fn vouch_for(keys: &[u64], key: u64) -> bool {
     keys.iter().any(|&listed| family(listed) == key && listed != candidate(key))
 }
 
+/// Whether the answers to an eviction prove that the commands of the paths that had those keys have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Proof {
+    /// An attempt went unanswered, or the victim was itself waiting for a drain.
+    None,
+    /// A key was gone already. Whoever took it may still be waiting for those commands.
+    UnlessTakenByAnother,
+    Whole,
+}
+
 /// Preempts `victim` and its whole family, save `own_key`, until a list of the keys shows none of them.
 ///
-/// True if the answers prove that the commands of all the paths that had those keys have ended. They do not
-/// if a key was gone already, if an attempt went unanswered, or if the victim was itself waiting for a drain.
 /// It fails with [`Error::Fenced`] if some are left and `own_key` is gone.
-pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, victim: u64) -> Result<bool> {
-    let (mut left, mut is_proved) = (vec![victim], true);
+pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, victim: u64) -> Result<Proof> {
+    let (mut left, mut proof) = (vec![victim], Proof::Whole);
     while !left.is_empty() {
         for key in left {
             let Reply { result, reissued, .. } =
                 send(reserve_out(action::PREEMPT_AND_ABORT, own_key, key)).await;
             match result {
-                Ok(_) => is_proved &= !reissued && (key == victim || key == candidate(victim)),
-                Err(Error::Fenced) => is_proved = false,
+                Ok(_) => {}
+                Err(Error::Fenced) => proof = proof.min(Proof::UnlessTakenByAnother),
                 Err(error) => return Err(error),
+            }
+            if reissued || !(key == victim || key == candidate(victim)) {
+                proof = Proof::None;
             }
         }
         let keys = parse_keys(&send(read_keys()).await.result?)?;
@@ -65,7 +76,7 @@ pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, vi
             return Err(Error::Fenced);
         }
     }
-    Ok(is_proved)
+    Ok(proof)
 }
 
 /// Changes the path's key, if it is `old`. To change it to zero is to unregister.
@@ -144,7 +155,7 @@ mod tests {
                 sense: Sense::NONE,
             }
         };
-        assert_eq!(evict(send, fencer, victim).now_or_never(), Some(Ok(false)));
+        assert_eq!(evict(send, fencer, victim).now_or_never(), Some(Ok(Proof::None)));
         assert_eq!(listed.take(), [draining(fencer, 0)]);
     }
 }

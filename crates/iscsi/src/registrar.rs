@@ -15,6 +15,7 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, now, reached, sleep, timeout};
 
 use crate::alua::Access;
+use crate::keys::Proof;
 use crate::path::{Path, State};
 use crate::queue::Request;
 use crate::session::Session;
@@ -330,13 +331,18 @@ impl Registrar {
         let are_covered = others().all(is_covered);
         let began = now();
         let evicted = keys::evict(async |request| session.ask(path, request).await, draining, key).await;
-        let is_proved = evicted.inspect_err(|_| path.question_registration(false))?;
+        let proof = evicted.inspect_err(|_| path.question_registration(false))?;
+        let proof = if are_covered { proof } else { Proof::None };
         failpoint("iscsi.drain.after_preempt").await;
-        if !(are_covered && is_proved) && others().any(|other| other.doubts.borrow().oldest.is_some()) {
+        if proof != Proof::Whole && others().any(|other| other.doubts.borrow().oldest.is_some()) {
             reached("a drain needed a reset");
+            // A fencer leaves its note before it takes a key. With no note, it was the array that lost the
+            // registration, and the path's commands with it.
+            let was_lost =
+                async || proof == Proof::UnlessTakenByAnother && session.is_unfenced(path).await == Ok(true);
             tokio::select! {
                 biased;
-                reset = session.reset_unit() => reset?,
+                reset = session.reset_unit(was_lost) => reset?,
                 error = self.keep_draining(path) => return Err(error),
             }
         }

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::disk::Initiator;
+use crate::keys::Proof;
 use crate::queue::{Reply, Request};
 use crate::registrar::{Registrar, Registration, Standing};
 use crate::session::{Fence, Session};
@@ -80,8 +81,8 @@ impl Fencing for Initiator {
             reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
         }
         match evicted {
-            Ok(true) => Ok(Preempt::Done),
-            Ok(false) | Err(Error::Fenced) => Ok(Preempt::Conflict),
+            Ok(Proof::Whole) => Ok(Preempt::Done),
+            Ok(_) | Err(Error::Fenced) => Ok(Preempt::Conflict),
             Err(error) => Err(error),
         }
     }

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_env::{now, sleep};
+use allmend_env::{now, reached, sleep};
 use tokio::sync::Mutex;
 
 use crate::alua::Access;
@@ -35,7 +35,9 @@ pub(crate) struct Resets {
 
 impl Session {
     /// Returns once no command that the disk had accepted before this call can still take effect.
-    pub async fn reset_unit(&self) -> Result<()> {
+    ///
+    /// If the disk refuses the reset, it returns as soon as the caller `has_other_proof`.
+    pub async fn reset_unit(&self, has_other_proof: impl AsyncFn() -> bool) -> Result<()> {
         tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
         let (began, bound) = (now(), self.resets.command_timeout.get());
         // An array may refuse only while it fails over, or is being reset by another node.
@@ -46,6 +48,10 @@ impl Session {
                     break;
                 }
                 Err(Error::Rejected(_)) if began.elapsed() >= bound => break,
+                Err(Error::Rejected(_)) if has_other_proof().await => {
+                    reached("a refused reset was not needed");
+                    break;
+                }
                 Err(Error::Rejected(why)) if attempt == 0 => {
                     tracing::warn!(
                         "the disk refuses the reset ({why}); waiting up to {bound:?} for those writes"
@@ -94,7 +100,7 @@ impl Session {
         let mut completed = self.resets.completed.lock().await;
         if *completed <= too_early {
             self.resets.begun.update(|begun| begun + 1);
-            self.reset_unit().await?;
+            self.reset_unit(async || false).await?;
             *completed = self.resets.begun.get();
         }
         Ok(())

@@ -246,6 +246,80 @@ fn one_held_write_of_a_dead_node_stops_no_other_nodes_heartbeats() {
     });
 }
 
+#[test]
+fn a_quick_remount_waits_only_for_the_held_write_on_an_array_that_refuses_resets() {
+    simulate(16, async || {
+        let farm = Farm::format_array(8, pick(&[1, 2])).await;
+        farm.mount_all(0..3).await;
+        let victim = farm.node(0).me();
+        hold_journal_write(&farm, victim, pick(&[3000, 10_000])).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+        farm.host(0).kill();
+        farm.mount_as(3, "n0");
+        let took = until("it is gone", || farm.all_see(victim, None)).await;
+        assert!((ms(2500)..ms(13_000)).contains(&took), "it took {took:?}");
+        farm.latest(3).joined().await.unwrap();
+        farm.check_nothing_leaks().await;
+    });
+}
+
+/// Kills a node whose write is held for a minute, and its fencer during the preemption. The array refuses resets.
+async fn lose_a_fencer_without_resets() -> (std::rc::Rc<Farm>, NodeId) {
+    let farm = Farm::format_array(8, pick(&[1, 2])).await;
+    farm.mount_all(0..4).await;
+    let victim = farm.node(0).me();
+    hold_journal_write(&farm, victim, 60_000).await;
+    farm.chatter.set(Some(ms(200)));
+    farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+    farm.host(0).kill();
+    let fencer = trap("cluster.recover.before_fence", Fault::Delay(ms(0)));
+    sleep(ms(2000)).await;
+    fencer.get().unwrap().kill();
+    (farm, victim)
+}
+
+#[test]
+fn but_with_its_first_fencer_dead_no_replay_begins_before_that_write_has_surely_landed() {
+    simulate(8, async || {
+        let (farm, victim) = lose_a_fencer_without_resets().await;
+        sleep(ms(170_000)).await;
+        assert!(farm.replays_of(victim).is_empty());
+        until("it is gone", || farm.all_see(victim, None)).await;
+        let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
+fn nor_does_it_wait_much_longer_than_that_write_takes() {
+    allmend_env::known_bug("bug-refused-reset-stops-the-farm", "it is not replayed", || {
+        let are_replayed = std::sync::Mutex::new(true);
+        simulate(1, async || {
+            let (farm, victim) = lose_a_fencer_without_resets().await;
+            sleep(ms(90_000)).await;
+            *are_replayed.lock().unwrap() &= !farm.replays_of(victim).is_empty();
+        });
+        assert!(are_replayed.into_inner().unwrap(), "it is not replayed");
+    });
+}
+
+#[test]
+fn a_controller_that_dies_with_its_registrations_holds_nobody_up_on_an_array_that_refuses_resets() {
+    let reached = simulate(16, async || {
+        let farm = two_controllers(3).await;
+        farm.disk.set_faults(Faults { latency_us: 30_000, refuses_resets: true, ..Faults::default() });
+        sleep(ms(200 + random() % 100)).await;
+        farm.disk.set_controller(0, Dead);
+        farm.disk.lose_registrations(0);
+        let mounts: Vec<_> = (0..3).map(|index| farm.latest(index)).collect();
+        sleep(ms(3000)).await;
+        mounts.iter().for_each(|mount| mount.begin_unmount());
+        until("all have left", || mounts.iter().all(|mount| mount.has_ended())).await;
+        assert!(farm.replays.borrow().is_empty());
+    });
+    assert!(reached.contains_key("a refused reset was not needed"));
+}
+
 /// Has each node drain its path to the first controller, and then lose its registration on the second.
 async fn lose_the_last_registrations(farm: &Farm, meanwhile: impl Future<Output = ()>) {
     farm.disk.set_faults(Faults { latency_us: 30_000, ..Faults::default() });
