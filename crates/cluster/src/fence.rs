@@ -86,6 +86,11 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
         tenant = contested;
     }
     if !tenant.fenced {
+        // The victim's next login finds the note. Its names are listed only while its key is, so after the
+        // preemption no other fencer could do this in our place.
+        if !planted(Bug::NoFencing) {
+            me.disk.end_sessions(key.0).await?;
+        }
         let is_proved = shut_out(&me.disk, key).await?;
         // Without it, the victim can write with no key.
         me.check_reservation().await?;

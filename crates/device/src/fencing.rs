@@ -81,6 +81,10 @@ pub trait Fencing {
     /// The key of each registration. A node has one for each of its paths.
     async fn read_keys(&self) -> Result<Vec<u64>>;
 
+    /// Ends the sessions of whoever is registered under `victim_key`, if the disk allows, so that nothing that is still
+    /// on its way from there arrives. It is no fence: the victim may log in again.
+    async fn end_sessions(&self, victim_key: u64) -> Result<()>;
+
     /// Fences whoever is registered under `victim_key`, on all its paths.
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt>;
 

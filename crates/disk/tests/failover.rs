@@ -403,29 +403,59 @@ fn writes_that_a_fenced_node_has_left_on_the_wire_do_not_land_when_the_reservati
     });
 }
 
-/// Nobody has ended its sessions then, just as on an array that lets nobody log in under another's name.
 #[test]
 fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
+    simulate(8, async || {
+        let array = new_array(pick(&[1, 2]), Faults { latency_us: 50_000, ..Faults::default() });
+        let mount = |host: Host, key| {
+            let array = array.clone();
+            host.spawn(async move { registered(&array, key).await })
+        };
+        let [fencing, victim] = [host(1), host(2)];
+        let (fencer, disk) = (mount(fencing, FENCER).await, mount(victim, WRITER).await);
+        sim::cut(victim, array.host());
+        let _load = Load::start(&array, &disk, victim);
+        fencing.spawn(async move {
+            fencer.end_sessions(WRITER).await?;
+            fencer.preempt_and_abort(WRITER).await
+        });
+        let is_registered = || array.report().initiators.iter().any(|it| it.key == WRITER && it.registered);
+        until("its key is gone", || !is_registered()).await;
+        fencing.kill();
+        array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
+        sim::mend_all();
+        sleep(ms(1000)).await;
+        assert!(array.peek(0, AREA_BYTES) == [0; AREA_BYTES], "it has written");
+    });
+}
+
+/// Nobody can end its session there, just as on an array that lets nobody log in under another's name.
+#[test]
+fn nor_do_they_land_if_they_were_waiting_at_a_hung_controller() {
     allmend_env::known_bug("bug-write-on-the-wire-outlives-the-fence", "it has written", || {
         simulate(1, async || {
-            let array = new_array(1, Faults { latency_us: 50_000, ..Faults::default() });
-            let mount = |host: Host, key| {
-                let array = array.clone();
-                host.spawn(async move { registered(&array, key).await })
-            };
-            let [fencing, victim] = [host(1), host(2)];
-            let (fencer, disk) = (mount(fencing, FENCER).await, mount(victim, WRITER).await);
-            sim::cut(victim, array.host());
-            let _load = Load::start(&array, &disk, victim);
-            fencing.spawn(async move { fencer.preempt_and_abort(WRITER).await });
-            let is_registered =
-                || array.report().initiators.iter().any(|it| it.key == WRITER && it.registered);
-            until("its key is gone", || !is_registered()).await;
-            fencing.kill();
+            let array = new_array(2, Faults::default());
+            let (fencer, victim, array_of_victim) =
+                (registered(&array, FENCER).await, host(2), array.clone());
+            let disk = victim.spawn(async move { registered(&array_of_victim, WRITER).await }).await;
+            array.set_controller(1, Hung);
+            let _writes: Vec<_> = (1..9)
+                .map(|area| {
+                    let disk = disk.clone();
+                    victim.spawn(
+                        async move { disk.write(area * AREA_BYTES as u64, filled(7, LANE_BYTES)).await },
+                    )
+                })
+                .collect();
+            sleep(ms(10)).await;
+            victim.pause();
+            assert_eq!(fencer.preempt_and_abort(WRITER).await.unwrap(), Preempt::Done);
+            sleep(ms(6000)).await;
+            let fenced = array.peek(0, 9 * AREA_BYTES);
             array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
-            sim::mend_all();
+            array.set_controller(1, Optimized);
             sleep(ms(1000)).await;
-            assert!(array.peek(0, AREA_BYTES) == [0; AREA_BYTES], "it has written");
+            assert!(array.peek(0, 9 * AREA_BYTES) == fenced, "it has written");
         });
     });
 }

@@ -39,7 +39,7 @@ pub(crate) fn read_full_status() -> Request {
     keys::reserve_in(action::READ_FULL_STATUS, STATUS_BYTES)
 }
 
-/// Ends the sessions that `status` lists under the family of `victim`, which has been preempted since.
+/// Ends the sessions that `status` lists under the family of `victim`.
 pub(crate) async fn end_sessions(session: &Session, status: &[u8], victim: u64) {
     let (listed, mut logins) = (parse(status), Vec::new());
     for path in session.paths.borrow().iter() {

@@ -69,6 +69,16 @@ impl Fencing for Initiator {
         Ok(keys.into_iter().map(keys::family).collect())
     }
 
+    async fn end_sessions(&self, victim_key: u64) -> Result<()> {
+        let session = &self.shared.session.0;
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        if *session.standing.borrow() == Standing::Fenced {
+            return Err(Error::Fenced);
+        }
+        reinstate::end_sessions(session, &status, keys::family(victim_key)).await;
+        Ok(())
+    }
+
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt> {
         if keys::family(victim_key) == 0 {
             return Err(Error::Invalid("preempting key 0 would fence every other node".to_owned()));

@@ -189,6 +189,38 @@ fn a_write_that_is_held_for_a_minute_lands_before_the_replay_though_its_fencer_h
 }
 
 #[test]
+fn a_write_on_the_wire_does_not_land_after_the_replay_though_the_fencer_dies_and_the_reservation_goes() {
+    simulate(8, async || {
+        let farm = Farm::format_array(8, pick(&[1, 2])).await;
+        farm.mount_all(0..4).await;
+        farm.disk.set_faults(Faults { latency_us: 10_000, ..Faults::default() });
+        let victim = farm.node(0).me();
+        let key = farm.control(victim.slot).tenant.unwrap().key.0;
+        sim::cut(farm.host(0), farm.disk.host());
+        // A unit attention would stop the first of them.
+        let journal_offset = farm.superblock.journal_area(victim.slot).start;
+        for _ in 0..8 {
+            let disk = farm.node(0).disk().clone();
+            farm.host(0).spawn(async move { disk.write(journal_offset, vec![7; SECTOR_BYTES].into()).await });
+        }
+        sleep(ms(100)).await;
+        farm.host(0).kill();
+        let fencer = trap("cluster.recover.before_fence", Fault::Delay(ms(0)));
+        let is_registered = || farm.disk.report().initiators.iter().any(|it| it.key == key && it.registered);
+        until("its key is gone", || !is_registered()).await;
+        fencer.get().unwrap().kill();
+        until("it is gone", || farm.all_see(victim, None)).await;
+
+        farm.disk.set_faults(Faults { late_writes_ms: 100, ..Faults::default() });
+        farm.disk.drop_reservation();
+        sim::mend_all();
+        sleep(ms(1000)).await;
+        let journal = farm.disk.peek(journal_offset, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
 fn an_ordinary_death_or_failover_resets_nothing() {
     simulate(8, async || {
         let farm = two_controllers(5).await;
