@@ -1,19 +1,22 @@
-# A cut that widens during a survey can cost the larger side
-
-**Open.**
+# A cut that widened during a survey cost the larger side
 
 ## How it showed
 
-`docs/recovery.md` listed it as a limit. The test cuts one link of seven nodes, and two seconds later splits them three to four. The three go on.
+One link of seven nodes was cut, and two seconds later they were split three to four. The three went on.
 
 ## Cause
 
-A survey asks each link once, so its verdict is on the network as it was. It evicts one end of the first cut, which leaves the sides even.
+A survey asked each link once, so its verdict was on the network as it had been. It evicted one end of the first cut, which left the sides even.
 
-## What was tried
+## Fix
 
-Nothing yet. Asking again before a verdict would narrow the window. A cut that begins just after a verdict costs the same, and no survey can foresee that.
+A node goes on probing the links that have answered. One that falls silent loses its answer and is challenged once more, with as much time as the first challenge had (`cluster/src/partition.rs`).
+A cut that begins in the last half second before a verdict is two cuts, one after the other, and no survey can foresee the second.
 
 ## Test
 
-`a_cut_that_widens_during_a_survey_costs_the_largest_side_nobody`, in `crates/cluster/tests/simulated/partitions.rs`, is expected to fail.
+`a_cut_that_widens_during_a_survey_costs_the_largest_side_nobody`, in `crates/cluster/tests/simulated/partitions.rs`.
+
+## Cost
+
+Up to twelve small probes on each link in a survey that finds a cut. Its verdict comes up to 3 s later if a link falls silent meanwhile, as when a node dies.

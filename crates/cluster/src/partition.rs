@@ -3,9 +3,10 @@
 //! Whoever notices opens a survey in the view. Every member then calls every other, and writes in
 //! its heartbeat who has answered. One member, the judge, reads them all and evicts nodes until the
 //! rest all reach each other. It need not be on the winning side, since it works through the disk.
+//! A link that has answered and then falls silent is asked once more, so a cut that widens is judged as a whole.
 //! The verdict closes the survey in the same compare-and-write, so a survey has only one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ const TIME_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// After this many times a survey's length, the judge goes by the reports that it has.
 const JUDGE_PATIENCE: u32 = 3;
+
+/// A link that has answered is probed this many times in a survey's length.
+const PROBES_PER_SURVEY: u32 = 8;
 
 /// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
 const BEATS_OF_THE_SLOW: u32 = 6;
@@ -70,11 +74,29 @@ fn survey_time(node: &Node, members: usize) -> Duration {
 /// Calls every member, and keeps the heartbeat's account of who has answered up to date.
 async fn report(node: &Node, survey: u64) {
     let Node { me, id, peers, .. } = node;
-    let mut probes = BTreeMap::new();
+    let mut probes = BTreeMap::<NodeId, u64>::new();
     let (began, mut last_answer) = (me.clock.now(), me.clock.now());
+    let (mut last_question, mut last_probe, mut asked_again) = (began, began, BTreeSet::new());
     let mut reach = Reach { survey, ..Reach::default() };
     loop {
         let roster = me.views.roster();
+        // A second question gets as long as the first, so it is put only while the judge will wait that long.
+        let length = survey_time(node, candidates(&roster).len());
+        if me.clock.since(began) < length * JUDGE_PATIENCE / 2 {
+            let interval = length / PROBES_PER_SURVEY;
+            let is_time = me.clock.since(last_probe) >= interval;
+            for (other, mark) in probes.iter_mut().filter(|(other, _)| reach.answered.contains(other.slot)) {
+                if peers.unanswered_by(*other) >= interval && asked_again.insert(*other) {
+                    reached("a link fell silent during a survey");
+                    (*mark, last_question) = (peers.challenge(*other), me.clock.now());
+                } else if is_time {
+                    peers.probe(*other);
+                }
+            }
+            if is_time {
+                last_probe = me.clock.now();
+            }
+        }
         let mut answered = SlotSet::default();
         let (mut heard, mut unheard) = (1, Vec::new());
         for other in candidates(&roster).into_iter().filter(|other| other != id) {
@@ -89,7 +111,7 @@ async fn report(node: &Node, survey: u64) {
             (reach.answered, last_answer) = (answered, me.clock.now());
         }
         let length = survey_time(node, heard + unheard.len());
-        reach.is_final = me.clock.since(began) >= length;
+        reach.is_final = me.clock.since(last_question) >= length;
         me.reach.replace(Some(reach.clone()));
 
         // One that is plainly on the smaller side stops keeping locks long before the verdict.

@@ -168,22 +168,17 @@ fn the_smaller_side_goes_on_if_the_larger_dies_before_the_verdict() {
 
 #[test]
 fn a_cut_that_widens_during_a_survey_costs_the_largest_side_nobody() {
-    allmend_env::known_bug("bug-second-cut-costs-the-larger-side-a-node", "the largest side lost", || {
-        let outcomes = std::sync::Mutex::new(Vec::new());
+    for widens_after in [2000, 1500, 1000] {
         simulate(8, async || {
             let farm = cut(7, |a, b| (a.min(b), a.max(b)) == (0, 3)).await;
             farm.chatter.set(Some(ms(20)));
-            sleep(ms(2000)).await;
+            sleep(ms(widens_after)).await;
             for (a, b) in (0..3).flat_map(|a| (3..7).flat_map(move |b| [(a, b), (b, a)])) {
                 sim::cut(farm.host(a), farm.host(b));
             }
-            let left = survivors(&farm, 4).await;
-            outcomes.lock().unwrap().push(left);
+            assert_eq!(survivors(&farm, 4).await, [3, 4, 5, 6], "the largest side lost a node");
         });
-        for left in outcomes.into_inner().unwrap() {
-            assert_eq!(left, [3, 4, 5, 6], "the largest side lost a node");
-        }
-    });
+    }
 }
 
 #[test]
