@@ -1,19 +1,30 @@
-# A user can take a dead stand-in disk's port
+# A user could take a dead stand-in disk's port
 
-**Open.**
+**Fixed for nodes that are mounted. Open for a new mount.**
 
 ## How it showed
 
-`SECURITY.md` listed it as something that the administrator must prevent. The test restarts the disk without its secret, and a node that has one goes on writing to it. A real impostor would also have to know the disk's identity and imitate its answers.
+The disk was killed, and another server was started on its port. The nodes logged in there, and sent it their writes.
 
 ## Cause
 
-CHAP is one-way here, and a login that asks for no secret is accepted even if the first one did ask.
+A node checks the disk's serial number at each login, before it sends anything. But the stand-in kept that number in a file that every user could read. And a login that asked for no secret was accepted, though the first had asked.
 
-## What was tried
+## Fix
 
-Nothing yet. Refusing such a login is not enough, since an impostor can accept any response. It takes mutual CHAP, with a second secret.
+The number is 64 random bits, and is now a secret: `disk.json` has mode 600, like the blocks beside it. A node never sends it, and the disk tells it only to those who have logged in, who can read the volume anyway.
+So it proves as much as mutual CHAP would, with nothing to configure, and on the disk of `allmend up` too. A path that was once asked for the CHAP secret also refuses a login in which it is not.
+
+## Why there is no fix for a new mount
+
+It has only a URL and perhaps a secret, and the impostor can answer just as an array with one-way CHAP does. Nor does the listener's user tell: root may well mount a disk that an ordinary user serves.
+It would take an option that names the disk, or mutual CHAP, and an administrator who sets it. A port below 1024 does as well.
 
 ## Test
 
-`a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it`, in `crates/cli/tests/open_bugs.rs`, is expected to fail.
+`cli/tests/security.rs`: `a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk`, and the one after it.
+`a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own`, in `cli/tests/open_bugs.rs`, is expected to fail.
+
+## Cost
+
+If CHAP is turned off at the array, mounted nodes wait at their next login until it is on again, and say so. An older disk keeps its number, so a user who has already read it still knows it.

@@ -24,5 +24,4 @@ too, but would put a failed login in the array's log at every mount. The login i
 
 ## What is left
 
-The node does not make the disk prove itself. If the stand-in dies, another user can take its port, and reconnecting nodes will
-log in there. `SECURITY.md` says so.
+If the stand-in dies, another user can take its port. Mounted nodes send him nothing, but [a new mount can be fooled](bug-disk-does-not-prove-itself.md).

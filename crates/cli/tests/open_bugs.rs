@@ -2,12 +2,11 @@
 
 mod common;
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
 use allmend_env::known_bug;
-use common::{Farm, Setup, allmend};
+use common::Farm;
 use rustix::fs::{OFlags, open};
 use rustix::io::Errno;
 
@@ -37,33 +36,16 @@ fn a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory() {
 }
 
 #[test]
-fn a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it() {
-    known_bug("bug-disk-does-not-prove-itself", "the impostor got", || {
-        let secrets = Farm::empty(Setup::default());
-        let file = secrets.dir().join("chap");
-        fs::write(&file, "farm:correct-horse-battery\n").unwrap();
-        fs::set_permissions(&file, Permissions::from_mode(0o600)).unwrap();
-        let chap = vec!["--chap-file", file.to_str().unwrap().to_owned().leak()];
-        let farm = Farm::unformatted(Setup {
-            disk_options: chap.clone(),
-            mount_options: chap.clone(),
-            ..Setup::default()
-        });
-        farm.must([vec!["mkfs", &farm.url()], chap].concat());
-        farm.mount(0);
-
-        // The same blocks on the same port, from a server that has no secret.
+fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
+    known_bug("bug-disk-does-not-prove-itself", "the stranger's volume is mounted", || {
+        let farm = Farm::new(0);
         farm.disk().kill();
-        let url = farm.url();
-        let port = url.trim_start_matches("iscsi://").split('/').next().unwrap();
-        let mut serve =
-            allmend(["disk", "serve", "--size", Setup::default().size, "--listen", port, "--dir"]);
-        serve.arg(farm.dir().join("disk"));
-        let impostor = farm.start(serve);
-        impostor.wait_for_log("iscsi://");
-        let saved =
-            farm.shell("timeout -s KILL 60 dd if=/bin/cat of=0/frame conv=fsync status=none; echo $?");
-        assert_ne!(saved.trim(), "0", "the impostor got the frame");
+        let _impostor = farm.start_impostor();
+        farm.must(["mkfs", &farm.url()]);
+        let node = farm.spawn(0, |_| {});
+        let has_mounted = || node.log().contains(" mounted ");
+        common::wait_until("the mount has ended or begun", || has_mounted() || node.exit_status().is_some());
+        assert!(!has_mounted(), "the stranger's volume is mounted");
     });
 }
 

@@ -62,6 +62,43 @@ fn mkfs_and_mount_warn_of_a_disk_that_asks_for_no_secret_even_if_they_were_given
 }
 
 #[test]
+fn a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk() {
+    let farm = Farm::new(1);
+    farm.disk().kill();
+    let impostor = farm.start_impostor();
+    farm.node(0).wait_for_log("not the same disk");
+    impostor.kill();
+    farm.start_disk();
+    fs::write(farm.path(0, "frame"), "closed").unwrap();
+    farm.finish();
+}
+
+#[test]
+fn a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it() {
+    let secrets = Farm::empty(Setup::default());
+    let chap = vec!["--chap-file", write_secret(&secrets.dir().join("chap"), 0o600)];
+    let farm = Farm::unformatted(Setup {
+        disk_options: chap.clone(),
+        mount_options: chap.clone(),
+        ..Setup::default()
+    });
+    farm.must([vec!["mkfs", &farm.url()], chap].concat());
+    let node = farm.mount(0);
+
+    // The same blocks on the same port, from a server that has no secret.
+    farm.disk().kill();
+    let mut serve = allmend(["disk", "serve", "--listen", &farm.portal(), "--dir"]);
+    serve.arg(farm.dir().join("disk"));
+    let impostor = farm.start(serve);
+    node.wait_for_log("does not ask for the CHAP secret");
+    let saved = farm.shell("timeout -s KILL 2 dd if=/bin/cat of=0/frame conv=fsync status=none || echo held");
+    assert!(saved.trim().ends_with("held"), "the impostor got the frame");
+    impostor.kill();
+    farm.start_disk();
+    fs::write(farm.path(0, "frame"), "closed").unwrap();
+}
+
+#[test]
 fn a_secret_file_that_others_can_use_is_refused() {
     let farm = Farm::new(0);
     let (url, dir) = (farm.url(), farm.dir().to_str().unwrap());

@@ -40,6 +40,8 @@ pub(crate) struct Portal {
     target: OnceCell<String>,
     /// How often anything has come from the target, in a login or after one.
     pub times_heard: Cell<u64>,
+    /// Whether the target has asked for the secret in an earlier session.
+    wants_secret: Cell<bool>,
 }
 
 /// The target's end of a path. Sessions with different ones know nothing of each other.
@@ -85,6 +87,7 @@ impl Portal {
             isid,
             target: target.map(OnceCell::from).unwrap_or_default(),
             times_heard: Cell::new(0),
+            wants_secret: Cell::new(false),
         }
     }
 
@@ -155,7 +158,8 @@ impl Portal {
 
     async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
         let (mut present, mut keys) = (stage::SECURITY, self.introduction());
-        let mut is_open = keys.get("SessionType") == Some("Normal");
+        let is_normal = keys.get("SessionType") == Some("Normal");
+        let (mut is_challenged, mut is_private) = (false, false);
         for _ in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
@@ -167,13 +171,21 @@ impl Portal {
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
             }
-            is_open &=
-                answer.get("CHAP_C").is_none() && answer.get("TargetAlias") != Some(chap::PRIVATE_ALIAS);
+            is_challenged |= answer.get("CHAP_C").is_some();
+            is_private |= answer.get("TargetAlias") == Some(chap::PRIVATE_ALIAS);
             link.limits.learn(&answer);
             link.port.group = answer.number("TargetPortalGroupTag").unwrap_or(link.port.group);
             if !header.has(flag::FINAL) {
                 keys = self.authenticate(&answer)?;
             } else if header.stages().1 == stage::FULL_FEATURE {
+                if self.wants_secret.get() && !is_challenged {
+                    return Err(io::Error::other(
+                        "what is served there now does not ask for the CHAP secret, as the disk did; \
+                         have it ask again, or mount anew",
+                    ));
+                }
+                self.wants_secret.set(is_normal && is_challenged);
+                let is_open = is_normal && !is_challenged && !is_private;
                 if let Some(warn) = self.options.on_open_disk.filter(|_| is_open) {
                     warn();
                 }

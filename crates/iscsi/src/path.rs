@@ -268,7 +268,8 @@ impl Path {
     /// Logs in, and checks what answers. `None` if this path is never to be used again.
     async fn log_in(self: &Rc<Self>, session: &Rc<Session>) -> io::Result<Option<Link>> {
         let mut link = self.portal.log_in().await?;
-        // Another disk at the same address has no fence against us, and must not get our writes.
+        // Another disk at the same address has no fence against us, and must not get our writes. Only those
+        // who can log in to the disk know its serial number, so nobody else can pass for it either.
         if let Some((lun, serial)) = session.identity.get()
             && !serial.is_empty()
             && link.ask(*lun, &probe::serial_request()).await? != serial

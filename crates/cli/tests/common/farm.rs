@@ -136,6 +136,26 @@ impl Farm {
         *self.disk.lock().unwrap() = Some(Arc::new(disk));
     }
 
+    /// The disk's address and port.
+    pub fn portal(&self) -> String {
+        self.url().trim_start_matches("iscsi://").split('/').next().unwrap().to_owned()
+    }
+
+    /// Has an ordinary user serve a disk on the port of the dead one, as like it as what he can read allows.
+    pub fn start_impostor(&self) -> Process {
+        fs::create_dir(self.dir.join("impostor")).unwrap();
+        std::os::unix::fs::chown(self.dir.join("impostor"), Some(7000), None).unwrap();
+        let imitate = r#"if cp disk/disk.json impostor; then (cd disk; for file in *; do touch "../impostor/$file"; done); fi
+            exec /proc/self/fd/3 disk serve --dir impostor --listen "$0" --size "$1""#;
+        let script = r#"exec 3<"$0"; exec setpriv --reuid 7000 --regid 7000 --clear-groups bash -c "$@""#;
+        let mut command = Command::new("bash");
+        command.args(["-c", script, env!("CARGO_BIN_EXE_allmend"), imitate, &self.portal(), self.setup.size]);
+        command.current_dir(&self.dir);
+        let impostor = self.start(command);
+        impostor.wait_for_log("iscsi://");
+        impostor
+    }
+
     /// Kills the disk, and starts it again with a larger size.
     pub fn enlarge_disk(&mut self, size: &'static str) {
         self.disk().kill();

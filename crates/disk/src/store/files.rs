@@ -3,10 +3,10 @@
 //! Striping does three things. No file outgrows ext4's 16 TiB; writers seldom meet on the kernel's lock
 //! for one file; and a heartbeat's sync carries only a share of other initiators' bulk data.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -34,6 +34,7 @@ const RECORD_FILE: &str = "reservations";
 struct Layout {
     capacity_bytes: u64,
     stripes: u64,
+    /// A secret. It is all by which a node tells this disk from whoever takes its port while it is down.
     serial: u64,
 }
 
@@ -58,7 +59,11 @@ impl FileStore {
         let directory = lock(dir)?;
         let in_memory = fstatfs(&directory)?.f_type as u64 == TMPFS_MAGIC;
         let layout = match fs::read(dir.join(LAYOUT_FILE)) {
-            Ok(text) => Layout::read(&text)?.enlarge(dir, capacity_bytes)?,
+            Ok(text) => {
+                // An older release left it readable. Only the file's owner can mend that.
+                let _ = fs::set_permissions(dir.join(LAYOUT_FILE), Permissions::from_mode(0o600));
+                Layout::read(&text)?.enlarge(dir, capacity_bytes)?
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Layout::make(dir, capacity_bytes, in_memory)?
             }
@@ -119,7 +124,9 @@ impl Layout {
 
     fn save(self, dir: &Path) -> io::Result<Layout> {
         let draft = dir.join("disk.json.new");
-        let mut file = File::create(&draft)?;
+        // Somebody may have opened a draft that an older release left behind.
+        let _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(&serde_json::to_vec(&self)?)?;
         file.sync_all()?;
         fs::rename(draft, dir.join(LAYOUT_FILE))?;
