@@ -10,9 +10,19 @@
 
 A lease is counted on the node's own clock. The node learns otherwise only from its next heartbeat.
 
+## Why no lease can be right here
+
+Take two runs. In one, nothing happens between two instructions of the node. In the other, its machine and all its clocks stand still there while it is fenced and a file is changed. Until a packet arrives, the node's state is
+the same in both, and a packet may be late. So whatever it answers from a cache in the first run it answers in the second. The others cannot wait for it either, since it may be dead, and recovery is promised within 30 s.
+
 ## What was tried
 
-A node that answers from a cache without asking anybody has only its clock to tell a pause by, so no lease can be right here. The alternative is a heartbeat between the start of each call and its answer, and no validity for the kernel. That has not been built.
+No lease at all: every lock, cached or not, waited for a heartbeat that was sent after it was asked for. It is three lines, in `Cluster::lease`, `Lease::confirmed` and `Locks::lock_cached`, and the test below then passes.
+It was taken out again, for two reasons.
+
+- Each lock then costs up to 100 ms, and a call takes several. Five of the six tests in `fs/tests/fs/silent_nodes.rs` ran out of time. A heartbeat on demand would bring that down to a durable write for each step of each `stat`,
+  and the kernel could keep no name or attribute.
+- It does not end the stale answers. A load from a mapped page asks nobody, and the pages can be taken away only once the node runs and has heard of its fence.
 
 ## Test
 

@@ -12,7 +12,12 @@ With no copy of the partition left, nobody knows which of its locks the dead hel
 
 ## What was tried
 
-Nothing yet. A lock that a survivor holds exclusively could move at once. For one that no survivor holds, the wait is needed.
+Nothing has been built, since only a small part can be mended.
+
+- A lock that no survivor holds may be the dead's, with changes that are only in their journals. Only the lost table could say that it is not, so it must wait.
+- A survivor's shared lock proves nothing either. If that survivor's lease was void, an exclusive grant may have passed it.
+- A lock that a survivor holds exclusively could move once the three are fenced. But an idle exclusive lock is downgraded after 2 s, so those are few. It would take a new kind of row in the table, "this node may hold
+  anything else", which an older release must refuse and `models/keepers.pml` must check. That is a risk to every lock, and saves some of them the length of one replay.
 
 ## Test
 

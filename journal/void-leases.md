@@ -102,7 +102,7 @@ No answer was wrong. The newer versions also have a new kernel boundary and dire
 
 The power cuts were announced to the drivers some tenths of a second late, so their job time lost is a little low for all three. It also includes what the overload cost.
 In the fourth cut, untouched files waited 648 and 701 ms under the two new versions, and in no other cut over 330 ms; the old version had up to 370 ms. The cause is not known. The cut may have reached
-the other machines before it reached the disk's, and a node that still beats is not suspected.
+the other machines before it reached the disk's, and a node that still beats is not suspected. Its logs were not kept, so that cannot be settled.
 
 **Two aims were missed.** Job time lost is two thirds of the old after a stop and 37% after a power cut, not a fifth. And reads and creates still wait for the fence in directories where the dead node's own programs had changed nothing.
 The wrong guess was that most waiting was for what the dead had only read. The waits that were logged are for files that the dead had just written, and for `frames/` and `scratch/`, and the slow calls
@@ -127,7 +127,7 @@ In the simulator two runs in six were 100 to 200 ms late, it seems because the w
 
 - **A thousand pauses** of 0.3 to 2.5 s, on eight of twelve real nodes at once, with a disk that tears and delays writes, on a machine at twice its capacity: 753 leases were void, 3,851 changes ended while their
   sleeper slept, nobody was fenced, and no answer was old, through a mapping and `sendfile` too. An earlier run ended after about 600 voids, when seven stopped nodes were killed at one instant, just as the shell
-  that had started the test in the background exited. The test was not changed. On `4ee04a1` it passed again, with 730 voids.
+  that had started the test in the background exited ([why](bug-stopped-test-nodes-died-together.md)). The test was not changed. On `4ee04a1` it passed again, with 730 voids.
 - **Twenty minutes without faults,** on 12 nodes at 3,000 operations a second, while builds and other tests kept 32 cores at a median load of 53 (27 to 354): nobody was fenced or suspected, and no lease was void.
 - **The simulation** passed 6,000 new seeds. With the check before renewing taken out, its answers and lock tables showed the fault in only 2 seeds of 1,500, because the node learns of the view a few round trips later anyway.
   So it now also asserts that a node has no lease when it finds itself void, which fails in the first seed. Its plain model of the kernel drops pages with their attributes, so only real mounts and spin check the rule for contents.
