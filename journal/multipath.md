@@ -88,6 +88,7 @@ None of these was built. Each fell to an interleaving on paper, and the first tw
 
 The first run misses the aim of 2 s, and **we do not know why.** Its logs were not kept. The host withheld 503 s of processor time from it, against 342 s in the last, and work that is due
 piles up at this rate. Between the two commits the directory owner was rewritten; nothing changed in how a dead controller is handled.
+In the simulator, the same turns hold up no write of the initiator for a second (`disk/tests/failover.rs`), so its own timers do not explain the wait.
 
 `torture --controllers 2` with seed 2, on 64 nodes at 40,000 calls a second, had nodes die in the failovers. It broke one promise before the stand-in was mended (see below), and none on `e3e5ac1`.
 33,000 seeds of the simulation passed, with 38,000 failovers; that was before `silent_aborts`.

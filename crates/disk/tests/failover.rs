@@ -366,6 +366,24 @@ fn a_farm_that_resets_all_at_once_settles() {
     });
 }
 
+/// The turns of `scripts/fail-over`, and some that leave a path too little time to come back.
+#[test]
+fn controllers_that_die_in_quick_turns_hold_up_no_write_for_a_second() {
+    simulate(16, async || {
+        let array = new_array(2, Faults { latency_us: pick(&[2000, 20_000]), ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let load = Load::start(&array, &disk, Host::current());
+        for turn in 0..40 {
+            array.set_controller(turn % 2, Dead);
+            sleep(ms(500)).await;
+            array.set_controller(turn % 2, Optimized);
+            sleep(ms(pick(&[600, 600, 100]))).await;
+        }
+        load.assert_running();
+        assert!(load.longest_wait.get() < ms(1000), "a write took {:?}", load.longest_wait.get());
+    });
+}
+
 #[test]
 fn a_hung_controller_holds_up_no_write_for_longer_than_the_back_end_does() {
     simulate(8, async || {
