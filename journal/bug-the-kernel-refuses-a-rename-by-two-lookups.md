@@ -7,6 +7,8 @@
 A rename says `EISDIR` or `ENOTDIR`, or `EEXIST` with `RENAME_NOREPLACE`, where a local file system would say `ENOENT` or succeed. Another node has changed the source and then
 the target while it ran. Nothing is changed.
 
+Once in some 20,000 seeds, the simulator also saw `EINVAL` for `ENOENT`: a directory was to move into an open one that had been below it, and that was gone. `lock_rename` went by the old dentry.
+
 ## Cause
 
 `do_renameat2` looks up one name and then the other, and `may_delete` compares their kinds before any request is sent.

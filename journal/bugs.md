@@ -104,7 +104,7 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `mkdir` gave `ESTALE` for a name that a moved directory had taken, and in a directory that had been removed.** We took the kernel to retry every call once, but `mkdir`, `mknod`, `symlink` and `link` give up if the lookup of their new name fails. Found by adding a `mkdir` to the last test. Test: `a_moved_directory_is_in_the_way_of_a_call_that_the_kernel_would_not_start_again`.
 - **FUSE: a former owner could still `chmod`, from a user namespace of his own,** where he has every capability. One now counts only if the file's owner is in that namespace. Found by review; the test had tried capabilities only in the first namespace. Test: the same, `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.
 - **FUSE: a retry that had found a name absent was taken to be over, and was sent back again:** if the name came back at once, or if its directory was removed before the change. Found by `scripts/scramble`, once in 400,000 calls, and by reading for its cause; the fault test's names have roles that keep them from such races. Test of the second: `nothing_is_made_in_a_directory_that_is_removed_under_both_attempts`.
-- **FUSE: `setxattr` or `utimes` of a directory could wait a second at its own gate,** since they check permissions with the directory locked and were not known to. They are now sent back like other such callers. Found by `scripts/scramble`, whose slow calls were half of these two kinds. It costs only time, so there is no test.
+- **FUSE: `setxattr` or `utimes` of a directory could wait a second at its own gate,** since they check permissions with the directory locked and were not known to. They are now sent back like other such callers. Found by `scripts/scramble`, whose slow calls were half of these two kinds. It cost only time, and had no test. There are no gates any more.
 - **Data: a read on a fenced node could find the end of the file before writes that had returned.** It had waited for a write-back, which met the fence and dropped its buffer, and it ran before the node was marked as stopped. Found by the simulation, one seed in a million; `close` had been mended for the same instant, and reads had not. Test: `a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty`.
 - **Cluster: a node that was still mounting was fenced for waiting out one command's timeout.** A member that has lost the disk gets 6 s because it answers its peers. A node with a slot that was not yet in the view got 3 s, and so did one that was in the view but had not heard so, since it answered nobody until then. The first is now watched twice, and the second answers from when it has its slot. It cost the attempt to mount, and no data. Found by the simulation, one seed in a million; the tests of outages began after everyone had joined. Test: `a_node_that_is_still_joining_is_given_as_long_as_a_member_to_get_the_disk_back`.
 - **FUSE: a losing `RENAME_NOREPLACE` of a symbolic link said `EEXIST`, not `ENOENT`.** The guard covered only regular files, which are sure to end a path. Found by the hour of faults, once in 155 million calls; the test had used only `touch`. Test: `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went`.
@@ -116,7 +116,7 @@ What it was, what found it, and why earlier tests had not.
 - **Names: two more ways for a holder's callers to see another node's change before it was durable.** The holder's own rename onto a name just vacated showed in the *source* directory, and its `setattr` returned the directory's new times. Found by listing every path from a swap to a caller; no seed had hit either. Tests: `a_holders_rename_to_a_name_that_another_vacated_shows_only_once_no_crash_can_undo_that`, `a_holders_touch_of_its_directory_shows_no_change_of_anothers_that_a_crash_can_undo`. One wait at the exit of every call was considered, and would not have caught the rename, whose own answer did wait.
 - **`mkfs` overwrote another file system unasked, and with `--force` a mounted volume whose superblock it could not read.** It looked only for our own magic. It now knows others' marks and our copy, and watches the heartbeats. Refusing any disk that is not zeros was rejected: a new LUN need not be. Found by reading; the tests had only blank disks and sound volumes. Tests: `crates/fs/tests/fs/formatting.rs`.
 - **Names: the sticky bit could be got round by a race between nodes.** Only the kernel checked it, against the file that it had looked up, and another node could then give that name to somebody else's. It is now checked again with the file locked. Found by reading; pjdfstest runs on one node. Test: `a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked`.
-- **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, so there is no test.
+- **Names: a move between directories took time as the square of their depth,** without yielding, so a user with 50,000 nested directories could hold up a node's heartbeat. Found by reading. It costs only time, which no test measures; `fs/tests/fs/runaways.rs` makes a move across 33,000 levels.
 - **Space: a crowd of frees could overflow the ledger, and abort the node.** Each had found room before any had used it ([ledger-room](ledger-room.md)). Found by a review; no test had a hundred fragmented files freed at once. Test: `a_crowd_of_truncations_that_all_found_room_does_not_overflow_the_ledger_of_a_full_volume`.
 - **Space: a truncation could be too large for the journal, if the ledger grew while it waited to commit.** Found by looking for others like the last; every test had the smallest ledger, which fits in a transaction whole. Test: `a_truncation_that_waited_while_the_ledger_grew_still_fits_in_a_transaction`.
 - **Space: with 3,000 unlinked files open, every `unlink`, `rmdir`, `rename`, `truncate` and `fallocate` on the node gave `ENOSPC`,** also if it had only adopted them. Found by a review; the tests' thousands of orphans were all closed. Tests: `thousands_of_deleted_files_that_are_open_stop_only_the_deleting_of_more_open_files`, `a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete`.
@@ -140,8 +140,8 @@ What it was, what found it, and why earlier tests had not.
 - **Ports: sixteen silent clients kept out every scrape, and silent callers on a node's port could use up its descriptors.** Found by a review; the tests had one silent caller. Tests: `clients_that_send_nothing_or_nonsense_do_not_stop_a_scrape`, `silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster`.
 - **Fencing: when the disk lost its reservation under running mounts, a fenced node wrote again,** renewed its lease and never stopped, and nobody could be recovered. A session now looks for the reservation at each login, and logs in again after a unit attention that bears on it. That was not enough: a unit attention stops one command of a burst, and a node that is already fenced is sent none for a CLEAR. So a pause of its own also costs it the connection. It looks for the reservation and not for its key, since a RELEASE leaves the keys. A node also stops when the view has dropped it. Found by reading; the simulated disk had never lost a reservation. Tests: `lost_reservation.rs`, in `crates/cluster/tests/simulated` and in `crates/cli/tests/recovery`.
 - **Cluster: a heartbeat sector that could not be written kept one name from ever mounting,** because each attempt went back to the slot with that name. The first heartbeat is now part of the claim, and a slot that fails it is given back. The test also showed that `status` failed if one such sector could not be read. Found by reading; the earlier test had a sector that was only unreadable. Test: `a_slot_whose_heartbeat_cannot_be_written_is_passed_over`.
-- **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of the mend that added the salvage, the same hour. It has no test of its own.
-- **FUSE: a `stat` showed a time of 0.** A lookup that cannot get a file's attributes soon leaves a guess in the kernel, with no validity, and the guess had no times. We believe that the `stat` read it while another thread was storing the truth, whose validity the kernel stores first; that race has not been reproduced. A guess now repeats the last times told, and what replaces it has no validity for 0.2 s. Found by the hour of faults, once in 154 million calls, during a partition. Test, of the times only: `a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel`.
+- **fsck: one garbled read could make a salvage put an old inode over a newer one,** since a home that failed its check counted as not newer. It is now read again, as a journal's head is. Found by a review of the mend that added the salvage, the same hour. Test: `a_salvage_takes_no_home_for_older_because_its_read_was_garbled`.
+- **FUSE: a `stat` showed a time of 0.** A lookup that cannot get a file's attributes soon leaves a guess in the kernel, with no validity, and the guess had no times. We believe that the `stat` read it while another thread was storing the truth, whose validity the kernel stores first; that race has not been reproduced. A guess now repeats the last times told, and what replaces it has no validity for 0.2 s. The model of the kernel has since [shown that race](bug-stat-showed-mode-0.md), and an inode that was made from a guess never gets any validity. Found by the hour of faults, once in 154 million calls, during a partition. Test, of the times only: `a_lookup_that_gives_up_on_a_withheld_file_leaves_no_made_up_times_in_the_kernel`.
 - **fsck: a repair threw away a journal for one bad bit, and a salvage could write over a reused block** ([salvage](salvage.md)). Known from a review. Tests: `fsck/tests/damage/salvage.rs`.
 - **A sector that could not be written failed files and stopped nodes again and again** ([bad-sectors](bad-sectors.md)). Known from a review; the campaigns' disk errors all pass. Tests: `fs/tests/fs/bad_sectors.rs`.
 

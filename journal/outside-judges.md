@@ -26,23 +26,28 @@ out. In the second mode another node keeps listing both volumes and reading the 
 | `7f9d372`, with the reader: those 177, and 344 | 169 | 9 | | clean |
 | `206737f`, alone | 173 | 10 | 447 | clean |
 | `206737f`, with the reader | 172 | 10, and 069 unfinished after 400 s | | clean |
+| `faa38be`, alone, on a busy machine | 179 | 7 | 444 | clean |
+| `faa38be`, with the reader | 178 | 7, and 069 unfinished after 400 s | | clean |
+
+For `faa38be`, `/proc/sys` was read-only, so no test could drop the machine's caches.
 
 Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
 
 | Failure | Reason |
 |---|---|
-| 426, 467, 477, 756, 777 | `open_by_handle_at` after the caches were dropped. The mount cannot be exported. |
-| 394, 531, 564 | They raise a resource limit, which the machine does not allow on any file system. |
+| 426, 467, 477, 756, 777 | `open_by_handle_at` of a file that the kernel has forgotten: [an open bug](bug-file-handles-do-not-last.md). Looking into it found [a worse one](bug-a-file-handle-opened-another-file.md). |
+| 394, 531, 564 | They raise a hard resource limit, which the machine does not allow on any file system. On `faa38be` they were changed to stay within it (soft limits, and 19,000 files), and pass. |
 | 062 | Only on the machines that ran `206737f`, whose `awk` is not GNU's. With that one it passes on `31a40de`, in both modes. |
-| 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. |
+| 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. The lock itself works. |
+| 128 | On `faa38be`, mounted with `allow-suid`: [`nosuid` was ignored](bug-nosuid-was-ignored-beside-allow-suid.md). |
 | 478 | Closing a copy of a read-only descriptor left the process's `fcntl` lock. Mended in `3e866d7`. |
 | 683, 684 | On `ab92d23` only: set-group-ID survived a stranger's `fallocate`. |
 
 With the reader, 069 (three million tiny appends) and 346 (stores and writes to the same pages) take minutes, because every step takes the lock back. We first took 346 for a hang,
-with a limit of 120 s; it passes in 276 s. 069 overran that limit on `ab92d23` too.
+with a limit of 120 s; it passes in 276 s. 069 overran that limit on `ab92d23` too. It is slow, and does not hang: on `faa38be` it passes alone in 238 s, and with the reader and a longer limit in 364 s.
 
 Samba's `ping_pong` on three nodes must see a data increment of 1, 2 and 3 as they join. With `-rw` it always did. With `-rwm`, which maps the file, it saw 0 or 1 on `ab92d23`, and
-sees 1, 2 and 3 since the kernel boundary was rebuilt.
+sees 1, 2 and 3 since the kernel boundary was rebuilt, also on `faa38be`.
 
 ## A local file system as the judge
 

@@ -74,6 +74,21 @@ fn a_mapping_shows_no_page_past_the_end_beside_another_nodes_truncate() {
 }
 
 #[test]
+fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
+    allmend_env::known_race("bug-a-thread-that-runs-late-undoes-news", "wrong answer", || {
+        let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_allmend-sim"));
+        sim.env("ALLMEND_SIM", "stalls,hot,new").args(["--syscalls", "--failures-max=1"]);
+        let threads = cores().min(8);
+        let output = sim
+            .arg(format!("--threads={threads}"))
+            .arg(format!("--seeds={}", 100 * threads))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    });
+}
+
+#[test]
 fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
     allmend_env::known_race("bug-a-leave-fails-on-a-full-thin-disk", "an unmount failed", || {
         assert_eq!(run(2_002_175, &Options::default()).failure, None);

@@ -41,7 +41,7 @@ const SECTOR: u64 = 512;
 
 /// Whether the environment variable `ALLMEND_SIM` has this word. `hot` draws only programs that share one or two files
 /// on kernels that often preempt, `new` only Linux 6.6 and later, and `newest` 6.18 and later. `splits` turns
-/// `splits_reads` on.
+/// `splits_reads` on, and `stalls` keeps threads off the processor for longer than a node waits for them.
 pub fn is_asked(word: &str) -> bool {
     static WORDS: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("ALLMEND_SIM").unwrap_or_default());

@@ -142,10 +142,11 @@ impl Workload {
     }
 
     pub fn draw_kernel(&self) -> Settings {
+        let stalls = super::is_asked("stalls");
         Settings {
             jiffy: Duration::from_millis(pick(&[1, 4, 10])),
-            preempt_one_in: self.preempt_one_in,
-            preempt_max: self.preempt_max,
+            preempt_one_in: if stalls { 30 } else { self.preempt_one_in },
+            preempt_max: if stalls { Duration::from_secs(3) } else { self.preempt_max },
             tears_attributes: true,
             splits_reads: super::is_asked("splits"),
             ..Settings::idle(pick(&self.releases), false)
