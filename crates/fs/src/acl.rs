@@ -133,3 +133,10 @@ impl Edit<'_> {
         if self.fields().kind() == FileKind::Directory { self.set_default_acl(default).await } else { Ok(()) }
     }
 }
+
+/// The access ACL that says just what `mode` does.
+pub fn acl_of_mode(mode: u32) -> bytes::Bytes {
+    // The tags of the owner, the group and the others, after version 2.
+    let entry = |(tag, shift): (u8, u32)| [tag, 0, (mode >> shift & 7) as u8, 0, 255, 255, 255, 255];
+    [2, 0, 0, 0].into_iter().chain([(1, 6), (4, 3), (32, 0)].into_iter().flat_map(entry)).collect()
+}

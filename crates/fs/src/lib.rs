@@ -51,6 +51,7 @@ use allmend_locks::Locks;
 use hashlink::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+pub use acl::acl_of_mode;
 pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};

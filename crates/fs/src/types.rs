@@ -103,7 +103,7 @@ pub enum IfExists {
     /// Fails, as `O_EXCL` does.
     Fail,
     /// Opens the file. If it is not a regular one the error is `Stale`, which has the kernel look the name up
-    /// again, and follow a link.
+    /// again, and follow a link. For a stranger's file in a sticky directory it is `Displaced`, to the same end.
     Open {
         /// The rights that the caller needs to it.
         rights: u32,

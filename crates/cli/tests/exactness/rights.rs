@@ -13,7 +13,9 @@ use rustix::fs::{
 use rustix::io::{Errno, Result};
 
 use crate::common::{Farm, in_parallel};
-use crate::rig::{Kind, as_user, become_user, judge_confined, read_write, set_mode, stagger, tries};
+use crate::rig::{
+    Kind, as_user, become_user, judge_confined, judge_on, read_write, set_mode, stagger, tries,
+};
 
 pub const USER: u32 = 7000;
 
@@ -71,11 +73,6 @@ fn act_after_chown(old: u32, new: u32) {
                 rustix::thread::set_name(thread_name).unwrap();
                 act(&file, &here)
             });
-            if rig.kind == Kind::PidNamespace && new == USER && what.ends_with("chown") {
-                let check = move || assert_eq!(outcome, Ok(()));
-                known_bug("bug-caller-from-outside-has-no-groups", "not permitted", check);
-                continue;
-            }
             let is_right = match outcome {
                 Ok(()) => new == USER,
                 Err(error) => {
@@ -95,6 +92,50 @@ fn a_former_owner_is_refused_at_once() {
 #[test]
 fn a_new_owner_is_obeyed_at_once() {
     act_after_chown(0, USER);
+}
+
+#[test]
+fn a_callers_other_groups_count_wherever_it_runs() {
+    judge_confined(2, |rig| {
+        fs::create_dir(rig.path(0, "team")).unwrap();
+        chown(rig.path(0, "team"), None, Some(TEAM)).unwrap();
+        set_mode(&rig.path(0, "team"), 0o770);
+        make(&rig.path(0, "team/ours"), 0, TEAM, 0o660);
+        make(&rig.path(0, "not-ours"), 0, TEAM, 0o604);
+        let path = |name| rig.path(1, name);
+        let outcomes = |groups| {
+            as_user(USER, groups, || {
+                [
+                    fs::read_dir(path("team")).is_ok(),
+                    fs::write(path("team/ours"), "more").is_ok(),
+                    fs::write(path("team/new"), "more").is_ok(),
+                    fs::rename(path("team/new"), path("team/moved")).is_ok(),
+                    fs::remove_file(path("team/moved")).is_ok(),
+                    fs::read(path("not-ours")).is_err(),
+                ]
+            })
+        };
+        rig.check_eq(outcomes(&[TEAM]), [true; 6], "a member");
+        rig.check_eq(outcomes(&[]), [false; 6], "a stranger");
+    });
+}
+
+#[test]
+fn a_caller_outside_its_nodes_container_may_use_a_file_that_is_open_to_several_groups() {
+    judge_on(&[Kind::PidNamespace], 1, |rig| {
+        let path = rig.path(0, "file");
+        make(&path, 0, 7200, 0o640);
+        let team = [[8, 0, 4, 0], TEAM.to_le_bytes(), [16, 0, 4, 0], [255; 4], [32, 0, 0, 0], [255; 4]];
+        let acl = [&OPEN_ACL[..5], &team].concat();
+        sys::setxattr(&path, "system.posix_acl_access", acl.as_flattened(), XattrFlags::empty()).unwrap();
+        rig.check_eq(as_user(USER, &[], || fs::read(&path).is_ok()), false, "a stranger");
+        let is_read = as_user(USER, &[TEAM], || fs::read(&path).is_ok());
+        if rig.kind == Kind::PidNamespace {
+            known_bug("bug-caller-from-outside-has-no-groups", "refused", move || {
+                assert!(is_read, "refused")
+            });
+        }
+    });
 }
 
 /// Either the `chmod` comes first, and the `chown` clears the bit, or it is refused.

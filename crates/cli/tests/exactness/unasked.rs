@@ -1,6 +1,7 @@
 //! What only the kernel can check, since it sends no request for the call itself.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 
 use allmend_torture::calls::{has_io_uring, rename_by_io_uring};
 use rustix::fs::{self as sys, Access, CWD, FileType, OFlags, XattrFlags, inotify};
@@ -175,5 +176,103 @@ fn the_counters_can_be_read_while_the_roots_lock_is_withheld() {
         farm.node(0).set_failpoints("");
         assert!(read.is_ok(), "{read:?}");
     });
+    farm.finish();
+}
+
+/// The kernel reads the mode, and then asks for the ACL. The old mode without its ACL says what was never true.
+#[test]
+fn a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other() {
+    let cases = [
+        (format!("u:{USER}:r,o::-"), "setfacl --set u::rw,g::r,o::r", Ok(())),
+        ("u:7001:r,g::-,o::-".into(), "setfacl --set u::rw,g::-,o::-", Err(Errno::ACCESS)),
+    ];
+    for (acl, removal, expected) in cases {
+        let farm = Farm::new(2);
+        farm.shell(&format!("chmod 700 0/.; touch 0/file; chgrp 7100 0/file; setfacl -m {acl} 0/file"));
+        let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+        farm.node(1).set_failpoints("fuse.acl.begin hold");
+        let answer = std::thread::scope(|scope| {
+            let path = format!("/proc/self/fd/{}", place.as_raw_fd());
+            let check = scope.spawn(move || as_user(USER, &[7100], || sys::access(&path, Access::READ_OK)));
+            farm.node(1).wait_for_failpoint("fuse.acl.begin");
+            farm.shell(&format!("{removal} 0/file"));
+            farm.node(1).set_failpoints("");
+            check.join().unwrap()
+        });
+        assert_eq!(answer, expected, "{acl}");
+        drop(place);
+        farm.finish();
+    }
+}
+
+/// Root opens `tmp/file` on node 1, which is `USER`'s. Where `fs.protected_regular` is off, all that shows is that the
+/// kernel has been made to judge the file by its true owner.
+fn expect_judged(farm: &Farm, outcome: std::io::Result<File>) {
+    let is_protected = std::fs::read_to_string("/proc/sys/fs/protected_regular").unwrap().trim() != "0";
+    assert_eq!(outcome.err().map(|error| error.raw_os_error()), is_protected.then_some(Some(libc::EACCES)));
+    assert_eq!(std::fs::read(farm.path(0, "tmp/file")).unwrap().is_empty(), !is_protected);
+    assert_eq!(farm.node(1).counter("/fuse/callers_sent_back"), 1);
+}
+
+#[test]
+fn a_file_that_is_planted_under_a_create_is_judged_as_a_strangers() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -m 1777 0/tmp");
+    farm.node(1).set_failpoints("fuse.create.begin hold");
+    let outcome = std::thread::scope(|scope| {
+        let create = scope.spawn(|| File::create(farm.path(1, "tmp/file")));
+        farm.node(1).wait_for_failpoint("fuse.create.begin");
+        make(&farm.path(0, "tmp/file"), USER, USER, 0o666);
+        farm.node(1).set_failpoints("");
+        create.join().unwrap()
+    });
+    expect_judged(&farm, outcome);
+    farm.finish();
+}
+
+#[test]
+fn so_is_one_whose_attributes_are_withheld_from_the_lookup() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -m 1777 0/tmp");
+    make(&farm.path(0, "tmp/file"), USER, USER, 0o600);
+    farm.shell("ls 1/ 1/tmp/; sync 0/tmp");
+    let dir = File::open(farm.path(1, "tmp")).unwrap();
+    let inodes = || farm.node(1).counter("/fuse/inodes");
+    let before = inodes();
+    farm.node(0).set_failpoints("fs.commit.before hold");
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| crate::rig::set_mode(&farm.path(0, "tmp/file"), 0o666));
+        farm.node(0).wait_for_failpoint("fs.commit.before");
+        let how = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC;
+        let dir = &dir;
+        let create = scope.spawn(move || sys::openat(dir, "file", how, 0o600.into()));
+        crate::common::wait_until("the lookup to give up", || inodes() > before);
+        farm.node(0).set_failpoints("");
+        create.join().unwrap().map(File::from).map_err(Into::into)
+    });
+    expect_judged(&farm, outcome);
+    drop(dir);
+    farm.finish();
+}
+
+/// The kernel applies `fs.protected_symlinks`, `_regular` and `_fifos` only where they are on, as they are under systemd.
+#[test]
+fn what_a_stranger_has_planted_in_a_sticky_directory_is_treated_as_on_a_local_file_system() {
+    let (farm, local) = (Farm::new(2), tempfile::tempdir().unwrap());
+    let plant_and_open = |there: &std::path::Path, here: &std::path::Path| {
+        crate::rig::set_mode(there, 0o1777);
+        make(&there.join("roots"), 0, 0, 0o600);
+        as_user(USER, &[], || {
+            std::os::unix::fs::symlink("roots", there.join("link")).unwrap();
+            File::create(there.join("file")).unwrap();
+            sys::mknodat(CWD, there.join("fifo"), FileType::Fifo, 0o666.into(), 0).unwrap();
+        });
+        ["link", "file", "fifo"]
+            .map(|name| sys::open(here.join(name), OFlags::RDWR | OFlags::CREATE, 0.into()).err())
+    };
+    assert_eq!(
+        plant_and_open(&farm.path(0, ""), &farm.path(1, "")),
+        plant_and_open(local.path(), local.path())
+    );
     farm.finish();
 }

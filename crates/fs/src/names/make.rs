@@ -259,6 +259,13 @@ impl Fs {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
+        // Only the kernel knows whether `fs.protected_regular` is on, and it checks no file that a create gives it.
+        if attr.uid != caller.uid() {
+            let dir = self.permissions(dir).await?;
+            if dir.is_sticky() && dir.uid != attr.uid {
+                return Err(Error::Displaced);
+            }
+        }
         if truncate {
             attr =
                 self.setattr_for(attr.file, SetAttr { size: Some(0), ..SetAttr::default() }, caller).await?;

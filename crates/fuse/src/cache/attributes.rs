@@ -79,6 +79,7 @@ impl Attributes {
         let old = self.told.replace(new);
         if rights_in(&new) != rights_in(&old) {
             self.rights.are_behind.set(true);
+            self.rights.last_change.set(Some((now(), old.gid)));
         }
         new != old
     }
@@ -209,8 +210,10 @@ impl Cache {
     /// The attributes for a reply that the kernel stores whenever `thread` runs, whatever has happened by then.
     pub fn tell_firmly(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
         let new = to_wire(attr);
-        if rights_in(&inode.attributes.told.replace(new)) != rights_in(&new) {
-            inode.attributes.rights.on_their_way.add(self.receipts.expect(thread));
+        let old = inode.attributes.told.replace(new);
+        if rights_in(&old) != rights_in(&new) {
+            inode.attributes.rights.on_their_way.replace(Some(self.receipts.expect(thread)));
+            inode.attributes.rights.last_change.set(Some((now(), old.gid)));
         }
         inode.attributes.unsettle();
         match attr.kind {

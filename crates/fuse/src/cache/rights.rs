@@ -10,17 +10,19 @@
 //! An ordinary user's node can reach only open files in that way. Any other inode is given a reply that it may store.
 //! Little can cross that, and the mount serves nobody else.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, reached, sleep, timeout};
 use allmend_fs::Attr;
+use bytes::Bytes;
 use tokio::sync::Mutex;
 
 use super::Cache;
 use super::attributes::{RETRY, to_wire};
 use super::inodes::{File, Inode};
-use super::receipts::{Receipts, WAIT_MAX};
+use super::receipts::{Receipt, WAIT_MAX};
 use crate::kernel::{Rights, abi};
 
 /// How long the node's own `stat` is waited for between two looks. It can take effect long before it returns.
@@ -31,8 +33,12 @@ const LOOK_AFTER: Duration = Duration::from_millis(20);
 pub struct StoredRights {
     /// Whether they may be others than were last told.
     pub(super) are_behind: Cell<bool>,
-    /// The replies with new ones that the kernel is sure to store.
-    pub(super) on_their_way: Receipts,
+    /// The last reply with new ones that the kernel is sure to store.
+    pub(super) on_their_way: RefCell<Option<Rc<Receipt>>>,
+    /// When the kernel was last told new ones, and the group that it had until then.
+    pub last_change: Cell<Option<(Instant, u32)>>,
+    /// The access ACL that it was last told.
+    pub acl: RefCell<Option<Bytes>>,
     /// Held while the node stores them.
     storing: Mutex<()>,
     /// Since when lookups have waited in vain for the file's.
@@ -40,8 +46,8 @@ pub struct StoredRights {
 }
 
 impl StoredRights {
-    pub(super) fn may_differ(&self) -> bool {
-        self.are_behind.get() || !self.on_their_way.are_in()
+    pub fn may_differ(&self) -> bool {
+        self.are_behind.get() || self.on_their_way.borrow().as_ref().is_some_and(|receipt| !receipt.is_in())
     }
 
     pub fn are_being_stored(&self) -> bool {
@@ -65,7 +71,7 @@ impl Cache {
     /// is running then.
     pub(super) async fn store_rights(&self, inode: &Inode) -> bool {
         let state = &inode.attributes.rights;
-        state.on_their_way.wait(&*self.kernel).await;
+        self.await_rights(inode).await;
         if !state.are_behind.get() {
             return true;
         }
@@ -90,6 +96,21 @@ impl Cache {
             }
         }
         !state.are_behind.get()
+    }
+
+    /// Waits until the reply that is on its way has been stored. A thread that can give no sign of that need not.
+    async fn await_rights(&self, inode: &Inode) {
+        let on_their_way = &inode.attributes.rights.on_their_way;
+        let Some(receipt) = on_their_way.borrow().clone() else { return };
+        let is_stored = async || {
+            self.kernel.rights_of(inode.id, false).await == Some(rights_in(&inode.attributes.told()))
+        };
+        tokio::select! {
+            biased;
+            () = receipt.wait(&*self.kernel) => {}
+            true = async { receipt.thread() == 0 && is_stored().await } => {}
+        }
+        on_their_way.borrow_mut().take_if(|last| Rc::ptr_eq(last, &receipt));
     }
 
     /// Gives the owner in `attr` to the `chosen` among a file's open inodes. The kernel asks for none before a change

@@ -2,13 +2,17 @@
 //!
 //! A request names only a user and one group. Further groups and capabilities are looked up when they decide
 //! something, once for each request. They are never remembered, since a thread may change them at any time.
+//!
+//! A thread outside our PID namespace cannot be looked up. But the kernel has let its call through, and that often
+//! shows what its groups are.
 
 use std::cell::OnceCell;
 
-use allmend_fs::{Caller, Capability, FileId};
+use allmend_fs::{Caller, Capability, EXECUTE, FileId, Permissions, READ, WRITE};
 
 use super::Adapter;
-use crate::kernel::abi::InHeader;
+use crate::cache::inodes::Inode;
+use crate::kernel::abi::{InHeader, Opcode};
 use crate::kernel::request::Request;
 use crate::kernel::{Credentials, Kernel};
 
@@ -16,6 +20,8 @@ pub struct Sender<'a> {
     kernel: &'a dyn Kernel,
     header: InHeader,
     credentials: OnceCell<Option<Credentials>>,
+    /// The groups that the kernel's checks have shown it to be in, or not to be in.
+    memberships: Vec<(u32, bool)>,
     /// Whether it has `CAP_FSETID`, if the request says so.
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
@@ -26,6 +32,40 @@ impl Sender<'_> {
     /// The user and the group that the request names.
     pub fn ids(&self) -> (u32, u32) {
         (self.header.uid, self.header.gid)
+    }
+
+    /// Root passes every check, so that shows nothing.
+    fn is_unseen_user(&self) -> bool {
+        self.header.thread == 0 && self.header.uid != 0
+    }
+
+    /// Notes that the kernel has allowed it these `rights` to `inode`, before it sent the request.
+    pub fn has_passed(&mut self, inode: &Inode, rights: u32) {
+        let (told, stored) = (inode.attributes.told(), &inode.attributes.rights);
+        if self.is_unseen_user() && !stored.may_differ() {
+            let judged_by = Permissions {
+                mode: told.mode,
+                uid: told.uid,
+                gid: told.gid,
+                acl: stored.acl.borrow().clone(),
+            };
+            self.memberships.extend(judged_by.memberships_needed(self.header.uid, self.header.gid, rights));
+        }
+    }
+
+    /// Notes that the kernel has let it give `inode` this `group`, and leave it set-group-ID (`setattr_prepare`).
+    pub fn has_changed(&mut self, inode: &Inode, group: Option<u32>, is_set_gid: bool) {
+        let (present, stored) = (inode.attributes.told().gid, &inode.attributes.rights);
+        if !self.is_unseen_user() || stored.may_differ() {
+            return;
+        }
+        // The kernel may have gone by the group from before the last change.
+        let former = stored.last_change.get().map_or(present, |(_, gid)| gid);
+        let shown = match group {
+            Some(group) => (group != present && group != former).then_some(group),
+            None => (is_set_gid && former == present).then_some(present),
+        };
+        self.memberships.extend(shown.map(|group| (group, true)));
     }
 
     fn credentials(&self) -> Option<&Credentials> {
@@ -40,7 +80,11 @@ impl Caller for Sender<'_> {
     }
 
     fn is_in_group(&self, gid: u32) -> Option<bool> {
-        if gid == self.header.gid { Some(true) } else { Some(self.credentials()?.groups.contains(&gid)) }
+        if gid == self.header.gid {
+            return Some(true);
+        }
+        let shown = || self.memberships.iter().find(|(group, _)| *group == gid).map(|(_, is_in)| *is_in);
+        self.credentials().map(|known| known.groups.contains(&gid)).or_else(shown)
     }
 
     fn may_remove(&self, victim: Option<FileId>) -> bool {
@@ -63,12 +107,36 @@ impl Caller for Sender<'_> {
 
 impl Adapter {
     pub(super) fn sender(&self, request: &Request) -> Sender<'_> {
-        Sender {
+        let mut sender = Sender {
             kernel: &*self.cache.kernel,
             header: request.header,
             credentials: OnceCell::new(),
+            memberships: Vec::new(),
             keeps_set_id: None,
             doomed: Vec::new(),
+        };
+        let rights = match request.opcode() {
+            Some(Opcode::Lookup) => EXECUTE,
+            Some(Opcode::Opendir) => READ,
+            Some(
+                Opcode::Create
+                | Opcode::Tmpfile
+                | Opcode::Mknod
+                | Opcode::Mkdir
+                | Opcode::Symlink
+                | Opcode::Link
+                | Opcode::Unlink
+                | Opcode::Rmdir
+                | Opcode::Rename
+                | Opcode::Rename2,
+            ) => WRITE | EXECUTE,
+            _ => 0,
+        };
+        if sender.is_unseen_user()
+            && let Ok(inode) = self.inode(request.inode())
+        {
+            sender.has_passed(&inode, rights);
         }
+        sender
     }
 }

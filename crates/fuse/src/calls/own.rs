@@ -9,9 +9,10 @@ use std::rc::Rc;
 
 use rustix::io::Errno;
 
+use super::xattrs::{last_acl, sized};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::{Opcode, OpenOut, opened};
+use crate::kernel::abi::{Opcode, OpenOut, XattrIn, opened};
 use crate::kernel::own_calls::inode_named;
 use crate::kernel::reply::{Entry, Reply};
 use crate::kernel::request::Request;
@@ -51,7 +52,7 @@ impl Adapter {
             }
             Opcode::Getxattr => {
                 self.cache.keep_no_acl(inode);
-                Err(Errno::NODATA)
+                sized(last_acl(inode)?.into(), request.take::<XattrIn>()?.size)
             }
             _ => Err(Errno::ACCESS),
         }

@@ -12,8 +12,9 @@
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
 //!
-//! A create is sent back if it meets a symbolic link or a FIFO, which the kernel must follow or open by itself. If the
-//! name is empty again by then, its second try finds that *obstacle* all the same, and so sends no second create.
+//! A create is sent back if it meets a symbolic link, a FIFO or a stranger's file in a sticky directory, which the kernel
+//! must follow, open or judge by itself. If the name is empty again by then, its second try finds that *obstacle* all the
+//! same, and so sends no second create.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};

@@ -15,6 +15,9 @@ use super::{Buffer, MappedPart, SystemCall};
 const SLEEP_POLLS_MAX: u32 = 50_000;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
+/// From Linux 6.13.
+const SYS_GETXATTRAT: libc::c_long = 464;
+
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u64 = 1024;
 
@@ -57,15 +60,16 @@ pub fn system_call(thread: u32) -> SystemCall {
 }
 
 /// See [`Kernel::is_reading_xattr`](super::Kernel::is_reading_xattr).
-pub fn is_reading_xattr(thread: u32, name: &str) -> bool {
-    let Some((libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..])) =
-        registers(thread)
-    else {
-        return false;
+pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
+    let address = match registers(thread)? {
+        (libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..]) => address,
+        (SYS_GETXATTRAT, [_, _, _, address, ..]) => address,
+        (libc::SYS_io_uring_enter, _) => return None,
+        _ => return Some(false),
     };
     let mut bytes = vec![0; name.len() + 1];
-    File::open(format!("/proc/{thread}/mem")).and_then(|it| it.read_exact_at(&mut bytes, address)).is_ok()
-        && bytes.strip_suffix(b"\0") == Some(name.as_bytes())
+    File::open(format!("/proc/{thread}/mem")).and_then(|it| it.read_exact_at(&mut bytes, address)).ok()?;
+    Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).

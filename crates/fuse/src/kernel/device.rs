@@ -184,9 +184,9 @@ impl Kernel for Device {
         self.own_calls.is_stat(thread)
     }
 
-    fn is_reading_xattr(&self, thread: u32, name: &'static str) -> LocalBoxFuture<'static, bool> {
+    fn is_reading_xattr(&self, thread: u32, name: &'static [u8]) -> LocalBoxFuture<'static, Option<bool>> {
         let look = tokio::task::spawn_blocking(move || callers::is_reading_xattr(thread, name));
-        look.map(|is_reading| is_reading.unwrap_or(false)).boxed_local()
+        look.map(|is_reading| is_reading.ok().flatten()).boxed_local()
     }
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {

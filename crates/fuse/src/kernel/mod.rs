@@ -111,9 +111,10 @@ pub trait Kernel {
     /// Whether it is making a [`Kernel::stat`]. The others send a `GETATTR` only for a check of permissions.
     fn is_own_stat(&self, thread: u32) -> bool;
 
-    /// Whether `thread`, which is waiting for a reply, is in a call that reads the extended attribute `name`.
-    fn is_reading_xattr(&self, _thread: u32, _name: &'static str) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
+    /// Whether `thread`, which is waiting for a reply, is in a call that reads the extended attribute `name`. `None` if that
+    /// cannot be told.
+    fn is_reading_xattr(&self, _thread: u32, _name: &'static [u8]) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(async { None })
     }
 
     /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
