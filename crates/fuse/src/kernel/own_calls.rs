@@ -212,6 +212,9 @@ impl Shared {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
             let root = self.root().or_else(|| self.held_by_caller())?;
+            if inode == NodeId::ROOT && inode_of(&root) == Some(inode) {
+                return Some(Arc::new(root));
+            }
             let looked_up = || may_look_up.then(|| by_name(&root, inode))?;
             let file =
                 Arc::new(by_handle(&root, inode).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
