@@ -14,6 +14,14 @@ And the node reads groups and capabilities from `/proc`, which shows a worker's 
 
 [The kernel checks too](bug-kernel-allows-without-asking.md), with the credentials that the call really has.
 
+## What else was tried
+
+None of these gained a right, on Linux 7.3:
+
+- A hundred `exec`s of a set-user-ID program beside threads in forbidden calls, half of them killed, with the pid then given to a process of root's. The node reads `/proc` only for its second check now.
+- `fanotify` on a closed directory. A listener of root's for permission events, beside changes of mode on another node, stalled nothing.
+- `open_by_handle_at` by a user, also in a user namespace of his own; and the long name by which the node reaches its own inodes.
+
 ## Test
 
-`crates/cli/tests/exactness/unasked.rs` has a test for each.
+`crates/cli/tests/exactness/unasked.rs` has tests of the FIFOs, the overlay, the dots, the watch, the program and the worker.

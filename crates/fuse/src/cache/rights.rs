@@ -8,7 +8,7 @@
 //! 2. **The kernel keeps no ACL.** It would use one without a timeout (`get_inode_acl`).
 //!
 //! An ordinary user's node can reach only open files in that way. Any other inode is given a reply that it may store.
-//! Little can cross that, and the mount serves nobody else.
+//! Little can cross that, and such a mount seldom serves anybody else.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
