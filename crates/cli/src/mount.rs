@@ -69,7 +69,7 @@ pub struct Args {
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     partition_after: Option<Duration>,
-    /// How long a node that still answers may be without the disk, if that has several controllers. [default: 90s]
+    /// How long a disk with several controllers may hold the commands of a node that still answers. [default: 90s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     failover_time: Option<Duration>,
     /// Keep this machine's programs from changing anything. The node itself still writes to the disk.

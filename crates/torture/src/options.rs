@@ -71,7 +71,7 @@ pub struct Options {
     #[arg(long)]
     pub binary: Option<PathBuf>,
     /// How many controllers the disk has. With several, the faults `failover`, `slow-failover` and
-    /// `deadly-failover` are added, and `unplug` is left out: it looks like a failover for 90 s
+    /// `deadly-failover` are added
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4))]
     pub controllers: u16,
     /// How the disk behaves between faults, as for `allmend disk serve --preset`
@@ -100,7 +100,6 @@ impl Options {
             Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
             Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
             Fault::Failover | Fault::SlowFailover | Fault::DeadlyFailover => self.controllers > 1,
-            Fault::Unplug => self.controllers == 1,
             Fault::Brim | Fault::Grow => false,
             _ => true,
         };
