@@ -1,19 +1,26 @@
-# A node that leaves uncovers its mount point to running jobs
-
-**Open.**
+# A node that left uncovered its mount point to running jobs
 
 ## How it showed
 
-`docs/operations.md` listed it. The test sends `SIGTERM` to a node whose mount is in use, and then saves a file by its full path.
+A node got `SIGTERM` while its mount was in use. A job then saved a frame by its full path, and the frame landed on the local disk.
 
 ## Cause
 
-A node that leaves detaches its mount even if that is busy, as `umount -l` does. A node that dies leaves a mount that fails every call.
+A node that leaves detached its mount even if that was busy, as `umount -l` does.
 
-## What was tried
+## Fix
 
-Nothing yet. Leaving a busy mount in place, dead, would mend it, but changes what `SIGTERM` leaves behind for every script that stops a node.
+A busy mount is detached only once the directory under it is immutable (`kernel/seal.rs`). A process stays behind, and lifts that when the kernel has freed the
+file system; so does the next mount. A node that cannot set the flag leaves its mount in place, dead. To do that always would have been simpler, but scripts count on a leave to unmount.
+
+A job that holds nothing on the mount, or no longer, is not noticed, as by the `umount` of any file system. Only a flag that stays can stop it, and then the directory
+cannot be removed. The systemd unit sets such a flag.
 
 ## Test
 
-`a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory`, in `crates/cli/tests/open_bugs.rs`, is expected to fail.
+`a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory` and `the_bare_directory_can_be_removed_once…`, in `crates/cli/tests/mounting.rs`.
+
+## Cost
+
+The directory cannot be removed until 10 ms after the last job has let go. If the process that waits for this is killed, it takes a mount or `chattr -i`.
+An ordinary user's busy mount stays until `fusermount3 -u`.

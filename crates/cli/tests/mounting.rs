@@ -54,6 +54,51 @@ fn sigterm_and_umount_leave_cleanly_with_everything_written() {
 }
 
 #[test]
+fn a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory() {
+    let farm = Farm::new(1);
+    let root = farm.node(0).root().to_owned();
+    let leave_beside_a_job = || {
+        let job = File::open(&root).unwrap();
+        farm.node(0).leave();
+        assert!(fs::write(root.join("frame"), "pixels").is_err(), "a closed frame lies beside the volume");
+        assert!(fs::create_dir(root.join("shot")).is_err());
+        job
+    };
+    let first = leave_beside_a_job();
+    farm.mount(0);
+    // The end of the first job must not open the directory to the second.
+    let second = leave_beside_a_job();
+    drop(first);
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert!(fs::create_dir(root.join("shot")).is_err());
+    drop(second);
+    // Where the directory cannot be made immutable, the mount has stayed.
+    _ = rustix::mount::unmount(&root, rustix::mount::UnmountFlags::DETACH);
+    // Another test's mount namespace may have a copy of the mount, and would keep the seal.
+    farm.mount(0).leave();
+    fs::remove_dir(&root).unwrap();
+    farm.finish();
+}
+
+#[test]
+fn the_bare_directory_can_be_removed_once_the_jobs_of_a_node_that_has_left_have_ended() {
+    let farm = Farm::new(0);
+    let script = format!(
+        "mkdir spare; {} mount {} spare 2>spare.log & until grep -q ' mounted ' spare.log; do sleep 0.05; done
+        exec 3<spare; kill $!; wait $!
+        if mkdir spare/shot; then exit 1; fi
+        exec 3<&-; until rmdir spare; do umount spare || sleep 0.05; done",
+        env!("CARGO_BIN_EXE_allmend"),
+        farm.url()
+    );
+    // In a namespace of its own, so that nobody copies the mount.
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "timeout", "60", "bash", "-ec", &script]).current_dir(farm.dir());
+    farm.run_command(command).expect_success();
+    farm.finish();
+}
+
+#[test]
 fn a_killed_nodes_mount_fails_calls_until_it_is_mounted_over() {
     let farm = Farm::new(1);
     fs::write(farm.path(0, "file"), "closed").unwrap();

@@ -25,17 +25,6 @@ fn a_running_program_is_kept_from_writers_on_every_node() {
 }
 
 #[test]
-fn a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory() {
-    known_bug("bug-leaving-uncovers-the-bare-directory", "beside the volume", || {
-        let farm = Farm::new(2);
-        let (frame, _running) = (farm.path(0, "frame"), File::open(farm.path(0, "")).unwrap());
-        farm.node(0).leave();
-        let is_confirmed = fs::write(frame, "pixels").is_ok();
-        assert!(!is_confirmed || farm.path(1, "frame").exists(), "a closed frame lies beside the volume");
-    });
-}
-
-#[test]
 fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
     known_bug("bug-disk-does-not-prove-itself", "the stranger's volume is mounted", || {
         let farm = Farm::new(0);

@@ -15,6 +15,7 @@ pub mod probe;
 pub mod procfs;
 pub mod reply;
 pub mod request;
+mod seal;
 mod timeouts;
 mod walker;
 pub mod watchdog;
