@@ -14,9 +14,14 @@ The kernel checks the limit against `i_size` and adds the count to it, before th
 
 A truncate tells the nodes that have the file open. Those that have it open for writing lower their kernel's size, as does an open with `O_APPEND`.
 
-## What was tried
+## Why there is no fix
 
-The reply to a write has only a count, so nothing can correct the offset of an append that another node's has overtaken. Its bytes go to the right place.
+For the offset of an append that another node's has overtaken. Its bytes go to the right place.
+
+- `generic_write_checks` sets the position to `i_size` before any request is sent, so no lock of ours can cover that moment. With two appenders at once, one goes by an old size.
+- `fuse_direct_io` adds the reply's count to that position. The reply has nothing else, and `fuse_send_write` turns a count larger than the request into `EIO`.
+- The call cannot be made to start again: `fuse_dev_do_write` refuses the restart codes as a reply's error.
+- `fuse_file_llseek` answers `SEEK_CUR` without a request. A seek by the node on a copy of the descriptor would race with the program's next call.
 
 ## Test
 

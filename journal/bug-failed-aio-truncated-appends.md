@@ -10,8 +10,8 @@ After such a write the kernel truncates the file to the size that it knows (`fus
 
 ## Fix
 
-For a truncate to a size that the kernel has just had, the node looks at the caller's system call. From `io_submit` it changes nothing. If the call cannot be seen, as
-with io_uring, that holds when the thread's last write has failed. It answers `EIO` unless the size is right already: the kernel ignores that, and a program is not misled.
+For a truncate to a size that the kernel has just had, the node looks at the caller's system call. From `io_submit` it changes nothing, nor from io_uring unless a ring has that very truncate.
+If the call cannot be seen, that holds when the thread's last write has failed. It answers `EIO` unless the size is right already: the kernel ignores that, and a program is not misled.
 
 Left: a write from a bad address sends no request, so where the call cannot be seen, nothing tells its truncate from a real one.
 

@@ -16,14 +16,22 @@ Keeping the lock until the reply is not enough: the node hears of the read only 
 without a write-back. If there has been one since a thread's previous read, the node finds the buffer in `/proc`, and writes the parts that are mapped to their
 files itself (`calls/pinned.rs`). It holds no lock meanwhile. A buffer that is mapped but cannot be placed fails the read.
 
+For AIO and io_uring it takes the buffer from what the caller has submitted, if all the reads there that could be this one agree. If they do not, or the list of segments may have
+been reused, the read fails, but only once the node has dropped pages of a mapped file.
+
 ## What was tried
 
-An `O_DIRECT` read from another file system sends no request, and no notification spares a pinned page or tells of one. AIO and io_uring do not show their buffer in
-the call's registers. A node that may not trace its caller sees no registers at all.
+An `O_DIRECT` read from another file system sends no request. A node that may not trace its caller sees no buffer, and a ring may have reused the read's entry. For those:
+
+- The pages cannot be spared. The only notification that unmaps a page removes it whatever its count of references (`invalidate_inode_pages2_range`). `fadvise` spares a pinned page,
+  but a mapped one too (`mapping_evict_folio`), and nothing unmaps a page and leaves it.
+- They cannot be dirtied again. Once removed they belong to no file, so the mark that the read's end puts on them leads to no write-back.
+- The node could notice afterwards, by keeping every dropped page in a pipe and comparing it later. That has not been built. Nothing says when a read has ended, so it
+  would have to keep and compare them all, before every read by any node.
 
 ## Test
 
-`exactness::mappings::a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file`. For the rest, `tests/known-bugs/bytes/read_into_mapping.c`.
+`exactness::mappings::a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file`, and `an_asynchronous_read_into_a_mapping_is_kept…` there. For the rest, `tests/known-bugs/bytes/read_into_mapping.c`.
 
 ## Cost
 

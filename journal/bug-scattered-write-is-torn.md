@@ -1,6 +1,6 @@
-# A small `writev` of many segments is not atomic
+# A small `writev` of many segments was not atomic
 
-**Open.**
+Fixed for `O_APPEND`. Open for a write at an offset, for the first `RWF_APPEND` that meets another node, for asynchronous writes, and for callers that the node may not trace.
 
 ## How it showed
 
@@ -8,12 +8,22 @@ Two nodes appended records of 600 segments of 10 bytes with `O_APPEND`. Most had
 
 ## Cause
 
-The kernel puts at most 256 pages in a request, and counts each segment as a page. Another node's write can come between two requests.
+`fuse_direct_io` puts at most 256 pages in a request, and counts each segment as a page. Another node's write can come between two requests.
+
+## Fix
+
+A request does not say that more will follow, so the node looks at the call behind every append of 256 bytes or more. If that has more, and 1 MiB at most, the node
+takes the rest from the caller's memory and writes it all at once. The later requests are only answered (`calls/pieces.rs`). It does the same for a write at the end through a
+descriptor that has already met another node.
 
 ## What was tried
 
-Nothing that was kept. A request does not say that more will follow, and the next can wait for a page of its buffer for any time, so the lock cannot be kept for it.
+The lock cannot be kept for the next request, which can wait for a page of its buffer for any time. To look at the call behind every write would close most of the rest, at the cost below for all of them.
 
 ## Test
 
-`tests/known-bugs/bytes/scattered_append_is_torn.py`.
+`an_append_of_many_segments_is_not_torn_by_another_nodes` and `…_stops_at_its_writers_limit`, in `exactness::appends`. For the rest, `a_first_append_by_flag_of_many_segments_is_not_torn` there.
+
+## Cost
+
+Each such append takes a look into `/proc` from another thread. On a loaded machine an append of 300 bytes took about 100 µs, and one of 200 bytes 20.

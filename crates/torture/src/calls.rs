@@ -114,14 +114,66 @@ unsafe fn submit(entry: &squeue::Entry) -> Result<usize> {
 
 fn read_by_aio(file: &File, buffer: &mut [u8], offset: u64) -> Result<usize> {
     // SAFETY: the buffer outlives the call.
-    unsafe { aio(0, file, buffer.as_mut_ptr(), buffer.len(), offset) }
+    unsafe { aio(0, file, buffer.as_mut_ptr(), buffer.len(), offset, 0) }
 }
 
 /// Writes `bytes` by AIO, or a page from an address that cannot be read.
 pub fn write_by_aio(file: &File, bytes: Option<&[u8]>, offset: u64) -> Result<usize> {
     let (address, len) = bytes.map_or((std::ptr::null(), PAGE), |bytes| (bytes.as_ptr(), bytes.len()));
     // SAFETY: the kernel only reads.
-    unsafe { aio(1, file, address.cast_mut(), len, offset) }
+    unsafe { aio(1, file, address.cast_mut(), len, offset, 0) }
+}
+
+/// Writes `bytes` by AIO, with `RWF_APPEND`.
+pub fn append_by_aio(file: &File, bytes: &[u8]) -> Result<usize> {
+    // SAFETY: the kernel only reads.
+    unsafe { aio(1, file, bytes.as_ptr().cast_mut(), bytes.len(), 0, libc::RWF_APPEND) }
+}
+
+/// Writes a page by `io_uring`, from an address that cannot be read.
+pub fn write_nothing_by_io_uring(file: &File, offset: u64) -> Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), std::ptr::null(), PAGE as u32);
+    // SAFETY: the kernel only reads.
+    unsafe { submit(&write.offset(offset).build().flags(squeue::Flags::ASYNC)) }
+}
+
+/// Appends `bytes` by `io_uring`, and uses the ring's only entry for something else while that is under way.
+pub fn append_by_a_busy_io_uring(file: &File, bytes: &[u8]) -> Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    let mut ring = IoUring::new(1).unwrap();
+    for entry in [write.rw_flags(libc::RWF_APPEND).build().user_data(1), opcode::Nop::new().build()] {
+        // SAFETY: the bytes outlive the wait below.
+        unsafe { ring.submission().push(&entry) }.unwrap();
+        ring.submit().unwrap();
+    }
+    loop {
+        let _ = ring.submit_and_wait(1);
+        if let Some(done) = ring.completion().find(|done| done.user_data() == 1) {
+            return negated(done.result().into());
+        }
+    }
+}
+
+/// `ftruncate` by `io_uring`, which takes Linux 6.9.
+pub fn truncate_by_io_uring(file: &File, size: u64) -> Result<()> {
+    // SAFETY: it points to nothing.
+    unsafe { submit(&opcode::Ftruncate::new(types::Fd(file.as_raw_fd()), size).build()) }.map(drop)
+}
+
+/// Reads `len` bytes to `address` by AIO, or by `io_uring`.
+///
+/// # Safety
+/// The kernel stores to that memory.
+pub unsafe fn read_to(way: Way, file: &File, address: *mut u8, len: usize, offset: u64) -> Result<usize> {
+    let read = opcode::Read::new(types::Fd(file.as_raw_fd()), address, len as u32).offset(offset);
+    // SAFETY: the caller's promise.
+    unsafe { if way == Way::Aio { aio(0, file, address, len, offset, 0) } else { submit(&read.build()) } }
+}
+
+/// Whether a node can read what its callers have submitted to `io_uring`, as it can from Linux 6.10.
+pub fn has_readable_io_uring() -> bool {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    has_io_uring() && release.split(['.', '-']).take(2).map(|it| it.parse().unwrap_or(0)).ge([6, 10])
 }
 
 /// Writes `bytes` by `io_uring`, with the `flags` of `pwritev2`.
@@ -135,7 +187,14 @@ pub fn write_by_io_uring(file: &File, bytes: &[u8], offset: u64, flags: i32) -> 
 ///
 /// # Safety
 /// The kernel may store to the memory of a read.
-unsafe fn aio(command: u64, file: &File, address: *mut u8, len: usize, offset: u64) -> Result<usize> {
+unsafe fn aio(
+    command: u64,
+    file: &File,
+    address: *mut u8,
+    len: usize,
+    offset: u64,
+    flags: i32,
+) -> Result<usize> {
     // Destroying a context takes tens of milliseconds, so each thread keeps one.
     thread_local!(static CONTEXT: usize = {
         let mut context = 0;
@@ -145,7 +204,16 @@ unsafe fn aio(command: u64, file: &File, address: *mut u8, len: usize, offset: u
     });
     let context = CONTEXT.with(|context| *context);
     // A `struct iocb` on a little-endian machine, and a `struct io_event`.
-    let block = [0, 0, (file.as_raw_fd() as u64) << 32 | command, address as u64, len as u64, offset, 0, 0];
+    let block = [
+        0,
+        (flags as u64) << 32,
+        (file.as_raw_fd() as u64) << 32 | command,
+        address as u64,
+        len as u64,
+        offset,
+        0,
+        0,
+    ];
     let mut event = [0i64; 4];
     // SAFETY: the buffer, the block and the event outlive the wait.
     unsafe {

@@ -66,6 +66,13 @@ impl Mapping {
         assert_eq!(count, self.len as isize, "{}", std::io::Error::last_os_error());
     }
 
+    /// The same by AIO or by `io_uring`.
+    pub fn read_asynchronously(&self, way: allmend_torture::calls::Way, source: &File, offset: u64) {
+        // SAFETY: exactly the mapping, to which no reference was ever handed out.
+        let count = unsafe { allmend_torture::calls::read_to(way, source, self.start, self.len, offset) };
+        assert_eq!(count, Ok(self.len));
+    }
+
     pub fn sync(&self) {
         self.try_sync().unwrap();
     }

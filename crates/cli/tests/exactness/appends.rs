@@ -6,12 +6,15 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use allmend_env::{known_bug, skipped};
-use allmend_torture::calls::{has_io_uring, write_by_aio, write_by_io_uring};
+use allmend_torture::calls::{append_by_a_busy_io_uring, append_by_aio, has_io_uring, has_readable_io_uring};
+use allmend_torture::calls::{
+    truncate_by_io_uring, write_by_aio, write_by_io_uring, write_nothing_by_io_uring,
+};
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::common::{Farm, Setup, wait_until};
-use crate::rig::{PAGE, read_write};
+use crate::rig::{Kind, PAGE, confine, read_write};
 
 fn append(path: &Path, bytes: &[u8]) {
     File::options().append(true).open(path).unwrap().write_all(bytes).unwrap();
@@ -122,6 +125,10 @@ fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
     } else {
         skipped("its write by io_uring, which is forbidden");
     }
+    if has_readable_io_uring() {
+        meet(1, &|_| assert_eq!(write_nothing_by_io_uring(&file, FAR), Err(Errno::FAULT)));
+        meet(0, &|len| truncate_by_io_uring(&file, len).unwrap());
+    }
     meet(0, &|len| {
         assert_eq!(rustix::io::pwrite(&file, &bytes, FAR), Err(Errno::NOSPC));
         file.set_len(len).unwrap();
@@ -158,15 +165,94 @@ fn the_offset_after_an_overtaken_append_is_its_end() {
 }
 
 #[test]
-fn an_asynchronous_append_by_flag_goes_behind_another_nodes_append() {
-    if !has_io_uring() {
-        return skipped("io_uring is forbidden");
+fn an_append_by_aio_goes_behind_another_nodes_append_and_a_plain_write_does_not() {
+    let farm = Farm::new(2);
+    let log = File::create(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"a", || assert_eq!(append_by_aio(&log, b"b"), Ok(1)));
+    append_during(&farm, "fuse.write.begin", b"cd", || assert_eq!(write_by_aio(&log, Some(b"e"), 2), Ok(1)));
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"abed");
+    drop(log);
+    farm.finish();
+}
+
+#[test]
+fn an_append_by_io_uring_goes_behind_another_nodes_append_or_fails_and_a_plain_write_does_neither() {
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
     }
-    known_bug("bug-append-by-flag-overwrote-appends", "the log", || {
+    let farm = Farm::new(2);
+    let log = File::create(farm.path(0, "log")).unwrap();
+    let write =
+        |bytes: &[u8], offset, flags| assert_eq!(write_by_io_uring(&log, bytes, offset, flags), Ok(1));
+    append_during(&farm, "fuse.write.begin", b"a", || write(b"b", 0, libc::RWF_APPEND));
+    append_during(&farm, "fuse.write.begin", b"cd", || write(b"e", 2, 0));
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"abed");
+    let mut outcome = Ok(0);
+    append_during(&farm, "fuse.write.begin", b"f", || outcome = append_by_a_busy_io_uring(&log, b"g"));
+    let found = (outcome, fs::read_to_string(farm.path(1, "log")).unwrap());
+    assert!([(Err(Errno::IO), "abedf".into()), (Ok(1), "abedfg".into())].contains(&found), "{found:?}");
+    drop(log);
+    farm.finish();
+}
+
+/// The other node appends between the first of the call's three requests and the second.
+fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> String {
+    let node = farm.node(0);
+    let hits = || node.log().matches("failpoint fuse.write.begin\n").count();
+    let before = hits();
+    node.set_failpoints("fuse.write.begin hold 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| call(&[IoSlice::new(b"a"); 600]));
+        wait_until("the second request to be held", || hits() > before);
+        append(&farm.path(1, "log"), b"b");
+        node.clear_failpoints();
+    });
+    fs::read_to_string(farm.path(1, "log")).unwrap()
+}
+
+#[test]
+fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
+    let farm = Farm::new(2);
+    let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
+    assert_eq!(found, "a".repeat(600) + "b");
+    // Calls that look alike, and whose requests do, are each written once.
+    for count in [512, 512, 256, 1024, 257] {
+        assert_eq!(log.write_vectored(&vec![IoSlice::new(b"c"); count]).unwrap(), count);
+    }
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), found + &"c".repeat(2561));
+    drop(log);
+    farm.finish();
+}
+
+#[test]
+fn an_append_of_many_segments_stops_at_its_writers_limit() {
+    let farm = Farm::new(1);
+    let program = "import os; print(os.writev(os.open('0/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'ab'] * 600))";
+    assert_eq!(farm.shell(&format!("prlimit --fsize=1000 python3 -c \"{program}\" | cat")).trim(), "1000");
+    assert_eq!(fs::metadata(farm.path(0, "log")).unwrap().len(), 1000);
+    farm.finish();
+}
+
+#[test]
+fn a_first_append_by_flag_of_many_segments_is_not_torn() {
+    known_bug("bug-scattered-write-is-torn", "the log", || {
         let farm = Farm::new(2);
         let log = File::create(farm.path(0, "log")).unwrap();
-        let call = || assert_eq!(write_by_io_uring(&log, b"b", 0, libc::RWF_APPEND), Ok(1));
-        append_during(&farm, "fuse.write.begin", b"a", call);
+        let found =
+            append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
+        assert_eq!(found, "a".repeat(600) + "b", "the log");
+    });
+}
+
+#[test]
+fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced() {
+    known_bug("bug-append-by-flag-overwrote-appends", "the log", || {
+        let farm = Farm::new(0);
+        farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
+        farm.mount(1);
+        let log = File::create(farm.path(0, "log")).unwrap();
+        append_during(&farm, "fuse.write.begin", b"a", || append_by_flag(&log, b"b"));
         assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
     });
 }

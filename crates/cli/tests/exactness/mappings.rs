@@ -7,7 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use allmend_torture::calls::{Way, has_readable_io_uring};
+
 use crate::common::{Farm, Mapping, in_parallel, wait_until};
+
 use crate::rig::{PAGE, Rig, beside, judge_mapped, read_write, tries};
 
 /// A node, and which of the file's names is used there.
@@ -301,6 +304,32 @@ fn truncates_that_overlap_do_not_stall_a_mapping() {
         assert!(longest.iter().all(|it| *it <= Duration::from_secs(8)), "at {places:?}: {longest:?}");
         farm.finish();
     }
+}
+
+#[test]
+fn an_asynchronous_read_into_a_mapping_is_kept_though_its_pages_go_while_it_waits() {
+    let farm = crate::common::Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("source"), [[1; PAGE], [2; PAGE]].concat()).unwrap();
+    fs::write(node.path("target"), [0; PAGE]).unwrap();
+    let source = File::open(node.path("source")).unwrap();
+    let mapping = Mapping::new(&read_write(&node.path("target")), PAGE, true);
+    let ways = [Way::Aio].into_iter().chain(has_readable_io_uring().then_some(Way::IoUring));
+    for (index, way) in ways.enumerate() {
+        let hits = || node.log().matches("failpoint fuse.read.direct\n").count();
+        let before = hits();
+        node.set_failpoints("fuse.read.direct hold");
+        std::thread::scope(|scope| {
+            scope.spawn(|| mapping.read_asynchronously(way, &source, (index * PAGE) as u64));
+            crate::common::wait_until("the read to be held", || hits() > before);
+            fs::read(farm.path(1, "target")).unwrap();
+            node.clear_failpoints();
+        });
+        mapping.sync();
+        assert!(fs::read(farm.path(1, "target")).unwrap() == [index as u8 + 1; PAGE], "{way:?} was lost");
+    }
+    drop((mapping, source));
+    farm.finish();
 }
 
 /// The kernel clears its pages of a hole after the node has answered, and holds nothing against a fault meanwhile.

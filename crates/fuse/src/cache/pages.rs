@@ -46,6 +46,8 @@ const PUNCH_MAX: Duration = Duration::from_secs(3);
 pub struct Pages {
     /// The open descriptors that allow a shared writable mapping.
     mappers: Cell<u32>,
+    /// Whether any have been dropped since there was none.
+    pub were_dropped: Cell<bool>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -254,6 +256,7 @@ impl Cache {
                 break;
             }
         }
+        file.pages().were_dropped.update(|were| were && file.is_mapped());
         file.pages().mappers.update(|count| count + 1);
         Mapper(file.clone())
     }
@@ -362,6 +365,7 @@ impl Cache {
     /// Runs `drop`, and then notes which inodes it has left without pages.
     async fn dropping(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>, drop: impl Future<Output = ()>) {
         count(&self.counters.pages_dropped);
+        inodes.iter().for_each(|inode| inode.file.pages().were_dropped.set(true));
         let fills: Vec<_> = inodes.iter().map(|inode| inode.filled.fills.get()).collect();
         drop.await;
         self.finish_write_backs(inodes, bytes).await;

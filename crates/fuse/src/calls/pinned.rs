@@ -39,6 +39,11 @@ impl Pins {
         }
     }
 
+    fn any_has_lost_pages(&self) -> bool {
+        let files = self.files.borrow();
+        files.iter().filter_map(Weak::upgrade).any(|file| file.is_mapped() && file.pages().were_dropped.get())
+    }
+
     fn any_is_mapped(&self) -> bool {
         self.files.borrow().iter().any(is_mapped)
     }
@@ -67,7 +72,9 @@ impl Adapter {
         let bytes = offset..offset + data.len() as u64;
         match self.cache.kernel.buffer_of(thread, source.file.id.block().0, bytes).await {
             Buffer::Elsewhere => {}
-            Buffer::MappedSomewhere => {
+            // A node that merely saves its stores drops nothing.
+            Buffer::PerhapsMapped if !self.pins.any_has_lost_pages() => {}
+            Buffer::MappedSomewhere | Buffer::PerhapsMapped => {
                 tracing::warn!(
                     "a read of inode {} fails, since its buffer's pages may be gone",
                     source.file.id

@@ -4,19 +4,21 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use allmend_env::{Bug, failpoint, now, planted, sleep};
-use allmend_fs::{Allocate, Error, Seek, WriteAt};
+use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::leaving::Stage;
+use super::pieces::{Piece, may_be_cut};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
 use crate::cache::size::Effort;
-use crate::kernel::SystemCall;
 use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
+use crate::kernel::{Place, Write};
 
 /// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries.
 const LEASE_MISSES_MAX: u32 = 16;
@@ -29,6 +31,7 @@ impl Adapter {
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request).await;
         }
+        failpoint("fuse.read.direct").await;
         if inode.file.is_mapped() {
             // `fuse_direct_io` has written back only the pages of its own inode, and that may be a while ago.
             self.cache.drop_pages(&inode.file, bytes, |_| true).await;
@@ -143,25 +146,78 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        // `RWF_APPEND` does not reach us (`fuse_write_flags`). It looks like a write at a size that the kernel has had.
+        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
+        let piece = open.pieces.receive(&write);
+        let (may_be_append, ahead) = match piece {
+            Piece::Written => (true, None),
+            _ => self.put(inode, &open, &write, piece, &sender).await?,
+        };
+        if has(libc::O_DSYNC) {
+            self.fs.sync_own(&open.handle).await.map_err(errno)?;
+        }
+        self.cache.written_by(inode, end, thread).await;
+        if may_be_append {
+            inode.size.may_go_on_at(end);
+        }
+        // Only a success is followed by more of its call.
+        if let Some(ahead) = ahead.filter(|_| !self.interrupts.is_abandoned(request)) {
+            open.pieces.expect(&write, ahead);
+        }
+        inode.size.failed_writer.take();
+        written
+    }
+
+    /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
+    /// follow, what of that has been written too.
+    async fn put(
+        &self,
+        inode: &Inode,
+        open: &OpenFile,
+        write: &Write,
+        piece: Piece,
+        sender: &dyn Caller,
+    ) -> Result<(bool, Option<Bytes>), Errno> {
+        let (file, kernel, offset) = (&inode.file, &self.cache.kernel, write.offset);
+        let end = offset + write.data.len() as u64;
+        // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
+        let may_append = inode.size.may_have_been(offset);
+        let is_astray =
+            write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
+        let may_be_cut = may_be_cut(write, kernel.page_bytes());
+        let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
+        let mut call =
+            if is_astray || may_be_torn { Some(kernel.write_call(write.clone()).await) } else { None };
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
-            () if has(libc::O_APPEND) && self.appends(inode, offset, thread).await => WriteAt::End,
-            () if inode.size.may_have_been(offset) => WriteAt::EndAt(offset),
+            () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
+                WriteAt::End
+            }
+            () if may_append => WriteAt::EndAt(offset),
             () => WriteAt::Offset(offset),
         };
-        let (changing, outcome) = loop {
-            let changing = self.changing(file, (at != WriteAt::End).then_some(offset..end)).await?;
-            match self.fs.write_for(&open.handle, at, &data, &sender).await {
+        let (changing, data, outcome) = loop {
+            let whole = call.as_ref().and_then(|it| it.whole.clone()).filter(|_| piece == Piece::First);
+            let data = whole.unwrap_or_else(|| write.data.clone());
+            let bytes = offset..offset + data.len() as u64;
+            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
+            match self.fs.write_for(&open.handle, at, &data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
-                outcome => break (changing, outcome),
+                outcome => break (changing, data, outcome),
             }
-            let is_append = self.cache.kernel.system_call(thread).await == SystemCall::Append;
-            at = if is_append { WriteAt::End } else { WriteAt::Offset(offset) };
+            open.pieces.is_shared.set(true);
+            if call.is_none() {
+                call = Some(kernel.write_call(write.clone()).await);
+            }
+            at = match call.as_ref().map(|it| it.place) {
+                Some(Place::End) => WriteAt::End,
+                Some(Place::Doubtful) => Box::pin(self.unless_overwriting(open, write)).await?,
+                _ => WriteAt::Offset(offset),
+            };
         };
-        if let Ok((start, _)) = &outcome {
+        if let Ok((start, growth)) = &outcome {
+            open.pieces.is_shared.update(|was| was || !growth.is_empty());
             // The kernel sees to the inode that the call has come through, but not at once.
-            let reached = start + u64::from(size);
+            let reached = start + data.len() as u64;
             let is_left = inode.size.may_be_below(reached) && inode.filled.is_empty() && reached <= end;
             if is_left {
                 inode.size.falls_behind();
@@ -172,21 +228,24 @@ impl Adapter {
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
-        if has(libc::O_DSYNC) {
-            self.fs.sync_own(&open.handle).await.map_err(errno)?;
-        }
-        self.cache.written_by(inode, end, thread).await;
-        if at != WriteAt::Offset(offset) {
-            inode.size.may_go_on_at(end);
-        }
-        inode.size.failed_writer.take();
-        written
+        let ahead = match data.len() > write.data.len() {
+            true => Some(data.slice(write.data.len()..)),
+            false => (may_be_cut && call.is_none_or(|it| !it.is_last)).then(Bytes::new),
+        };
+        Ok((at != WriteAt::Offset(offset), ahead))
     }
 
-    /// Whether a write through a descriptor with `O_APPEND` is an append. `RWF_NOAPPEND` does not reach us either.
-    async fn appends(&self, inode: &Inode, offset: u64, thread: u32) -> bool {
-        let is_at_end = !inode.size.may_be_below(offset) && !inode.size.may_be_above(offset);
-        is_at_end || self.cache.kernel.system_call(thread).await != SystemCall::NoAppend
+    /// For a write that may be an append, and is not at the end: it may fill a hole, and otherwise fails.
+    async fn unless_overwriting(&self, open: &OpenFile, write: &Write) -> Result<WriteAt, Errno> {
+        let there = self.fs.read(&open.handle, write.offset, write.data.len()).await.map_err(errno)?;
+        if there.iter().any(|byte| *byte != 0) {
+            tracing::warn!(
+                "an asynchronous write to inode {} fails, since it may be an append that another node's has overtaken",
+                open.handle.file()
+            );
+            return Err(Errno::IO);
+        }
+        Ok(WriteAt::Offset(write.offset))
     }
 
     /// Writes back a page that was dirtied through a mapping. That never extends the file.

@@ -3,13 +3,15 @@
 //! The thread is asleep in that call until we answer. To read which it is takes the right to trace it, which root has,
 //! and an ordinary user may lack even for his own processes. Each of these blocks, as `procfs::state` does.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use super::procfs::read;
-use super::{Buffer, MappedPart, SystemCall};
+use super::submissions::{self, Operation, Submission};
+use super::{Buffer, MappedPart};
 
 /// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
 const SLEEP_POLLS_MAX: u32 = 50_000;
@@ -21,8 +23,11 @@ const SYS_GETXATTRAT: libc::c_long = 464;
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u64 = 1024;
 
-/// The number of the call that `thread` is in, and its arguments. `None` for a worker of `io_uring` too.
-fn registers(thread: u32) -> Option<(libc::c_long, [u64; 6])> {
+/// The number of a system call, and its arguments.
+type Call = (libc::c_long, [u64; 6]);
+
+/// The call that `thread` is in. `None` for a worker of `io_uring` too.
+pub(super) fn registers(thread: u32) -> Option<Call> {
     for _ in 0..SLEEP_POLLS_MAX {
         let line = String::from_utf8(read(thread, "syscall")?).ok()?;
         if line.trim() != "running" {
@@ -33,7 +38,7 @@ fn registers(thread: u32) -> Option<(libc::c_long, [u64; 6])> {
     None
 }
 
-fn parse_registers(line: &str) -> Option<(libc::c_long, [u64; 6])> {
+fn parse_registers(line: &str) -> Option<Call> {
     let mut fields = line.split_ascii_whitespace();
     let number = fields.next()?.parse().ok()?;
     let words: Vec<_> = fields.map(hex).collect::<Option<_>>()?;
@@ -42,20 +47,15 @@ fn parse_registers(line: &str) -> Option<(libc::c_long, [u64; 6])> {
     (place != 0).then_some((number, arguments))
 }
 
-fn hex(word: &str) -> Option<u64> {
+pub(super) fn hex(word: &str) -> Option<u64> {
     u64::from_str_radix(word.trim_start_matches("0x"), 16).ok()
 }
 
-/// See [`Kernel::system_call`](super::Kernel::system_call).
-pub fn system_call(thread: u32) -> SystemCall {
-    match registers(thread) {
-        Some((libc::SYS_pwritev2, [.., flags])) if flags & libc::RWF_APPEND as u64 != 0 => SystemCall::Append,
-        Some((libc::SYS_pwritev2, [.., flags])) if flags & libc::RWF_NOAPPEND as u64 != 0 => {
-            SystemCall::NoAppend
-        }
-        Some((libc::SYS_io_submit, _)) => SystemCall::Submit,
-        Some((libc::SYS_io_uring_enter, _)) | None => SystemCall::Unknown,
-        Some(_) => SystemCall::Other,
+/// The asynchronous operations that `thread` may be carrying out in `call`. `None` if there are none to be seen.
+pub(super) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> Option<Vec<Submission>> {
+    match call {
+        Some((libc::SYS_io_submit, [_, count, address, ..])) => submissions::of_aio(memory, count, address),
+        _ => submissions::of_rings(thread, memory),
     }
 }
 
@@ -72,23 +72,24 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
+pub(super) fn maps(thread: u32) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default()).into_owned()
+}
+
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
 pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> Buffer {
-    let Some((number, [fd, address, count, offset, ..])) = registers(thread) else {
+    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
+    if mappings.is_empty() {
         return Buffer::Elsewhere;
+    }
+    let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
+    let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+    let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
+        let all = submissions(thread, call, &memory).unwrap_or_default();
+        return buffer_among(&all, &memory, &mut descriptors, &mappings, ino, bytes);
     };
-    let segments = match number {
-        libc::SYS_read | libc::SYS_pread64 => {
-            std::iter::once(address..address.saturating_add(count)).collect()
-        }
-        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => segments(thread, address, count),
-        _ => return Buffer::Elsewhere,
-    };
-    let maps = std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default();
-    let mappings: Vec<_> =
-        String::from_utf8_lossy(&maps).lines().filter_map(|line| shared_mapping(line, connection)).collect();
-    let info = String::from_utf8(read(thread, &format!("fdinfo/{}", fd as i32)).unwrap_or_default());
-    let field = |name| info.as_ref().ok()?.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
+    let segments = memory.buffer(!matches!(number, libc::SYS_read | libc::SYS_pread64), address, count);
+    let mut field = |name| descriptors.field(fd as i32, name);
     // The descriptor's position moves only when the whole call ends.
     let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
     let start = if has_offset { Some(offset) } else { field("pos:") };
@@ -100,15 +101,87 @@ pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> B
     }
 }
 
-/// The `count` instances of `iovec` at `address`.
-fn segments(thread: u32, address: u64, count: u64) -> Vec<Range<u64>> {
-    let mut bytes = vec![0; count.min(SEGMENTS_MAX) as usize * size_of::<libc::iovec>()];
-    if File::open(format!("/proc/{thread}/mem")).and_then(|it| it.read_exact_at(&mut bytes, address)).is_err()
-    {
-        return Vec::new();
+/// The buffer is known if all the reads that could have asked for `bytes` agree on it.
+fn buffer_among(
+    all: &[Submission],
+    memory: &Memory,
+    descriptors: &mut Descriptors,
+    mappings: &[Mapping],
+    ino: u64,
+    bytes: Range<u64>,
+) -> Buffer {
+    let (mut places, mut is_certain) = (Vec::new(), true);
+    for read in all.iter().filter(|it| it.operation == Operation::Read) {
+        let its_ino = read.fd.and_then(|fd| descriptors.field(fd, "ino:"));
+        let start = read.offset.or_else(|| descriptors.field(read.fd?, "pos:")).unwrap_or(bytes.start);
+        if its_ino.is_some_and(|it| it != ino) || start > bytes.start {
+            continue;
+        }
+        let (segments, wanted) = (read.segments(memory), bytes.start - start..bytes.end - start);
+        let length = segments.iter().fold(0u64, |sum, it| sum.saturating_add(it.end - it.start));
+        if wanted.start == 0 && !read.is_buffer_certain || wanted.end <= length {
+            // Several reads may be under way from one position.
+            is_certain &= read.is_buffer_certain && its_ino.is_some() && read.offset.is_some();
+            places.push(parts(&segments, mappings, wanted));
+        }
     }
-    let words: Vec<_> = bytes.as_chunks().0.iter().map(|word| usize::from_ne_bytes(*word) as u64).collect();
-    words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect()
+    places.dedup();
+    match places.len() {
+        _ if places.iter().all(Vec::is_empty) => Buffer::Elsewhere,
+        1 if is_certain => Buffer::Mapped(places.remove(0)),
+        _ => Buffer::PerhapsMapped,
+    }
+}
+
+/// A caller's memory.
+pub(super) struct Memory(u32, std::cell::OnceCell<Option<File>>);
+
+impl Memory {
+    pub fn of(thread: u32) -> Self {
+        Self(thread, Default::default())
+    }
+
+    pub fn read(&self, address: u64, length: usize) -> Option<Vec<u8>> {
+        let file = self.1.get_or_init(|| File::open(format!("/proc/{}/mem", self.0)).ok()).as_ref()?;
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+    }
+
+    pub fn words(&self, address: u64, count: usize) -> Option<Vec<u64>> {
+        let bytes = self.read(address, count * size_of::<usize>())?;
+        Some(bytes.as_chunks().0.iter().map(|word| usize::from_ne_bytes(*word) as u64).collect())
+    }
+
+    /// The addresses of `count` bytes at `address`, or if it `is_scattered` of so many instances of `iovec` there.
+    pub fn buffer(&self, is_scattered: bool, address: u64, count: u64) -> Vec<Range<u64>> {
+        let words = match is_scattered {
+            true => self.words(address, 2 * count.min(SEGMENTS_MAX) as usize).unwrap_or_default(),
+            false => vec![address, count],
+        };
+        words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect()
+    }
+
+    /// The bytes in `segments`, which the caller has found to be few enough.
+    pub fn gather(&self, segments: &[Range<u64>]) -> Option<Vec<u8>> {
+        let parts = segments.iter().map(|it| self.read(it.start, (it.end - it.start) as usize));
+        Some(parts.collect::<Option<Vec<_>>>()?.concat())
+    }
+}
+
+/// A caller's descriptors.
+pub(super) struct Descriptors(u32, HashMap<i32, String>);
+
+impl Descriptors {
+    pub fn of(thread: u32) -> Self {
+        Self(thread, HashMap::new())
+    }
+
+    /// A number from the descriptor's `fdinfo`.
+    pub fn field(&mut self, fd: i32, name: &str) -> Option<u64> {
+        let info = || String::from_utf8(read(self.0, &format!("fdinfo/{fd}"))?).ok();
+        let info = self.1.entry(fd).or_insert_with(|| info().unwrap_or_default());
+        info.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok())
+    }
 }
 
 /// A shared writable mapping of one of our files.

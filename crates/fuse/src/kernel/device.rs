@@ -29,7 +29,9 @@ use super::own_calls::OwnCalls;
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
-use super::{Buffer, Credentials, Kernel, Rights, Sight, SystemCall, Walker, callers, walker};
+use super::{
+    Buffer, Credentials, Kernel, Place, Rights, Sight, Walker, Write, WriteCall, callers, walker, writers,
+};
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
@@ -133,9 +135,15 @@ impl Kernel for Device {
         procfs::look_at(thread).boxed_local()
     }
 
-    fn system_call(&self, thread: u32) -> LocalBoxFuture<'static, SystemCall> {
-        let look = tokio::task::spawn_blocking(move || callers::system_call(thread));
-        look.map(|call| call.unwrap_or(SystemCall::Unknown)).boxed_local()
+    fn write_call(&self, write: Write) -> LocalBoxFuture<'static, WriteCall> {
+        let look = tokio::task::spawn_blocking(move || writers::write_call(&write));
+        look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
+            .boxed_local()
+    }
+
+    fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
+        let look = tokio::task::spawn_blocking(move || writers::asks_to_truncate(thread, size));
+        look.map(Result::unwrap_or_default).boxed_local()
     }
 
     fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {

@@ -16,9 +16,11 @@ pub mod procfs;
 pub mod reply;
 pub mod request;
 mod seal;
+mod submissions;
 mod timeouts;
 mod walker;
 pub mod watchdog;
+mod writers;
 
 use std::ops::Range;
 
@@ -66,9 +68,16 @@ pub trait Kernel {
     /// What `thread` is doing just now.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
 
-    /// The call for which `thread` is waiting for a reply.
-    fn system_call(&self, _thread: u32) -> LocalBoxFuture<'static, SystemCall> {
-        Box::pin(async { SystemCall::Other })
+    /// The call that this request belongs to.
+    fn write_call(&self, write: Write) -> LocalBoxFuture<'static, WriteCall> {
+        let place = if write.is_appender { Place::End } else { Place::Offset };
+        Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
+    }
+
+    /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
+    /// cannot be told.
+    fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(true) })
     }
 
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
@@ -168,18 +177,41 @@ pub enum Sight {
     Hidden,
 }
 
-/// The system calls whose requests look like those of others.
+/// A `WRITE` that has yet to be answered.
+#[derive(Clone)]
+pub struct Write {
+    /// Its sender.
+    pub thread: u32,
+    /// The file's number.
+    pub ino: u64,
+    /// Where the kernel supposes that it goes.
+    pub offset: u64,
+    /// Its bytes.
+    pub data: Bytes,
+    /// Whether its descriptor has `O_APPEND`.
+    pub is_appender: bool,
+}
+
+/// What a [`Write`] does not say of its call.
+pub struct WriteCall {
+    /// Where the program wants it.
+    pub place: Place,
+    /// All the bytes of the call, if they are few enough for one request, and this looks like the first of several.
+    pub whole: Option<Bytes>,
+    /// False if a later request of the call could look like its first.
+    pub is_last: bool,
+}
+
+/// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SystemCall {
-    /// `pwritev2` with `RWF_APPEND`.
-    Append,
-    /// `pwritev2` with `RWF_NOAPPEND`.
-    NoAppend,
-    /// `io_submit`.
-    Submit,
-    /// None of those.
-    Other,
-    /// It has come through `io_uring`, or its thread may not be looked at.
+pub enum Place {
+    /// To the end of the file.
+    End,
+    /// To its offset.
+    Offset,
+    /// It is asynchronous, and what its program has submitted does not settle that.
+    Doubtful,
+    /// Its thread may not be looked at.
     Unknown,
 }
 
@@ -191,6 +223,8 @@ pub enum Buffer {
     Mapped(Vec<MappedPart>),
     /// Some may, and it cannot be told which.
     MappedSomewhere,
+    /// The same for an asynchronous read, where that is nothing unusual.
+    PerhapsMapped,
 }
 
 /// Some of the bytes of a `READ`, and their place in a mapped file.

@@ -1,0 +1,119 @@
+//! The operations that a caller has handed to AIO or `io_uring`, which its registers do not show.
+//!
+//! They are read from its memory, and nothing there says which of them a request belongs to. A ring also holds those
+//! that have long ended, and may have lost the one that is under way. So these are only candidates.
+
+use std::ops::Range;
+
+use super::callers::{Memory, hex, maps};
+
+/// `IORING_OFF_SQES`.
+const ENTRIES_OFFSET: u64 = 0x1000_0000;
+/// The size of an `iocb`, and of a ring's entry. A ring with entries of twice that shows some that make no sense.
+const ENTRY_BYTES: usize = 64;
+const BLOCKS_MAX: u64 = 1 << 16;
+
+/// `IOSQE_FIXED_FILE` and `IOSQE_BUFFER_SELECT`.
+const FIXED_FILE: u8 = 1;
+const BUFFER_SELECT: u8 = 1 << 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Operation {
+    Read,
+    Write,
+    Truncate,
+}
+
+pub struct Submission {
+    pub operation: Operation,
+    /// `None` if the file is registered with the ring.
+    pub fd: Option<i32>,
+    /// `None` stands for the descriptor's position. A truncate has its size here.
+    pub offset: Option<u64>,
+    /// Those of `pwritev2`.
+    pub flags: u32,
+    /// False if the program may have reused its list of segments, or has left the choice of a buffer to the kernel.
+    pub is_buffer_certain: bool,
+    is_scattered: bool,
+    address: u64,
+    count: u64,
+}
+
+impl Submission {
+    /// The addresses of its buffer.
+    pub fn segments(&self, memory: &Memory) -> Vec<Range<u64>> {
+        memory.buffer(self.is_scattered, self.address, self.count)
+    }
+}
+
+/// Those of an `io_submit` with this `count` and `address`.
+pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Vec<Submission>> {
+    let pointers = memory.words(address, count.min(BLOCKS_MAX) as usize)?;
+    Some(pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?)).collect())
+}
+
+/// Those in all the rings of `thread`. `None` if it has none, or one cannot be read, as before Linux 6.10.
+pub fn of_rings(thread: u32, memory: &Memory) -> Option<Vec<Submission>> {
+    let rings: Vec<_> = maps(thread).lines().filter_map(entries_mapped_by).collect();
+    let mut all = Vec::new();
+    for ring in &rings {
+        let entries = memory.read(ring.start, (ring.end - ring.start) as usize)?;
+        all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
+    }
+    (!rings.is_empty()).then_some(all)
+}
+
+fn entries_mapped_by(line: &str) -> Option<Range<u64>> {
+    let [addresses, _, offset, _, _, name] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
+        return None;
+    };
+    let (start, end) = addresses.split_once('-')?;
+    (name == "anon_inode:[io_uring]" && hex(offset)? == ENTRIES_OFFSET).then_some(hex(start)?..hex(end)?)
+}
+
+fn field<const N: usize>(entry: &[u8], at: usize) -> [u8; N] {
+    entry[at..at + N].try_into().expect("it has that length")
+}
+
+/// Parses a `struct iocb`.
+fn from_block(block: &[u8]) -> Option<Submission> {
+    let (operation, is_scattered) = match u16::from_ne_bytes(field(block, 16)) {
+        0 => (Operation::Read, false),
+        1 => (Operation::Write, false),
+        7 => (Operation::Read, true),
+        8 => (Operation::Write, true),
+        _ => return None,
+    };
+    Some(Submission {
+        operation,
+        fd: Some(i32::from_ne_bytes(field(block, 20))),
+        offset: Some(u64::from_ne_bytes(field(block, 40))),
+        flags: (u64::from_ne_bytes(field(block, 8)) >> 32) as u32,
+        is_buffer_certain: true,
+        is_scattered,
+        address: u64::from_ne_bytes(field(block, 24)),
+        count: u64::from_ne_bytes(field(block, 32)),
+    })
+}
+
+/// Parses a `struct io_uring_sqe`.
+fn from_entry(entry: &[u8]) -> Option<Submission> {
+    let (operation, is_scattered) = match entry[0] {
+        4 | 22 => (Operation::Read, false),
+        5 | 23 => (Operation::Write, false),
+        1 | 60 => (Operation::Read, true),
+        2 | 61 => (Operation::Write, true),
+        55 => (Operation::Truncate, false),
+        _ => return None,
+    };
+    Some(Submission {
+        operation,
+        fd: (entry[1] & FIXED_FILE == 0).then(|| i32::from_ne_bytes(field(entry, 4))),
+        offset: Some(u64::from_ne_bytes(field(entry, 8))).filter(|offset| *offset != u64::MAX),
+        flags: u32::from_ne_bytes(field(entry, 28)),
+        is_buffer_certain: !is_scattered && entry[1] & BUFFER_SELECT == 0,
+        is_scattered,
+        address: u64::from_ne_bytes(field(entry, 16)),
+        count: u32::from_ne_bytes(field(entry, 24)).into(),
+    })
+}

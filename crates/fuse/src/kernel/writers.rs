@@ -1,0 +1,152 @@
+//! What a `WRITE` or a truncate leaves out of the call that it belongs to. It is found as in [`callers`](super::callers).
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::abi::TRANSFER_BYTES_MAX;
+use super::callers::{Descriptors, Memory, registers, submissions};
+use super::procfs::read;
+use super::submissions::{Operation, Submission};
+use super::{Place, Write, WriteCall};
+
+/// See [`Kernel::write_call`](super::Kernel::write_call).
+pub fn write_call(write: &Write) -> WriteCall {
+    let (call, memory) = (registers(write.thread), Memory::of(write.thread));
+    let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
+    let (segments, flags) = match call {
+        Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
+            (memory.buffer(false, address, count), 0)
+        }
+        Some((
+            number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2),
+            [_, address, count, .., flags],
+        )) => {
+            (memory.buffer(true, address, count), if number == libc::SYS_pwritev2 { flags as u32 } else { 0 })
+        }
+        Some((libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _)) => {
+            return placed(place_by(write, 0));
+        }
+        _ => {
+            return placed(match submissions(write.thread, call, &memory) {
+                Some(all) => place_among(write, &all, &memory),
+                None => Place::Unknown,
+            });
+        }
+    };
+    let (lengths, length) = (request_lengths(&segments), write.data.len());
+    let is_first = lengths.len() > 1 && lengths[0] == length;
+    WriteCall {
+        place: place_by(write, flags),
+        whole: is_first.then(|| whole(write, &segments, &memory)).flatten(),
+        is_last: lengths.iter().position(|it| *it == length).is_some_and(|index| index + 1 == lengths.len()),
+    }
+}
+
+fn place_by(write: &Write, flags: u32) -> Place {
+    let has = |flag| flags & flag as u32 != 0;
+    if has(libc::RWF_APPEND) || write.is_appender && !has(libc::RWF_NOAPPEND) {
+        Place::End
+    } else {
+        Place::Offset
+    }
+}
+
+/// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
+fn place_among(write: &Write, all: &[Submission], memory: &Memory) -> Place {
+    let mut descriptors = Descriptors::of(write.thread);
+    let (appends, mut plain): (Vec<_>, Vec<_>) = all
+        .iter()
+        .filter(|it| it.operation == Operation::Write)
+        .filter(|it| it.fd.and_then(|fd| descriptors.field(fd, "ino:")).is_none_or(|ino| ino == write.ino))
+        .partition(|it| place_by(write, it.flags) == Place::End);
+    let is_long = |it: &Submission| request_lengths(&it.segments(memory)).len() > 1;
+    let reaches = |it: &Submission, start| {
+        write.offset.checked_sub(start).is_some_and(|skipped| skipped < total(&it.segments(memory)))
+            && is_long(it)
+    };
+    plain.retain(|it| it.offset.is_none_or(|start| start == write.offset || reaches(it, start)));
+    if write.is_appender && plain.is_empty() {
+        return Place::End;
+    }
+    let fits = |it: &&Submission| {
+        let segments = it.segments(memory);
+        total(&segments) == write.data.len() as u64
+            && memory.gather(&segments).is_some_and(|it| it == write.data)
+            || is_long(it)
+    };
+    match (appends.iter().any(fits), plain.iter().any(|it| appends.is_empty() || fits(it))) {
+        (true, false) => Place::End,
+        (false, true) => Place::Offset,
+        _ => Place::Doubtful,
+    }
+}
+
+fn total(segments: &[Range<u64>]) -> u64 {
+    segments.iter().fold(0, |sum, it| sum.saturating_add(it.end - it.start))
+}
+
+/// The requests that `fuse_direct_io` makes of a buffer. Each segment takes a place for every page that it touches.
+fn request_lengths(segments: &[Range<u64>]) -> Vec<usize> {
+    let page = rustix::param::page_size() as u64;
+    let (mut lengths, mut places) = (Vec::new(), 0);
+    // The kernel cuts a call short at 2 GiB.
+    let mut left = i32::MAX as u64 / page * page;
+    for segment in segments {
+        let mut start = segment.start;
+        while start < segment.end && left > 0 {
+            if places == 0 {
+                lengths.push(0);
+                places = TRANSFER_BYTES_MAX as u64 / page;
+            }
+            let length = (segment.end - start).min(places * page - start % page).min(left);
+            places -= (start % page + length).div_ceil(page);
+            *lengths.last_mut().expect("one was pushed") += length as usize;
+            (start, left) = (start + length, left - length);
+        }
+    }
+    lengths
+}
+
+/// All the bytes of a call that begins with those of `write`, if one request could have held them.
+fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Bytes> {
+    let limits = String::from_utf8(read(write.thread, "limits")?).ok()?;
+    let limit = limits.lines().find_map(|it| it.strip_prefix("Max file size"))?.split_whitespace().next()?;
+    // The kernel would cut the call short at `RLIMIT_FSIZE`.
+    let room = limit.parse().unwrap_or(u64::MAX).saturating_sub(write.offset);
+    let fits = total(segments) <= room.min(TRANSFER_BYTES_MAX as u64);
+    fits.then(|| memory.gather(segments))?.filter(|it| it.starts_with(&write.data)).map(Bytes::from)
+}
+
+/// See [`Kernel::asks_to_truncate`](super::Kernel::asks_to_truncate).
+pub fn asks_to_truncate(thread: u32, size: u64) -> Option<bool> {
+    match registers(thread) {
+        Some((libc::SYS_ftruncate, _)) => Some(true),
+        // A ring's own truncate is always left to a worker.
+        Some((libc::SYS_io_submit | libc::SYS_io_uring_enter, _)) => Some(false),
+        call => match submissions(thread, call, &Memory::of(thread)) {
+            Some(all) if call.is_none() => {
+                let is_there =
+                    all.iter().any(|it| it.operation == Operation::Truncate && it.offset == Some(size));
+                (!is_there).then_some(false)
+            }
+            // A ring does some of its work as its thread returns from any call.
+            Some(_) => None,
+            None => call.map(|_| true),
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_ends_when_its_places_for_pages_are_used_up() {
+        let (page, most) = (rustix::param::page_size(), TRANSFER_BYTES_MAX);
+        assert_eq!(request_lengths(&[0..0, 0..most as u64]), [most]);
+        assert_eq!(request_lengths(&[0..0, 1..most as u64 + 1]), [most - 1, 1]);
+        let straddling = page as u64 - 1..page as u64 + 1;
+        assert_eq!(request_lengths(&vec![straddling; most / page / 2 + 1]), [most / page, 2]);
+    }
+}
