@@ -11,8 +11,8 @@ At the old end the kernel sends no request. The watchdog makes it ask, by raisin
 
 ## Fix
 
-The files stay on the board. The old end can [still show](bug-pages-stay-behind-a-busy-one.md) between their close and the node's exit, which is under a second on a sound disk.
+The files stay on the board. That left half a second between their close and the exit, so the node now raises the sizes itself before it closes them.
 
 ## Test
 
-`after_a_node_has_left_sendfile_fails_and_finds_no_old_end`, in `crates/cli/tests/stale_pages.rs`.
+`after_a_node_has_left_sendfile_fails_and_finds_no_old_end` and `while_a_node_leaves_sendfile_finds_no_old_end`, in `crates/cli/tests/stale_pages.rs`.

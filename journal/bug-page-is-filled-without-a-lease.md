@@ -1,6 +1,6 @@
 # A slow node showed old bytes through a mapping, after another node's write had returned
 
-**Fixed for a node that is slow by itself, unless `--fence-after` is long. Open on a disk that has long been slow for everybody.**
+**Fixed for a node that is slow by itself. Open on a disk that has long been slow for everybody.**
 
 ## How it showed
 
@@ -15,8 +15,8 @@ and serves loads that ask nobody. The simulator does not judge those on a node w
 ## Fix
 
 A fill that ends without a lease is tried again. A node that has been passed over learns of it from its next heartbeat, and one that stays slow by itself is fenced after 12 s.
-Only when its heartbeats have outlasted the lease for 15 s, or after 16 tries, does a fill go without.
-The tries do not grow with `--fence-after`. At 20 s, a node whose answers alone came 0.55 s late used them up in 55 s, before it was fenced, and filled its page.
+Only when its heartbeats have outlasted the lease for 15 s, or after 16 tries and as long a time, does a fill go without.
+That time grows with `--fence-after`. At first only the tries counted, and at 20 s a node whose answers alone came 0.55 s late used them up in 55 s, before it was fenced, and filled its page.
 
 ## What was tried
 
@@ -25,7 +25,7 @@ A whole fix needs a lease that grows with the disk's latency, which the others w
 
 ## Test
 
-`a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging`, in `crates/cli/tests/stale_pages.rs`.
+`a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging` and `with_a_long_fence_after…`, in `crates/cli/tests/stale_pages.rs`.
 `tests/known-bugs/bytes/page_filled_without_lease.py` shows what is left, and with the argument `alone` plays the scene above.
 
 ## Cost

@@ -1,24 +1,35 @@
-# Pages stay behind a busy one while their node is silent
+# Pages stayed behind a busy one while their node was silent
 
-**Open.**
+Open after `umount -f`, for more than about a thousand busy pages, and for the old end on a silent node.
 
 ## How it showed
 
-A node is paused while a read-ahead has a page of a file locked. The watchdog drops the pages before that one, and those after it stay.
-Once the node is fenced they can be stale, until it wakes or is killed. A dirty page does the same, also on a node that runs but has lost its disk.
-On either kind of node `sendfile` stops at the size that the kernel has. And no page is dropped after `umount -f`, or if the watchdog is killed with its node, or could not start.
+A node was paused while a read-ahead had a page of a file locked. The watchdog dropped the pages before that one, and those after it stayed.
+Once the node is fenced they can be stale, until it wakes or is killed. A dirty page did the same, also on a node that runs but has lost its disk.
 
 ## Cause
 
 `invalidate_inode_pages2_range` goes through a file in order, and waits for each page's lock and write-back. Only the node can end those waits.
-A connection that has been ended takes no notifications.
+
+## Fix
+
+When a drop stands still, the watchdog combs that file from its end, in ever smaller ranges, and leaves each blocked drop to a process of its own (`kernel/combing.rs`).
+Whatever lies behind the last busy page goes after a dozen steps of 2 ms. A node that may have dirty pages and has no lease lets the watchdog do this too.
 
 ## What was tried
 
-A sweeper that is blocked gets a successor, which saves the other files. To go on within the file would take one blocked process for each busy page, since
-the watchdog cannot tell which they are. To fail the requests, or raise the size, would harm programs on a node that comes back.
+Each busy page takes a process, since no notification skips one or says which it is. The combing stops at 1,024, so pages before the last thousand busy ones can stay, unless they lie before the first.
+
+On a silent node `sendfile` stops at the size that the kernel has, and sends no request. To raise the size is what a dead node's watchdog does. Here the node may come back, and an append that had begun
+meanwhile would go by that size: `generic_write_checks` would kill a program that has a limit, and leave any other with a wrong offset.
+
+After `umount -f` the connection has ended, so it takes no notification, and no file can be opened to drop its pages. None is dropped either if the watchdog is killed with its node, or could not start.
 
 ## Test
 
-`a_paused_node_loses_the_pages_that_lie_behind_an_unanswered_read`, in `crates/cli/tests/stale_pages.rs`, is expected to fail.
-So is `tests/known-bugs/bytes/old_end_while_leaving.py`. A node that leaves gives up its locks about half a second before its watchdog raises the sizes, and `sendfile` finds the old end in between.
+`a_paused_node_loses_the_pages_that_lie_behind_and_between…` and `a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one…`, in `crates/cli/tests/stale_pages.rs`.
+For the rest, `a_forced_unmount_leaves_no_pages` there.
+
+## Cost
+
+Up to 1,024 sleeping processes for each silence of a node with busy pages. They count towards the machine's load average.

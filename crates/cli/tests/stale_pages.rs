@@ -65,7 +65,16 @@ fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
 /// Until then the node may be the only one that is slow, and the others would change the file under its page.
 #[test]
 fn a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging() {
-    let farm = Farm::new(1);
+    expect_no_fill_for(Duration::from_secs(10), &Farm::new(1));
+}
+
+#[test]
+fn with_a_long_fence_after_a_fill_waits_longer_for_a_lease() {
+    let setup = Setup { mount_options: vec!["--fence-after", "7s"], ..Setup::default() };
+    expect_no_fill_for(Duration::from_secs(28), &Farm::with(1, setup));
+}
+
+fn expect_no_fill_for(length: Duration, farm: &Farm) {
     let disk = Control::new(farm.dir().join("disk"));
     let delay = |microseconds: u32| {
         disk.change_faults([("latency_us".to_owned(), microseconds.into())].into_iter().collect()).unwrap();
@@ -75,8 +84,8 @@ fn a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagg
         delay(0);
     };
     let began = Instant::now();
-    expect_pages_to_go(&farm, || delay(600_000), fault);
-    assert!(began.elapsed() > Duration::from_secs(10), "a page was filled without a lease");
+    expect_pages_to_go(farm, || delay(600_000), fault);
+    assert!(began.elapsed() > length, "a page was filled without a lease, after {:?}", began.elapsed());
     farm.finish();
 }
 
@@ -140,21 +149,77 @@ fn a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile() {
 }
 
 #[test]
-fn a_paused_node_loses_the_pages_that_lie_behind_an_unanswered_read() {
+fn while_a_node_leaves_sendfile_finds_no_old_end() {
+    let farm = Farm::new(2);
+    let (node, mut log) = (farm.node(0), File::create(farm.path(1, "log")).unwrap());
+    let follower = File::open(node.path("log")).unwrap();
+    let copy = rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    node.signal(common::Signal::TERM);
+    for mut end in 0.. {
+        let has_left = node.exit_status().is_some();
+        std::io::Write::write_all(&mut log, b"x").unwrap();
+        assert_ne!(sendfile(&copy, &follower, Some(&mut end), 1), Ok(0), "an append was missed");
+        if has_left {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(log);
+    farm.finish();
+}
+
+const FAR: usize = 30 << 20;
+
+#[test]
+fn a_paused_node_loses_the_pages_that_lie_behind_and_between_unanswered_reads() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    File::create(node.path("file")).unwrap().set_len(4 * FAR as u64).unwrap();
+    let file = File::open(node.path("file")).unwrap();
+    let mapping = Mapping::new(&file, 4 * FAR, false);
+    let places = [FAR, 3 * FAR];
+    assert_eq!(places.map(|place| mapping.get(place)), [0; 2]);
+    node.pause();
+    for offset in [0, 2 * FAR] {
+        fadvise(&file, offset as u64, (64 << 10).try_into().ok(), Advice::WillNeed).unwrap();
+    }
+    wait_until("the pages to go", || !places.iter().any(|place| mapping.is_cached(*place)));
+    node.resume();
+    assert_eq!(mapping.get(FAR), 0);
+    farm.finish();
+}
+
+#[test]
+fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps_the_store() {
+    let farm = Farm::new(1);
+    let (node, disk) = (farm.node(0), Control::new(farm.dir().join("disk")));
+    let file = File::options().read(true).write(true).create_new(true).open(node.path("file")).unwrap();
+    file.set_len(2 * FAR as u64).unwrap();
+    let mapping = Mapping::new(&file, 2 * FAR, true);
+    // Whenever the page is written back, that is not done before the disk has gone.
+    node.set_failpoints("fuse.write_mapped.before_write hold");
+    mapping.get(FAR);
+    mapping.set(0, 1);
+    disk.stall(Duration::from_secs(600)).unwrap();
+    wait_until("the page to go", || !mapping.is_cached(FAR));
+    disk.stall(Duration::ZERO).unwrap();
+    node.clear_failpoints();
+    mapping.sync();
+    assert_eq!(fs::read(node.path("file")).unwrap()[0], 1);
+    farm.finish();
+}
+
+#[test]
+fn a_forced_unmount_leaves_no_pages() {
     known_race("bug-pages-stay-behind-a-busy-one", "the page is still there", || {
-        const FAR: usize = 30 << 20;
         let farm = Farm::new(1);
         let node = farm.node(0);
-        File::create(node.path("file")).unwrap().set_len(2 * FAR as u64).unwrap();
-        let file = File::open(node.path("file")).unwrap();
-        let mapping = Mapping::new(&file, 2 * FAR, false);
-        mapping.get(FAR);
-        node.pause();
-        fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
-        std::thread::sleep(Duration::from_secs(3));
-        let is_cached = mapping.is_cached(FAR);
-        node.resume();
-        assert!(!is_cached, "the page is still there");
+        fs::write(node.path("file"), "old").unwrap();
+        let mapping = Mapping::new(&File::open(node.path("file")).unwrap(), 3, false);
+        mapping.get(0);
+        _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+        node.wait();
+        assert!(!mapping.is_cached(0), "the page is still there");
     });
 }
 

@@ -20,7 +20,8 @@ use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 use crate::kernel::{Place, Write};
 
-/// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries.
+/// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries, and
+/// no sooner than a node that was slow by itself would have been fenced.
 const LEASE_MISSES_MAX: u32 = 16;
 
 impl Adapter {
@@ -55,6 +56,7 @@ impl Adapter {
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
         let (mut effort, mut is_retry, mut lease_misses) = (Effort::default(), false, 0);
+        let give_up = now() + self.fs.cluster().lagging_max();
         loop {
             file.admit_fill().await;
             let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
@@ -70,7 +72,8 @@ impl Adapter {
             // A page outlasts its call, and without a lease the others may have passed over this node already. Only
             // where none is to be had does the fill go on, or it would never end.
             let cluster = self.fs.cluster();
-            let needs_lease = !cluster.is_disk_slow_for_all() && lease_misses < LEASE_MISSES_MAX;
+            let needs_lease =
+                !cluster.is_disk_slow_for_all() && (lease_misses < LEASE_MISSES_MAX || now() < give_up);
             let is_short = data.len() < length;
             if is_retry && self.stage.get() != Stage::Serving {
                 // Other nodes could keep moving the size, and so keep this one from leaving.

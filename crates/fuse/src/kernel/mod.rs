@@ -5,6 +5,7 @@ pub mod abi;
 mod apart;
 pub mod board;
 mod callers;
+mod combing;
 pub mod device;
 pub mod handshake;
 pub mod mountpoint;

@@ -32,6 +32,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::abi::{self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, StoreOut};
 use super::board::{Board, Notices, SharedMemory};
+use super::combing::comb;
 use super::device::REQUEST_BYTES_MAX;
 
 /// The descriptors that the watchdog keeps.
@@ -39,11 +40,11 @@ const ABORT: libc::c_int = 0;
 const DEVICE: libc::c_int = 1;
 
 /// The size that a file is left with. No program reads that far.
-const LAST_SIZE: u64 = 1 << 62;
+pub const LAST_SIZE: u64 = 1 << 62;
 
 /// A sweeper that has not moved on to another file for this long is taken to be blocked.
 const BLOCKED_AFTER: Duration = Duration::from_millis(5);
-const SWEEPERS_MAX: u32 = 256;
+const SWEEPERS_MAX: usize = 256;
 /// How long the last sweepers are waited for. One that is blocked goes on once the connection has ended.
 const SWEEP_END_MAX: Duration = Duration::from_millis(200);
 
@@ -129,14 +130,14 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             let silent_from = notices.silent_from();
             let left = silent_from.saturating_duration_since(now());
             if left.is_zero() && swept_for.replace(silent_from) != Some(silent_from) {
-                sweep(notices, drop_pages, thread::sleep);
+                sweep(notices, drop_pages, thread::sleep, true);
             }
             let pause = if left.is_zero() { SILENT_POLL } else { left };
             let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
             signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
         }
         if now() < notices.callers_kept_until() {
-            sweep(notices, drop_pages, thread::sleep);
+            sweep(notices, drop_pages, thread::sleep, true);
             thread::sleep(notices.callers_kept_until().saturating_duration_since(now()));
         }
         // From Linux 6.9 the requests that the node had read can be put back in the queue.
@@ -146,7 +147,7 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             drop_pages(inode);
             raise_size(inode);
         };
-        sweep(notices, retire, refuse_requests);
+        sweep(notices, retire, refuse_requests, false);
         if has_all_requests && signal != has_ended {
             refuse_requests(LINGER);
         }
@@ -159,13 +160,17 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
 ///
 /// A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
 /// connection ends. So children do the work, and one that stands still gets a successor, who starts at the next file.
-fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration)) {
+/// If it `combs`, the rest of that one's file is [combed](super::combing) for pages.
+fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration), combs: bool) {
     // SAFETY: zeros are valid counters.
-    let Ok(counters) = (unsafe { SharedMemory::<[AtomicU64; 2]>::zeroed() }) else { return };
-    let ([taken, done], places) = (&*counters, notices.places_used());
+    let Ok(counters) = (unsafe { SharedMemory::<[AtomicU64; 3 + SWEEPERS_MAX]>::zeroed() }) else { return };
+    let ([taken, done, combers, files_in_hand @ ..], places) = (&*counters, notices.places_used());
     let (mut sweepers, mut seen, mut moved) = (0, 0, now());
     while done.load(SeqCst) < places && moved.elapsed() < SWEEP_END_MAX {
         let next = taken.load(SeqCst);
+        for in_hand in files_in_hand.iter().filter(|_| combs && next == seen) {
+            comb_file(in_hand.swap(0, SeqCst), combers);
+        }
         if mem::replace(&mut seen, next) != next {
             moved = now();
         } else if next < places && sweepers < SWEEPERS_MAX {
@@ -173,7 +178,10 @@ fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration)) {
             // SAFETY: this process has one thread.
             if unsafe { libc::fork() } == 0 {
                 while let Some(place) = Some(taken.fetch_add(1, SeqCst)).filter(|place| *place < places) {
-                    notices.inode_at(place).into_iter().for_each(work);
+                    let (inode, in_hand) = (notices.inode_at(place), &files_in_hand[sweepers - 1]);
+                    in_hand.store(inode.map_or(0, |inode| inode.0), SeqCst);
+                    inode.into_iter().for_each(work);
+                    in_hand.store(0, SeqCst);
                     done.fetch_add(1, SeqCst);
                 }
                 // SAFETY: it ends the process.
@@ -183,6 +191,21 @@ fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration)) {
         pause(BLOCKED_AFTER);
     }
     while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {}
+}
+
+/// Starts to comb the inode with this number, unless that is zero.
+fn comb_file(node: u64, processes: &AtomicU64) {
+    // SAFETY: this process has one thread.
+    if node != 0 && unsafe { libc::fork() } == 0 {
+        let page = rustix::param::page_size() as i64;
+        comb(processes, |pages| {
+            let (offset, len) = (pages.start as i64 * page, (pages.end - pages.start) as i64 * page);
+            send(abi::NOTIFY_INVALIDATE_INODE, 0, InvalidateInodeOut { node, offset, len }.as_bytes());
+        });
+        while rustix::process::wait(WaitOptions::empty()).is_ok() {}
+        // SAFETY: it ends the process.
+        unsafe { libc::_exit(0) }
+    }
 }
 
 /// See [`Notification::DropPages`](super::notification::Notification::DropPages).
