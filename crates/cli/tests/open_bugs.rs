@@ -2,27 +2,10 @@
 
 mod common;
 
-use std::fs::{self, File};
-use std::process::{Command, Stdio};
+use std::fs::File;
 
 use allmend_env::known_bug;
 use common::Farm;
-use rustix::fs::{OFlags, open};
-use rustix::io::Errno;
-
-#[test]
-fn a_running_program_is_kept_from_writers_on_every_node() {
-    known_bug("bug-running-program-is-guarded-on-one-node", "opened for writing", || {
-        let farm = Farm::new(2);
-        farm.shell("cp /bin/cat 0/cat");
-        let mut cat = Command::new(farm.path(0, "cat")).stdin(Stdio::piped()).spawn().unwrap();
-        let refusals = [0, 1].map(|node| open(farm.path(node, "cat"), OFlags::WRONLY, 0.into()).err());
-        assert!(cat.wait().unwrap().success());
-        farm.finish();
-        assert_eq!(refusals[0], Some(Errno::TXTBSY));
-        assert_eq!(refusals[1], Some(Errno::TXTBSY), "it was opened for writing on the other node");
-    });
-}
 
 #[test]
 fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
@@ -49,5 +32,15 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
         farm.finish();
         assert_eq!(is_locked[..2], [true, false]);
         assert!(!is_locked[2], "two nodes have the lock, and the kernel has sent {requests} requests for it");
+    });
+}
+
+#[test]
+fn a_program_that_another_node_has_open_for_writing_does_not_start() {
+    known_bug("bug-running-program-is-guarded-on-one-node", "it was started", || {
+        let farm = Farm::new(2);
+        farm.shell("cp /bin/true 0/true");
+        let _writer = File::options().write(true).open(farm.path(1, "true")).unwrap();
+        assert!(std::process::Command::new(farm.path(0, "true")).status().is_err(), "it was started");
     });
 }

@@ -241,3 +241,18 @@ fn a_file_of_terabytes_keeps_its_holes() {
     drop(file);
     farm.finish();
 }
+
+#[test]
+fn a_running_program_is_kept_from_writers_on_every_node_until_it_ends() {
+    let farm = Farm::new(2);
+    // In other processes, since a child of this one could keep a copy of a descriptor.
+    let script = "cp /bin/cat 0/cat; mkfifo ../in ../out
+        0/cat <../in >../out & exec 3>../in 4<../out; echo >&3; read <&4
+        for node in 0 1; do
+            (: >>$node/cat) 2>&1 | grep -c 'Text file busy' || true
+            python3 -c \"import os; os.truncate('$node/cat', 0)\" 2>&1 | grep -c 'Text file busy' || true
+        done
+        cmp /bin/cat 1/cat; exec 3>&-; wait; cp /bin/true 1/cat; 0/cat";
+    assert_eq!(farm.shell(&format!("export LC_ALL=C; {script}")), "1\n".repeat(4));
+    farm.finish();
+}

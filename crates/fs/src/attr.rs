@@ -80,6 +80,9 @@ impl Fs {
                 _ => self.exclusive_access(file).await?,
             };
             let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
+            if change.size.is_some() && !change.is_through_handle && locked.is_program() {
+                Box::pin(self.expect_not_running(&locked)).await?;
+            }
             let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
             let to_tell = self.to_tell_of_shrinking(&locked, change.size.unwrap_or(u64::MAX)).await?;
             let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;

@@ -25,6 +25,8 @@ pub enum Error {
     Invalid,
     #[error("the operation is not permitted")]
     NotPermitted,
+    #[error("a program is running from the file")]
+    Running,
     #[error("the file's permissions forbid it")]
     Denied,
     #[error("the file has too many links")]
@@ -97,6 +99,7 @@ impl Error {
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::Invalid => libc::EINVAL,
             Self::NotPermitted => libc::EPERM,
+            Self::Running => libc::ETXTBSY,
             Self::Denied => libc::EACCES,
             Self::TooManyLinks => libc::EMLINK,
             Self::TooLarge => libc::EFBIG,

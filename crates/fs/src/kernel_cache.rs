@@ -40,6 +40,11 @@ pub trait KernelCache {
         false
     }
 
+    /// Whether a program is running from `file`.
+    fn is_running(&self, _file: FileId) -> bool {
+        false
+    }
+
     /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})

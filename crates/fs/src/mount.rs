@@ -171,6 +171,7 @@ impl Fs {
         self.serve_advisory_locks();
         self.serve_extensions();
         self.serve_new_owners();
+        self.serve_writers_of_programs();
         self.serve_moves();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));

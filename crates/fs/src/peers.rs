@@ -62,6 +62,9 @@ pub const SHRUNK: Channel = Channel(56);
 /// This file has another owner or group.
 pub const GIVEN_AWAY: Channel = Channel(62);
 
+/// Is one of your programs running from this file?
+pub const RUNS: Channel = Channel(59);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

@@ -70,12 +70,19 @@ impl Fs {
 
     /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
-        restart_if_void(async || {
+        let (opened, is_program) = restart_if_void(async || {
             let locked = self.shared(file).await?;
             locked.permissions(self).await?.check(caller, rights)?;
-            Ok((self.handle(&locked), self.attr(&locked)))
+            Ok(((self.handle(&locked), self.attr(&locked)), locked.is_program()))
         })
-        .await
+        .await?;
+        if !is_program || rights & crate::WRITE == 0 {
+            return Ok(opened);
+        }
+        let locked = Box::pin(self.exclusive(file)).await?;
+        Box::pin(self.expect_not_running(&locked)).await?;
+        // The lock may have been elsewhere meanwhile, and the caller follows the size only from this one on.
+        Ok((opened.0, self.attr(&locked)))
     }
 
     /// What `close` does: returns once all that this node has written to the file or seen of it, and

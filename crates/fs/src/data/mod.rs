@@ -13,6 +13,7 @@ mod mapping;
 mod prefetched;
 mod read;
 mod resize;
+mod running;
 mod set_aside;
 mod write;
 mod write_back;
