@@ -188,8 +188,11 @@ impl Adapter {
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         let may_be_cut = may_be_cut(write, kernel.page_bytes());
         let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
-        let mut call =
-            if is_astray || may_be_torn { Some(kernel.write_call(write.clone()).await) } else { None };
+        let mut call = if is_astray || may_be_torn {
+            Some(kernel.write_call(write.clone(), is_astray).await)
+        } else {
+            None
+        };
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
             () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
@@ -208,8 +211,8 @@ impl Adapter {
                 outcome => break (changing, data, outcome),
             }
             open.pieces.is_shared.set(true);
-            if call.is_none() {
-                call = Some(kernel.write_call(write.clone()).await);
+            if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
+                call = Some(kernel.write_call(write.clone(), true).await);
             }
             at = match call.as_ref().map(|it| it.place) {
                 Some(Place::End) => WriteAt::End,

@@ -161,10 +161,18 @@ impl Memory {
         words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect()
     }
 
-    /// The bytes in `segments`, which the caller has found to be few enough.
+    /// The bytes in `segments`, which the caller has found to be few enough. Unlike `/proc`, this heeds `PROT_NONE`.
+    #[allow(unsafe_code)]
     pub fn gather(&self, segments: &[Range<u64>]) -> Option<Vec<u8>> {
-        let parts = segments.iter().map(|it| self.read(it.start, (it.end - it.start) as usize));
-        Some(parts.collect::<Option<Vec<_>>>()?.concat())
+        let part =
+            |it: &Range<u64>| libc::iovec { iov_base: it.start as _, iov_len: (it.end - it.start) as _ };
+        let theirs: Vec<_> = segments.iter().map(part).collect();
+        let mut bytes = vec![0u8; theirs.iter().map(|it| it.iov_len).sum()];
+        let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        // SAFETY: the kernel stores only to `bytes`, and the other addresses are not ours.
+        let count =
+            unsafe { libc::process_vm_readv(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0) };
+        (count == bytes.len() as isize).then_some(bytes)
     }
 }
 

@@ -135,8 +135,8 @@ impl Kernel for Device {
         procfs::look_at(thread).boxed_local()
     }
 
-    fn write_call(&self, write: Write) -> LocalBoxFuture<'static, WriteCall> {
-        let look = tokio::task::spawn_blocking(move || writers::write_call(&write));
+    fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
+        let look = tokio::task::spawn_blocking(move || writers::write_call(&write, needs_place));
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
             .boxed_local()
     }

@@ -69,8 +69,8 @@ pub trait Kernel {
     /// What `thread` is doing just now.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
 
-    /// The call that this request belongs to.
-    fn write_call(&self, write: Write) -> LocalBoxFuture<'static, WriteCall> {
+    /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
+    fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
         Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
     }
@@ -212,7 +212,7 @@ pub enum Place {
     Offset,
     /// It is asynchronous, and what its program has submitted does not settle that.
     Doubtful,
-    /// Its thread may not be looked at.
+    /// Its thread may not be looked at, or has not been.
     Unknown,
 }
 

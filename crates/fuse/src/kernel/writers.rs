@@ -11,7 +11,7 @@ use super::submissions::{Operation, Submission};
 use super::{Place, Write, WriteCall};
 
 /// See [`Kernel::write_call`](super::Kernel::write_call).
-pub fn write_call(write: &Write) -> WriteCall {
+pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let (call, memory) = (registers(write.thread), Memory::of(write.thread));
     let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
     let (segments, flags) = match call {
@@ -26,6 +26,9 @@ pub fn write_call(write: &Write) -> WriteCall {
         }
         Some((libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _)) => {
             return placed(place_by(write, 0));
+        }
+        _ if !needs_place => {
+            return WriteCall { place: Place::Unknown, whole: None, is_last: call.is_some() };
         }
         _ => {
             return placed(match submissions(write.thread, call, &memory) {

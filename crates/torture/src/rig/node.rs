@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::ExitStatus;
 use std::thread::{self, JoinHandle};
 
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::mount::{UnmountFlags, unmount};
 
 use super::process::Process;
@@ -68,4 +69,8 @@ impl Node {
 /// Removes whatever is mounted on `dir`, and fails the calls that are waiting on it.
 pub fn clear_mounts(dir: &Path) {
     while unmount(dir, UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {}
+    // A node that has left beside its clients has made the directory immutable.
+    if let Ok(dir) = std::fs::File::open(dir) {
+        _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags - IFlags::IMMUTABLE));
+    }
 }
