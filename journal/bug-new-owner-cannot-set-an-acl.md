@@ -19,6 +19,8 @@ A lookup whose caller might be refused for an old owner waits up to a second for
 
 No node knows which others have a directory open, or a file with `O_PATH`, since those take no pin. Nothing was built for them.
 A node that is cut off misses the news too. The simulator excuses its kernel's refusals for as long as it has no lease.
+`allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files. Both scripts began just before the disk stalled,
+so presumably the `chown` gave up its wait of a second. That case has no test yet.
 
 ## Test
 

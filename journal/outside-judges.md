@@ -28,8 +28,9 @@ out. In the second mode another node keeps listing both volumes and reading the 
 | `206737f`, with the reader | 172 | 10, and 069 unfinished after 400 s | | clean |
 | `faa38be`, alone, on a busy machine | 179 | 7 | 444 | clean |
 | `faa38be`, with the reader | 178 | 7, and 069 unfinished after 400 s | | clean |
+| `91cd2a0`, alone and with the reader: those but 069 | 179 | 6 | | clean |
 
-For `faa38be`, `/proc/sys` was read-only, so no test could drop the machine's caches.
+For the last two commits, `/proc/sys` was read-only, so no test could drop the machine's caches.
 
 Most of those that do not apply need reflinks, a local block device, encryption, quotas, `FIEMAP` or a shutdown call.
 
@@ -47,7 +48,7 @@ With the reader, 069 (three million tiny appends) and 346 (stores and writes to 
 with a limit of 120 s; it passes in 276 s. 069 overran that limit on `ab92d23` too. It is slow, and does not hang: on `faa38be` it passes alone in 238 s, and with the reader and a longer limit in 364 s.
 
 Samba's `ping_pong` on three nodes must see a data increment of 1, 2 and 3 as they join. With `-rw` it always did. With `-rwm`, which maps the file, it saw 0 or 1 on `ab92d23`, and
-sees 1, 2 and 3 since the kernel boundary was rebuilt, also on `faa38be`.
+sees 1, 2 and 3 since the kernel boundary was rebuilt, also on `faa38be` and `91cd2a0`.
 
 ## A local file system as the judge
 
