@@ -453,6 +453,32 @@ fn a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped() {
     });
 }
 
+#[test]
+fn a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped() {
+    allmend_env::known_race(
+        "bug-a-killed-change-reaches-its-own-kernel-late",
+        "the new owner was refused",
+        || {
+            let farm = Farm::new(2);
+            let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
+            let successor = start(&farm, "fd = os.open('file', 0); os.setuid(7)", "os.utime(fd, (1, 1))");
+            // The call waits to tell this node, which gives up its lock first.
+            let _file = fs::File::open(farm.path(1, "file")).unwrap();
+            farm.shell("touch 0/file");
+            farm.node(1).pause();
+            job.resume();
+            std::thread::sleep(Duration::from_millis(100));
+            job.signal(Signal::KILL);
+            job.wait();
+            successor.resume();
+            std::thread::sleep(Duration::from_millis(100));
+            farm.node(1).resume();
+            let is_allowed = successor.wait().success();
+            assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
+        },
+    );
+}
+
 /// Looks up a name, and is killed if that takes a second.
 fn lookup(farm: &Farm) -> Command {
     let mut command = Command::new("timeout");
