@@ -1,21 +1,24 @@
-# The rename of a directory waits for nodes that have never touched it
-
-**Open.**
+# The rename of a directory waited for nodes that had never touched it
 
 ## How it showed
 
-With one node paused, the other renamed a directory in a tree of its own. That took 0.501 s, and the next rename no time. Only calls on what a dead node held should wait.
-Meanwhile the kernel keeps both parents locked, and for a move between two directories also holds up every other such move on that mount.
+With one node paused, the other renamed a directory in a tree of its own. That took 0.501 s. Only calls on what a dead node held should wait.
 
 ## Cause
 
-It is the price of [following moved directories](bug-a-moved-working-directory-kept-its-old-place.md). Nothing says which nodes have a program in a directory, so all are asked.
-One that does not answer is given half a second, once. One that answers that it is still following is asked ten times, which takes two seconds.
+It was the price of [following moved directories](bug-a-moved-working-directory-kept-its-old-place.md). Nothing said which nodes have a program in a directory, so all were waited for.
 
-## What was tried
+## Fix
 
-Nothing that ends it. Without the wait, `rm -rf ../tmp` can remove the wrong files just after the rename has returned, which is worse. A lock for each directory in a kernel's cache would say whom to ask.
+While its kernel has a directory that another node made, a node pins a key that stands for that (`Lock::Presence`). Nobody takes it exclusively. A mover that has not heard from everybody within 5 ms
+asks the key's keeper who is listed, and waits only for those and for the directory's creator, and only until they count as silent. If nobody has ever asked for the directory it waits for none.
+
+The pin is taken in the background, so a node that has met the directory a moment ago may not be waited for. It is told all the same, and `..` does not depend on it.
 
 ## Test
 
-`a_move_does_not_wait_for_a_node_that_has_never_touched_the_directory`, in `crates/cli/tests/moving.rs`, is expected to fail.
+`a_move_waits_only_for_the_nodes_that_have_touched_the_directory`, in `crates/cli/tests/moving.rs`.
+
+## Cost
+
+A lock request, and a place among the cached locks, for each directory of another node's that the kernel learns of. Nodes that speak an older protocol than 6 are always waited for.

@@ -16,7 +16,7 @@ Now only the node's own lookups get it, and they can try again.
 
 A rename of a directory tells every other node (`fs/src/names/moves.rs`), once its locks are released. One whose kernel has the directory drops its dentry. If the kernel then
 forgets the inode, nobody was using it. Otherwise a thread of the node walks to the new name (`fuse/src/calls/moves.rs`). The rename returns when all have followed.
-It does not wait for a silent node, so [a slow one follows late](bug-a-slow-node-follows-a-moved-directory-late.md).
+That was not enough for [a slow node](bug-a-slow-node-follows-a-moved-directory-late.md), whose file has the present rules.
 
 ## Test
 

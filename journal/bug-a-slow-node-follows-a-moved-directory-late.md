@@ -1,36 +1,34 @@
-# A slow node follows a moved directory late
-
-**Open.**
+# On a slow node `..` led to a moved directory's old parent
 
 ## How it showed
 
-It is what is left of [the moved working directory](bug-a-moved-working-directory-kept-its-old-place.md). `..` leads to the old parent until the node has followed, and `getcwd` fails
-with `ENOENT` while it does so. That outlasts the rename in these cases:
-
-- The node is paused or cut off, takes over half a second to answer, or over two seconds to follow. It follows as soon as it can. The mover counts these as `moves_unconfirmed`.
-- The node is renaming a directory too. The other rename then waits for only 20 ms, since each may hold the kernel's locks that the other's walk needs.
-- The renaming node dies between its commit and its message, or runs an older release. Then nobody follows.
-- The directory has left the subtree that is mounted, or the mount is no longer at its path.
-- The node cannot walk the new path: something is mounted on the way, or it runs as a user who may not search there. It does not try again.
-- The program has entered the directory during the move, with a lookup that three moves in a row have crossed.
-
-A directory has one dentry. So whoever enters it by its new name before the node has followed those who were in it has the right `..`, but no `getcwd` until he enters it again.
-
-With several directories moved every few milliseconds on five nodes, under faults and on a busy machine, 16 calls through `..` were stale after the rename had returned, and 256 `getcwd`s failed.
-The three stale ones that were looked at followed renames of 40 to 50 ms, which points to the second case.
-Some may have been [entered during their move](bug-a-directory-entered-during-its-move-kept-its-old-place.md): since that was mended, one such run of 73,000 calls had no stale `..`, and 63 failed `getcwd`s.
-
-When two nodes shuffled ten nested directories 100 times a second and kept opening them, all 573 descriptors had the right `..` afterwards, and 176 had no path.
+It was what was left of [the moved working directory](bug-a-moved-working-directory-kept-its-old-place.md). `..` led to the old parent after the rename had returned on a node that was slow, cut off or
+renaming a directory itself, and for good if the mover died before its message. `getcwd` failed during every move, and for good after a late lookup of the old name, or for whoever entered meanwhile.
 
 ## Cause
 
-No lock says which nodes have a program in a directory, since the kernel does not say that either. No request or notification lets a node refuse `..`.
+All rested on a message that nobody could wait for without limit. The node began by dropping the dentry, and a lookup of the new name got a second inode, of which only one can have the name.
 
-## What was tried
+## Fix
 
-Waiting for every node is exact, but then one dead node stops every rename of a directory until it is fenced, whatever it has touched. A lock that each node holds for every directory
-in its kernel's cache would confine that to the nodes that matter, and would let a survivor repeat a dead node's message. It has not been built.
+Four rules, in `fuse/src/calls/moves.rs`:
+
+1. The kernel checks the right to search a directory before it walks `..`, and asks for its attributes to do so. Those name the parent, and rest on the lock that a move takes.
+   If the kernel has another parent, the answer waits until it has followed. If it cannot, the answer is `ESTALE`.
+2. The dentry is moved without being dropped. Only a node that has not followed within 0.2 s drops it, so that `getcwd` does not show the old path. A mover says beforehand what it is about to move,
+   and if it dies the others look for themselves.
+3. A dentry that a lookup of the old name has made the kernel drop is put back.
+4. A lookup of the new name gets the same inode, if its call can start again.
+
+A rename may hold the lock that following takes. So after 0.1 s it goes on if neither of its paths has `..`, and is otherwise sent back. A `..` inside a symbolic link is not seen then.
+[What `getcwd` can still get wrong](bug-getcwd-on-a-paused-node-shows-the-old-path.md).
 
 ## Test
 
-`a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is`, in `crates/cli/tests/moving.rs`, is expected to fail.
+In `crates/cli/tests/moving.rs`: `a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is`, `a_directory_that_has_left_the_mounted_subtree_…`, `a_directory_has_a_path_at_every_moment_of_its_move`,
+`a_directory_is_followed_although_its_mover_dies_…`, `a_look_at_the_old_name_…` and `whoever_enters_a_directory_before_its_node_has_followed_…`.
+
+## Cost
+
+A new message in version 6 of the protocol, and a second round trip for the rename of a directory that another node has asked for. Every node whose kernel has it walks to it, even if no program there uses it. Walks from a moved directory wait until it is followed, which needs the locks
+of the directories above its new place. In one that cannot be followed they fail: it has left the mounted subtree, something is mounted on its new path, or the mount is no longer where it was.

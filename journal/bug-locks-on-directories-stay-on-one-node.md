@@ -10,9 +10,10 @@
 
 `fuse_dir_operations` has neither `flock` nor `lock`, so the kernel keeps such locks in its own tables, and sends no request.
 
-## What was tried
+## Why there is no fix
 
-Nothing can work in the node: no feature of the protocol turns these requests on, and it does not learn that a lock was asked for. The test shows that no request comes.
+`sys_flock` calls the file system only `if (f_op->flock)`, and otherwise `locks_lock_file_wait`. `vfs_lock_file` and `vfs_test_lock` do the same with `f_op->lock`. `fuse_init_dir` gives every directory
+that one table, and `init_special_inode` gives FIFOs and sockets the kernel's own. No feature of the protocol turns these requests on, and it does not learn that a lock was asked for. The test shows that no request comes.
 
 ## Test
 

@@ -2,12 +2,12 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use allmend_env::known_bug;
 use common::{Farm, in_parallel, wait_until};
@@ -99,21 +99,83 @@ fn a_slow_node_shows_no_path_rather_than_the_old_one_until_it_has_followed() {
 }
 
 #[test]
-fn whoever_enters_a_directory_before_its_node_has_followed_has_the_right_parent_too() {
+fn whoever_enters_a_directory_before_its_node_has_followed_has_its_path_too() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir/inner new");
     let early = enter(&farm, "old/dir");
-    farm.node(1).set_failpoints("fuse.follow.begin hold");
+    farm.node(1).set_failpoints("fs.moved.begin hold");
     rename(&farm, "old/dir", "new/dir");
-    farm.node(1).wait_for_failpoint("fuse.follow.begin");
     let (late, below) = (enter(&farm, "new/dir"), enter(&farm, "new/dir/inner"));
     farm.node(1).set_failpoints("");
-    wait_until("the kernel to follow", || {
-        farm.node(1).counter("/fuse/directories_followed") == 2
-            && [&early, &below].map(path_of) == ["new/dir", "new/dir/inner"].map(|path| farm.path(1, path))
-    });
+    let paths = ["new/dir", "new/dir", "new/dir/inner"].map(|path| farm.path(1, path));
+    wait_until("the kernel to follow", || [&early, &late, &below].map(path_of) == paths);
     assert_eq!([&early, &late].map(parent_of), [fs::metadata(farm.path(0, "new")).unwrap().ino(); 2]);
     drop((early, late, below));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_has_a_path_at_every_moment_of_its_move() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p even/dir odd");
+    let (dir, paths) = (enter(&farm, "even/dir"), ["even/dir", "odd/dir"]);
+    let hidden = || farm.node(1).counter("/fuse/directories_hidden");
+    for round in 0..40 {
+        let (before, [from, to]) = (hidden(), [round, round + 1].map(|it| paths[it % 2]));
+        let mut seen = BTreeSet::new();
+        thread::scope(|scope| {
+            let mover = scope.spawn(|| expect_move(&farm, &dir, to, || rename(&farm, from, to)));
+            while !mover.is_finished() {
+                seen.insert(path_of(&dir));
+            }
+        });
+        // Only a node that is too slow may give the path up.
+        seen.retain(|path| !paths.map(|it| farm.path(1, it)).contains(path));
+        assert!(seen.is_empty() || hidden() > before, "{seen:?}");
+    }
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_look_at_the_old_name_costs_a_directory_its_path_neither_before_nor_after_it_is_followed() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, old, dir) = (farm.node(1), enter(&farm, "old"), enter(&farm, "old/dir"));
+    let look = || assert_eq!(sys::statat(&old, "dir", AtFlags::empty()).err(), Some(Errno::NOENT));
+    node.set_failpoints("fuse.lookup.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(look);
+        node.wait_for_failpoint("fuse.lookup.begin");
+        rename(&farm, "old/dir", "new/dir");
+        wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+        node.set_failpoints("");
+    });
+    wait_until("the path to come back", || path_of(&dir) == farm.path(1, "new/dir"));
+
+    node.set_failpoints("fs.moved.begin hold");
+    rename(&farm, "new/dir", "new/other");
+    assert!(!farm.path(1, "new/dir").exists());
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/other"));
+    node.set_failpoints("");
+    drop((old, dir));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_its_mover_dies_before_it_has_told_anybody() {
+    let farm = Farm::new(3);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (mover, dir) = (farm.node(0), enter(&farm, "old/dir"));
+    mover.set_failpoints("fs.move.before_announcing hold");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap_err());
+        mover.wait_for_failpoint("fs.move.before_announcing");
+        assert!(farm.path(2, "new/dir").exists());
+        mover.kill();
+    });
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    drop(dir);
     farm.finish();
 }
 
@@ -206,36 +268,68 @@ fn kill_in_a_walk(before: impl FnOnce(String)) {
 
 #[test]
 fn a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is() {
-    known_bug("bug-a-slow-node-follows-a-moved-directory-late", "the old parent", || {
-        let farm = Farm::new(2);
-        farm.shell("cd 0; mkdir -p old/dir new");
-        let dir = enter(&farm, "old/dir");
-        farm.node(1).set_failpoints("fuse.follow.begin hold");
-        rename(&farm, "old/dir", "new/dir");
-        let (parent, due) = (parent_of(&dir), fs::metadata(farm.path(0, "new")).unwrap().ino());
-        farm.node(1).set_failpoints("");
-        drop(dir);
-        farm.finish();
-        assert_eq!(parent, due, "it has the old parent");
-    });
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    // It never hears of the move, and is slow once it has found out.
+    node.set_failpoints("fs.moved.begin hold\nfuse.follow.begin sleep:300");
+    rename(&farm, "old/dir", "new/dir");
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "new")).unwrap().ino());
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
 }
 
 #[test]
-fn a_move_does_not_wait_for_a_node_that_has_never_touched_the_directory() {
-    known_bug("bug-a-directory-rename-waits-for-every-node", "waited", || {
+fn a_directory_that_has_left_the_mounted_subtree_leads_to_no_parent_until_it_is_back() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir show/other");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let dir = enter(&farm, "dir");
+    rename(&farm, "show/dir", "dir");
+    assert_eq!(sys::statat(&dir, "../other", AtFlags::empty()).err(), Some(Errno::STALE));
+    assert_ne!(path_of(&dir), farm.path(1, "dir"));
+    rename(&farm, "dir", "show/other/dir");
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "show/other")).unwrap().ino());
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
+    let farm = Farm::new(3);
+    farm.shell("mkdir -p 0/own/0; stat 2/own/0");
+    farm.node(1).set_failpoints("fs.moved.begin hold");
+    let (mover, mut name) = (farm.node(0), 0);
+    // Whether it gave up on a node is counted, so no clock is needed.
+    let mut gives_up = || {
+        let before = mover.counter("/fuse/moves_unconfirmed");
+        rename(&farm, &format!("own/{name}"), &format!("own/{}", name + 1));
+        name += 1;
+        (mover.counter("/fuse/moves_unconfirmed") > before, name)
+    };
+    // On a busy machine it may give up on the third node too.
+    wait_until("a move that waits for nobody in vain", || !gives_up().0);
+    let dir = enter(&farm, &format!("own/{}", gives_up().1));
+    wait_until("a move that waits for the node in it", || gives_up().0);
+    farm.node(1).set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_is_paused_shows_no_old_path() {
+    known_bug("bug-getcwd-on-a-paused-node-shows-the-old-path", "the old path", || {
         let farm = Farm::new(2);
-        farm.shell("mkdir -p 0/own/0");
-        farm.node(1).set_failpoints("fs.moved.begin hold");
-        // On a busy machine the other node may count as silent for a moment, and is then not waited for.
-        let time = |round: usize| {
-            thread::sleep(Duration::from_millis(100));
-            let began = Instant::now();
-            rename(&farm, &format!("own/{round}"), &format!("own/{}", round + 1));
-            began.elapsed()
-        };
-        let slow = (0..50).map(time).find(|took| *took > Duration::from_millis(400));
-        farm.node(1).set_failpoints("");
+        farm.shell("cd 0; mkdir -p old/dir new");
+        let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+        node.set_failpoints("fs.moved.begin stop");
+        rename(&farm, "old/dir", "new/dir");
+        node.wait_for_failpoint("fs.moved.begin");
+        let path = path_of(&dir);
+        node.kill();
+        drop(dir);
         farm.finish();
-        assert_eq!(slow, None, "it has waited");
+        assert_ne!(path, farm.path(1, "old/dir"), "it has the old path");
     });
 }

@@ -41,6 +41,9 @@ impl Protocols {
     /// The first version in which nodes tell each other of the directories that they move.
     pub const MOVES: u16 = 5;
 
+    /// The first version in which a node registers the directories that its kernel has, and hears of a move beforehand.
+    pub const PRESENCE: u16 = 6;
+
     /// The first version in which a node hears that a file has shrunk.
     pub const SHRINKING: u16 = 5;
 

@@ -25,6 +25,9 @@ pub trait KernelCache {
         Box::pin(async { true })
     }
 
+    /// A node that had set out to move `dir` has gone without a word.
+    fn may_have_moved(&self, _dir: FileId) {}
+
     /// Another node has shortened `file`, which is open here, to `size`. It may have grown again since.
     fn shrunk(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})

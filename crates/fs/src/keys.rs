@@ -31,6 +31,8 @@ pub enum Lock {
     Growth,
     /// The turn to give space back to a thin disk (see `space::unmap`). Its holder waits for no other lock.
     Unmapping,
+    /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`).
+    Presence(BlockAddr),
 }
 
 impl fmt::Display for Lock {
@@ -43,6 +45,7 @@ impl fmt::Display for Lock {
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
+            Self::Presence(inode) => write!(f, "the list of nodes that know directory inode {inode}"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }
@@ -57,6 +60,7 @@ impl Lock {
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
+            Self::Presence(_) => None,
         }
     }
 
@@ -75,6 +79,7 @@ impl Lock {
             7 => Self::Advisory(BlockAddr(key.id)),
             8 => Self::Growth,
             9 => Self::Unmapping,
+            10 => Self::Presence(BlockAddr(key.id)),
             _ => return None,
         })
     }
@@ -98,6 +103,7 @@ impl Lock {
             Self::Advisory(inode) => plain(7, inode.0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
+            Self::Presence(inode) => plain(10, inode.0),
         }
     }
 }

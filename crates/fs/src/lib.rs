@@ -64,7 +64,7 @@ pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_superblock};
 pub use mount::Config;
-pub use names::{LINKS_MAX, Place};
+pub use names::{LINKS_MAX, Place, Presence};
 pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
 pub use space::Unmapping;
 pub use space::read_usage;

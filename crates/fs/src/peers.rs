@@ -56,6 +56,9 @@ pub const EXTENDED: Channel = Channel(29);
 /// This directory has moved there. Have I waited enough for your kernel to follow?
 pub const MOVED: Channel = Channel(52);
 
+/// I am about to move this directory.
+pub const MOVING: Channel = Channel(53);
+
 /// This file has shrunk to this size.
 pub const SHRUNK: Channel = Channel(56);
 

@@ -27,6 +27,8 @@ pub struct Attr {
     pub modified: Time,
     pub changed: Time,
     pub born: Time,
+    /// Of a directory, the one that it is in.
+    pub parent: FileId,
     /// Whether another node changed the file lately, so that caching its pages or names may not pay.
     pub contended: bool,
     /// How long these attributes may be cached.

@@ -32,7 +32,8 @@ pub enum Change {
 impl Process {
     /// `stat`.
     pub async fn stat(&self, path: Path<'_>) -> Result<Attr> {
-        self.with_dentry(path, async |dentry| self.stat_inode(&dentry.positive()).await).await
+        let stat = self.with_dentry(path, async |dentry| self.stat_inode(&dentry.positive()).await);
+        self.shown_as(crate::Call::Stat, stat).await
     }
 
     /// `fstat`. Its request does not name the open file.

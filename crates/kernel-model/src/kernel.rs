@@ -157,6 +157,11 @@ impl Kernel {
         (thread.fate.get() != Fate::Reaped).then(|| thread.credentials.get())
     }
 
+    /// The call that a process is in.
+    pub fn call_of(&self, pid: u32) -> crate::Call {
+        self.threads.borrow().get(&pid).map(|thread| thread.call.get()).unwrap_or_default()
+    }
+
     /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].
     pub fn is_runnable(&self, pid: u32) -> bool {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())

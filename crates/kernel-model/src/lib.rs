@@ -42,7 +42,7 @@ pub use device::Device;
 pub use kernel::{Kernel, Release, Settings};
 pub use mapping::{BusError, Mapping};
 pub use open::File;
-pub use process::{Credentials, Found, Process, Step, Trail};
+pub use process::{Call, Credentials, Found, Process, Step, Trail};
 pub use readdir::Entry;
 pub use walk::Path;
 

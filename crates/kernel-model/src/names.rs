@@ -152,7 +152,7 @@ impl Process {
 
     /// `renameat2`.
     pub async fn rename(&self, old: Path<'_>, new: Path<'_>, flags: u32) -> Result<()> {
-        with_one_late_retry(async |again| {
+        let call = with_one_late_retry(async |again| {
             let from = self.find_parent(old, Intent::first(again)).await?;
             let to = self.find_parent(new, Intent::second(again)).await?;
             // `lock_rename`.
@@ -162,8 +162,8 @@ impl Process {
                 if to.parent.branch_of(&from.parent).is_some() { [&from, &to] } else { [&to, &from] };
             let _exclusive = lock_all(parents.iter().map(|place| &place.directory)).await;
             Ok(self.rename_locked(&from, &to, flags, again).await)
-        })
-        .await
+        });
+        self.shown_as(crate::Call::Rename, call).await
     }
 
     /// The rest of `do_renameat2`.

@@ -100,7 +100,7 @@ impl File {
 impl Process {
     /// `open`, without a umask. `O_DIRECT`, `O_PATH` and `O_SYNC` are not modelled.
     pub async fn open(&self, path: Path<'_>, flags: i32, mode: u32) -> Result<File> {
-        with_one_retry(async |again| {
+        let call = with_one_retry(async |again| {
             let intent = Intent::first(again);
             let place = self.walk_to_parent(path, intent).await?;
             let dentry = self.lookup_for_open(&place, flags, mode, intent).await?;
@@ -108,8 +108,8 @@ impl Process {
                 Last::Created(file) => self.permission(&file.0.inode, 0).await.map(|()| file),
                 Last::Found(dentry) => self.open_existing(dentry, flags).await,
             }
-        })
-        .await
+        });
+        self.shown_as(crate::Call::Open, call).await
     }
 
     /// An `open` of the root, and `open_by_handle_at` with `O_PATH`.

@@ -76,6 +76,18 @@ pub(crate) struct Thread {
     pub is_runnable: Cell<bool>,
     pub is_in_call: Cell<bool>,
     pub is_asleep: Cell<bool>,
+    pub call: Cell<Call>,
+}
+
+/// The system calls that a server tells apart by `/proc`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named for its call")]
+pub enum Call {
+    Stat,
+    Open,
+    Rename,
+    #[default]
+    Other,
 }
 
 impl Process {
@@ -115,6 +127,14 @@ impl Process {
     /// The trail of its last call.
     pub fn take_trail(&self) -> Trail {
         self.trail.take()
+    }
+
+    /// Runs `work`, and meanwhile shows that it is in `call`.
+    pub(crate) async fn shown_as<T>(&self, call: Call, work: impl Future<Output = T>) -> T {
+        self.thread.call.set(call);
+        let outcome = work.await;
+        self.thread.call.take();
+        outcome
     }
 
     pub(crate) fn lock_owner(&self) -> u64 {

@@ -20,7 +20,7 @@ mod scope;
 mod unnamed;
 
 pub use make::LINKS_MAX;
-pub use moves::Place;
+pub use moves::{Place, Presence};
 pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
@@ -33,6 +33,6 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     errands: owner::Errands,
-    overdue: moves::Overdue,
+    moves: moves::Moves,
     pub walks: prefetch::Walks,
 }

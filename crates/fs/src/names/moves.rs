@@ -1,27 +1,41 @@
 //! Telling the other nodes that a directory has moved, and finding out where one is.
 //!
-//! A kernel resolves `..` and `getcwd` by where it last saw a directory, and never asks. No lock says which nodes
-//! have a program working in one, so all are told, and a rename returns once each has put its kernel right. A node
-//! that is slow to answer is not waited for, since it may be dead and never have touched the directory. The message
-//! still reaches it if it lives.
+//! A kernel answers `getcwd` by where it last saw a directory, and never asks. So all nodes are told of a move, and the
+//! rename returns once those that are *present* in the directory have put their kernels right. A node is present while
+//! its kernel has the directory, and says so by a pin on [`Lock::Presence`]. A directory's creator always counts.
+//!
+//! One that is silent is not waited for. The message still reaches it if it lives.
+//!
+//! They are told beforehand too, and if the mover dies before it has told them more, they look for themselves.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::cell::{OnceCell, RefCell};
+use std::collections::VecDeque;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{failpoint, reached, spawn, timeout};
+use allmend_cluster::{Channel, Standing, View};
+use allmend_env::{failpoint, reached, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
+use allmend_locks::{Mode, Pin};
+use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Fs, Result, peers};
+use crate::{Error, Fs, Lock, Result, peers};
 
-/// How long a node may take to say whether its kernel has followed.
+/// If all nodes have answered by then, nobody need ask which are present.
+const PROMPT: Duration = Duration::from_millis(5);
+
+/// How long a node that is present may take to say whether its kernel has followed.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// How often one that is still at it is asked.
 const ASKS_MAX: usize = 10;
+
+/// A rename that fails says no more, so only this many of a node's intentions are kept.
+const INTENTIONS_MAX: usize = 256;
 
 /// A directory, and a name that it has had.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,58 +48,158 @@ pub struct Place {
     pub name: Vec<u8>,
 }
 
-/// The nodes that have left an announcement unanswered for too long, and still have.
 #[derive(Default)]
-pub(crate) struct Overdue(Rc<RefCell<FxHashSet<NodeId>>>);
+pub(crate) struct Moves {
+    /// The nodes that have left a message unanswered for too long, and still have.
+    overdue: Rc<RefCell<FxHashSet<NodeId>>>,
+    /// The directories that each node has set out to move, and of which it has said no more.
+    intentions: RefCell<FxHashMap<NodeId, VecDeque<FileId>>>,
+}
+
+/// While this lives, whoever moves its directory waits for this node to follow.
+pub struct Presence {
+    fs: Weak<Fs>,
+    pin: OnceCell<Pin>,
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        if let Some((fs, pin)) = self.fs.upgrade().zip(self.pin.get()) {
+            fs.locks.forget(pin.key());
+        }
+    }
+}
 
 impl Fs {
+    /// Starts to register this node as present in `dir`, unless it counts as that anyway. Until that is done it hears
+    /// of moves all the same, but is not waited for.
+    pub fn be_present_in(&self, dir: FileId) -> Option<Rc<Presence>> {
+        if dir.creator() == Some(self.cluster.me()) {
+            return None;
+        }
+        let presence = Rc::new(Presence { fs: self.this.clone(), pin: OnceCell::new() });
+        let (fs, wanted) = (self.this.upgrade()?, Rc::downgrade(&presence));
+        spawn(async move {
+            let (_turn, key) = (fs.background_turn()?, Lock::Presence(dir.block()).key());
+            let guard = fs.take_lock(key, Mode::Shared).await.ok()?;
+            match wanted.upgrade() {
+                Some(presence) => _ = presence.pin.set(guard.pin()),
+                None => fs.locks.forget(key),
+            }
+            Some(())
+        });
+        Some(presence)
+    }
+
+    /// Tells the other nodes that this one is about to move `dir`.
+    pub async fn intend_move(&self, dir: FileId) {
+        if !self.locks.is_unheard_of(Lock::File(dir).key()) {
+            self.tell_all(dir, (peers::MOVING, Protocols::PRESENCE), peers::encode(&dir)).await;
+        }
+    }
+
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
-    /// False if one of them was silent or slow.
+    /// False if one that is present there was silent or slow.
     pub async fn announce_move(&self, place: &Place) -> bool {
-        let (view, question) = (self.cluster.view(), peers::encode(place));
-        let overdue = &self.directories.overdue.0;
-        let tell = async |node: NodeId| {
-            let is_heard = view.standing(node).is_some_and(|standing| !standing.is_silent());
-            for _ in 0..ASKS_MAX {
-                let mut answer = Box::pin(self.cluster.call(node, peers::MOVED, question.clone()));
-                if !is_heard || overdue.borrow().contains(&node) {
+        failpoint("fs.move.before_announcing").await;
+        self.tell_all(place.dir, (peers::MOVED, Protocols::MOVES), peers::encode(place)).await
+    }
+
+    /// Sends `news` to every node that speaks its `version`, and says whether those present in `dir` have taken it in.
+    async fn tell_all(&self, dir: FileId, (channel, version): (Channel, u16), news: Bytes) -> bool {
+        let (view, is_unheard_of) = (self.cluster.view(), self.locks.is_unheard_of(Lock::File(dir).key()));
+        let speaks = |node, version| self.cluster.protocol_with(node).is_none_or(|it| it >= version);
+        let listed = async {
+            sleep(PROMPT).await;
+            self.locks.holders(Lock::Presence(dir.block()).key()).await.unwrap_or_default()
+        }
+        .shared();
+        let is_present = async |node| {
+            !is_unheard_of
+                && (dir.creator() == Some(node)
+                    || !speaks(node, Protocols::PRESENCE)
+                    || listed.clone().await.contains(&node))
+        };
+        let tell = async |node| {
+            tokio::select! {
+                biased;
+                has_heard = self.tell(node, channel, &news) => has_heard,
+                false = is_present(node) => true,
+            }
+        };
+        let others = view.members.iter().map(|member| member.node);
+        let others = others.filter(|node| *node != self.cluster.me() && speaks(*node, version));
+        !join_all(others.map(tell)).await.contains(&false)
+    }
+
+    /// Repeats `news` until `node` says that it has been waited for enough. False if it is silent or slow.
+    async fn tell(&self, node: NodeId, channel: Channel, news: &Bytes) -> bool {
+        let overdue = &self.directories.moves.overdue;
+        let is_silent = |view: &Rc<View>| view.standing(node).is_none_or(Standing::is_silent);
+        for _ in 0..ASKS_MAX {
+            let (mut answer, mut views) =
+                (Box::pin(self.cluster.call(node, channel, news.clone())), self.cluster.views());
+            if overdue.borrow().contains(&node) {
+                return false;
+            }
+            let heard = tokio::select! {
+                biased;
+                heard = timeout(PATIENCE, &mut answer) => heard,
+                _ = views.wait_for(is_silent) => return false,
+            };
+            match heard {
+                Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => {}
+                Ok(_) => return true,
+                Err(_) => {
+                    reached("a node was slow to hear that a directory had moved");
+                    overdue.borrow_mut().insert(node);
+                    let overdue = overdue.clone();
+                    spawn(async move {
+                        _ = answer.await;
+                        overdue.borrow_mut().remove(&node);
+                    });
                     return false;
                 }
-                match timeout(PATIENCE, &mut answer).await {
-                    Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => {}
-                    Ok(_) => return true,
-                    Err(_) => {
-                        reached("a node was slow to hear that a directory had moved");
-                        overdue.borrow_mut().insert(node);
-                        let overdue = overdue.clone();
-                        spawn(async move {
-                            _ = answer.await;
-                            overdue.borrow_mut().remove(&node);
-                        });
-                        return false;
-                    }
-                }
             }
-            false
-        };
-        let understands = |node| self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::MOVES);
-        let others = view
-            .members
-            .iter()
-            .map(|member| member.node)
-            .filter(|node| *node != self.cluster.me() && understands(*node));
-        !join_all(others.map(tell)).await.contains(&false)
+        }
+        false
     }
 
     /// Hears of moves elsewhere, and answers whether there is any point in waiting longer.
     pub(crate) fn serve_moves(&self) {
-        self.serve(peers::MOVED, async |fs, _, place: Place| {
+        self.serve(peers::MOVING, async |fs, mover, dir: FileId| {
+            let mut intentions = fs.directories.moves.intentions.borrow_mut();
+            let dirs = intentions.entry(mover).or_insert_with(|| {
+                spawn(fs.outlive(mover));
+                VecDeque::new()
+            });
+            dirs.truncate(INTENTIONS_MAX - 1);
+            dirs.push_front(dir);
+            true
+        });
+        self.serve(peers::MOVED, async |fs, mover, place: Place| {
+            if let Some(dirs) = fs.directories.moves.intentions.borrow_mut().get_mut(&mover) {
+                dirs.iter().position(|dir| *dir == place.dir).map(|index| dirs.remove(index));
+            }
             failpoint("fs.moved.begin").await;
             match fs.kernel_cache() {
                 Some(kernel) => kernel.moved(place).await,
                 None => true,
             }
         });
+    }
+
+    /// Once `mover` has gone, has the kernel's place checked for each directory that it has left in doubt.
+    fn outlive(&self, mover: NodeId) -> impl Future<Output = Option<()>> + use<> {
+        let (fs, mut views) = (self.this.clone(), self.cluster.views());
+        async move {
+            views.wait_for(|view| view.standing(mover).is_none()).await.ok()?;
+            let fs = fs.upgrade()?;
+            let (dirs, kernel) =
+                (fs.directories.moves.intentions.borrow_mut().remove(&mover)?, fs.kernel_cache()?);
+            dirs.into_iter().for_each(|dir| kernel.may_have_moved(dir));
+            Some(())
+        }
     }
 
     /// Where `dir` is. `guess` spares a search of its parent if it is right. `None` for the root, and

@@ -13,7 +13,7 @@ use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
 use allmend_format::FileId;
-use allmend_fs::Handle;
+use allmend_fs::{Handle, Presence};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -61,6 +61,8 @@ pub struct File {
     /// Held by whoever may change its size, or give the kernel a smaller one.
     pub resizing: tokio::sync::Mutex<()>,
     pub(super) pages: OnceCell<Box<Pages>>,
+    /// Of a directory, what makes its movers wait for this node.
+    pub presence: OnceCell<Option<Rc<Presence>>>,
 }
 
 impl Inode {
@@ -149,8 +151,8 @@ impl Inodes {
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
-            let (inodes, receipts, resizing, pages) = Default::default();
-            Rc::new(File { id, inodes, receipts, resizing, pages })
+            let (inodes, receipts, resizing, pages, presence) = Default::default();
+            Rc::new(File { id, inodes, receipts, resizing, pages, presence })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {
@@ -195,10 +197,9 @@ impl Inodes {
         self.give_name(name, inode);
     }
 
-    /// The directories that have their names in `parent`. This looks at every inode.
-    pub fn directories_in(&self, parent: NodeId) -> Vec<Rc<Inode>> {
-        let is_child = |inode: &&Rc<Inode>| inode.file.id.is_directory() && inode.parent() == Some(parent);
-        self.by_id.values().filter(is_child).cloned().collect()
+    /// The inode that has `name`.
+    pub fn called(&self, name: &Name) -> Option<&Rc<Inode>> {
+        self.by_name.get(name)
     }
 
     /// `name`, and the names of the directories above it.

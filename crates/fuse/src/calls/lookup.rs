@@ -40,16 +40,22 @@ struct Found {
 impl Adapter {
     pub(super) async fn lookup(&self, parent: &Inode, request: &mut Request) -> Answer {
         let name = (parent.id, request.take_name()?);
-        let is_ours = self.moves.is_walking(request.header.thread);
+        let thread = request.header.thread;
+        let is_ours = self.following.is_walking(thread);
         failpoint(if is_ours { "fuse.follow.lookup" } else { "fuse.lookup.begin" }).await;
+        if let Some(dropped) = self.moves.dropped_by(thread, &name) {
+            Box::pin(self.put_back(dropped, is_ours)).await;
+        }
+        let expected = self.expected_under(&name);
         let told = self.tell_name(parent, &name, request).await;
         let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
+        self.note_contradiction(thread, &name, expected, sighting);
         self.retries.looked_up(
             request,
             &name,
             !matches!(kind, Some(FileKind::Directory | FileKind::Symlink)),
         );
-        self.sightings.note(request.header.thread, name, sighting);
+        self.sightings.note(thread, name, sighting);
         told.map(|(entry, ..)| Reply::Entry(entry))
     }
 
@@ -61,9 +67,9 @@ impl Adapter {
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
         let obstacle = self.retries.obstacle(request, name);
-        let mut finds = 0;
+        let (thread, mut finds, mut may_fetch) = (request.header.thread, 0, None);
         // A move that is announced before its directory has an inode finds nothing to put right.
-        let (Found { entry, handle }, is_private, missed) = loop {
+        let (Found { mut entry, handle }, is_private, missed) = loop {
             let heard = self.moves.heard();
             let found = match self.find(parent, name, &sender, is_retrying, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
@@ -75,20 +81,36 @@ impl Adapter {
             failpoint("fuse.lookup.found").await;
             let is_private = self.retries.wants_private(request, name)
                 && !Box::pin(self.is_kept_from(&sender, parent.file.id, found.entry.file)).await;
+            if may_fetch.is_none()
+                && !is_private
+                && let Some(stray) = self.stray_for(name, found.entry.file)
+            {
+                may_fetch = Some(Box::pin(self.may_fetch(&stray, name, request)).await);
+                continue;
+            }
             finds += 1;
             match self.moves.since(heard, found.entry.file) {
                 Some(missed) if missed.is_empty() || finds >= FINDS_MAX => break (found, is_private, missed),
                 _ => reached("a directory was moved while it was being looked up"),
             }
         };
-        let inode = match self.moves.offer(request.header.thread, name, entry.file) {
-            Some(offered) => {
-                self.cache.inodes.borrow().repeat(&offered);
-                offered
+        let fetched = self.following.offer(thread, name, entry.file).or_else(|| {
+            may_fetch.filter(|may| *may && !is_private).and_then(|_| self.fetch(name, entry.file, thread))
+        });
+        // While the kernel trusts a directory's attributes it walks `..` unasked.
+        if let Some(attr) = entry.attr.as_mut().filter(|attr| attr.kind == FileKind::Directory)
+            && (fetched.is_some() || attr.parent != parent.file.id)
+        {
+            attr.valid_until = Instant::ZERO;
+        }
+        let inode = match fetched {
+            Some(fetched) => {
+                self.cache.inodes.borrow().repeat(&fetched);
+                fetched
             }
             None => self.inode_for(name, &entry, request, is_private),
         };
-        missed.into_iter().for_each(|place| self.check_place(place));
+        missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
@@ -204,8 +226,8 @@ impl Adapter {
                 && found.attr.is_some()
                 && inode.opens.get() == 0
         };
-        if let Some(inode) = inodes.find(name, found.file).filter(|inode| !is_private && !is_outgrown(inode))
-        {
+        let will_do = |inode: &Inode| !is_private && !is_outgrown(inode) && !self.following.is_adrift(inode);
+        if let Some(inode) = inodes.find(name, found.file).filter(|inode| will_do(inode)) {
             inodes.repeat(&inode);
             return inode;
         }
@@ -216,6 +238,7 @@ impl Adapter {
         inode.is_private.set(is_private);
         if !is_private {
             inodes.displace(name.clone(), inode.clone());
+            self.note_new_inode(&inode, request.header.thread);
         }
         inode
     }

@@ -1,37 +1,37 @@
-//! Making the kernel follow a directory that has been moved behind its back.
+//! Keeping `..` and `getcwd` right in a directory that is moved.
 //!
-//! The kernel resolves `..` and `getcwd` by a directory's dentry, and sends no request. No notification moves a dentry.
-//! Only a lookup does, if it is answered with that very inode (`d_splice_alias`). A program's lookup is never answered
-//! so: it would fail if a lock is taken (`__d_unalias`), or make the kernel settle a rename by itself. So the node walks
-//! to the new name on its own mount, and tries again until the dentry has moved.
+//! The kernel resolves both by the directory's dentry, and sends no request for either. `following` puts a dentry
+//! right. These rules say when, and who waits for it:
 //!
-//! For each inode that is *astray*:
-//!
-//! 1. It loses its name here, so that no more replies name it.
-//! 2. Its dentry is dropped. That waits for the parent's lock, and so until earlier replies have taken effect. The
-//!    kernel now forgets the inode unless a program uses it, and then that is all.
-//! 3. A thread of ours walks the directory's path, and is *offered* the inode at its end.
-//! 4. Only when that walk has succeeded does the inode get the new name.
+//! 1. **The kernel gets no attributes of a directory that it has in the wrong parent.** It needs them to walk `..`,
+//!    and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
+//! 2. A rename waits until the other nodes have followed. One that is slow drops the dentry, so that `getcwd` fails.
+//! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
+//!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
+//! 4. A directory has one dentry. So a lookup of its new name *fetches* the inode that it has, and gets no alias.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::rc::Rc;
+use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{failpoint, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, now, reached, spawn, timeout};
 use allmend_format::FileId;
-use allmend_fs::{Error, KernelCache, Place};
-use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::LocalBoxFuture;
-use tokio::sync::{Notify, Semaphore};
+use allmend_format::inode::FileKind;
+use allmend_fs::{Attr, Place};
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
 
 use super::Adapter;
+use super::following::Cause;
+use super::sightings::{Sighting, make_room};
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
-use crate::kernel::Walk;
+use crate::kernel::Purpose;
 use crate::kernel::abi::NodeId;
-use crate::kernel::notification::Notification;
+use crate::kernel::request::Request;
 
 /// How long a node that has announced a move is kept waiting for one answer.
 const ANSWER_WITHIN: Duration = Duration::from_millis(200);
@@ -40,47 +40,32 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(200);
 /// with such a rename lets others wait only for this long.
 const CROSSED: Duration = Duration::from_millis(20);
 
-/// The pauses between two tries at one inode double from the first to the second.
-const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(250)];
+/// How long a caller waits for a dentry to move if it may itself hold a lock that this needs.
+const BRIEFLY: Duration = Duration::from_millis(100);
 
-/// Each walk has a thread.
-const WALKS_MAX: usize = 32;
+/// How long one of which nothing is known does, and one that holds none.
+const UNSURE: Duration = Duration::from_secs(1);
+const PATIENTLY: Duration = Duration::from_secs(30);
 
-/// Nobody can make this node climb for ever.
-const DEPTH_MAX: usize = 1 << 15;
+/// How long after a dentry has moved a lookup may still arrive that has found it under its old name.
+const LATE_MAX: Duration = Duration::from_secs(1);
 
 /// So many moves are remembered for the lookups that are under way.
 const RECENT_MAX: usize = 4096;
 
+#[derive(Default)]
 pub struct Moves {
     /// How many moves this node has heard of, and the last of them.
     heard: Cell<usize>,
     recent: RefCell<VecDeque<Place>>,
-    /// The inodes that are being brought to their places.
-    astray: RefCell<BTreeSet<u64>>,
-    settled: Notify,
-    /// By the thread that walks.
-    offers: RefCell<BTreeMap<u32, Offer>>,
-    walks: Semaphore,
+    /// The names that directories' inodes have lately lost, and when. Users choose them, so this hash has a random key.
+    former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
+    /// By thread, the dentry that its last lookup may have contradicted.
+    contradicted: RefCell<FxHashMap<u32, (Name, Weak<Inode>, Instant)>>,
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
-    pub followed: Cell<u64>,
     /// The renames here that have returned without the word of some node.
     pub unconfirmed: Cell<u64>,
-}
-
-struct Offer {
-    inode: Rc<Inode>,
-    /// The name under which it was last given.
-    made: Option<Name>,
-}
-
-impl Default for Moves {
-    fn default() -> Self {
-        let (astray, settled, offers, announcing, followed, unconfirmed) = Default::default();
-        let ((heard, recent), walks) = (Default::default(), Semaphore::new(WALKS_MAX));
-        Self { heard, recent, astray, settled, offers, walks, announcing, followed, unconfirmed }
-    }
 }
 
 impl Moves {
@@ -104,182 +89,236 @@ impl Moves {
         self.heard.update(|count| count + 1);
     }
 
-    pub fn is_walking(&self, thread: u32) -> bool {
-        self.offers.borrow().contains_key(&thread)
+    pub fn note_former_name(&self, name: &Name, inode: &Rc<Inode>) {
+        if can_move(inode) {
+            let mut names = self.former_names.borrow_mut();
+            if names.len() == names.capacity() {
+                names.retain(|_, (_, lost)| lost.elapsed() < LATE_MAX);
+            }
+            names.insert(name.clone(), (Rc::downgrade(inode), now()));
+        }
     }
 
-    /// The inode to give `thread`, if it is one of ours and has found what it is after.
-    pub fn offer(&self, thread: u32, name: &Name, found: FileId) -> Option<Rc<Inode>> {
-        let mut offers = self.offers.borrow_mut();
-        let offer = offers.get_mut(&thread)?;
-        offer.made = (offer.inode.file.id == found && !offer.inode.is_forgotten()).then(|| name.clone());
-        offer.made.as_ref().map(|_| offer.inode.clone())
+    /// The inode whose dentry `thread` may just have dropped, given that it now looks up `name`.
+    pub fn dropped_by(&self, thread: u32, name: &Name) -> Option<Rc<Inode>> {
+        let mut contradicted = self.contradicted.borrow_mut();
+        let is_again = contradicted.get(&thread)?.0 == *name;
+        // The threads outside our PID namespace all have the id 0.
+        let (_, inode, _) = (is_again || thread != 0).then(|| contradicted.remove(&thread))??;
+        inode.upgrade().filter(|_| is_again)
     }
 }
 
+fn can_move(inode: &Inode) -> bool {
+    inode.file.id.is_directory()
+        && inode.id != NodeId::ROOT
+        && !inode.is_private.get()
+        && !inode.is_forgotten()
+}
+
+/// Rule 1.
 impl Adapter {
-    /// Starts to hear of other nodes' moves.
-    pub(super) fn follow_moves(self: &Rc<Self>) {
-        let this = Rc::downgrade(self);
-        let follow = move |place| {
-            let this = this.upgrade();
-            async move {
-                match this {
-                    Some(this) => this.hear_of_move(place).await,
-                    None => true,
-                }
+    /// Whether the kernel may have `inode` in another directory than its attributes say.
+    pub(super) fn may_be_astray(&self, inode: &Inode, attr: &Attr) -> bool {
+        attr.kind == FileKind::Directory
+            && attr.links > 0
+            && can_move(inode)
+            && (self.file_of(inode.last_parent()) != Some(attr.parent) || self.following.is_adrift(inode))
+    }
+
+    /// Returns `attr` once the kernel has followed its directory, or after a moment if the call walks no `..`. A rename
+    /// may hold the very lock that this takes, so it is sent back, and its second try comes with none.
+    pub(super) async fn once_at_home(
+        &self,
+        inode: &Rc<Inode>,
+        attr: Attr,
+        request: &Request,
+    ) -> Result<Attr, Errno> {
+        let (thread, attr) = (request.header.thread, Attr { valid_until: Instant::ZERO, ..attr });
+        if self.following.is_walking(thread) {
+            return Ok(attr);
+        }
+        reached("a call waited for the kernel to follow its directory");
+        let mut following = pin!(self.follow(inode, Cause::Moved(None)));
+        let mut is_home = timeout(BRIEFLY, &mut following).await;
+        if !matches!(is_home, Ok(true)) {
+            let patience = match self.cache.kernel.purpose(thread).await {
+                Purpose::Descriptor | Purpose::Rename { climbs: false } => return Ok(attr),
+                Purpose::Rename { .. } if !self.retries.is_retrying(request) => Duration::ZERO,
+                Purpose::Rename { .. } | Purpose::Unknown => UNSURE,
+                Purpose::Look | Purpose::Other => PATIENTLY,
+            };
+            if is_home.is_err() {
+                is_home = timeout(patience, following).await;
             }
-            .boxed_local()
-        };
-        _ = self.cache.follower.set(Box::new(follow));
+        }
+        if is_home.unwrap_or(false) { Ok(attr) } else { Err(Errno::STALE) }
+    }
+}
+
+/// Rule 2.
+impl Adapter {
+    /// Notes that `thread` is being told of an inode that is new to the kernel.
+    pub(super) fn note_new_inode(&self, inode: &Inode, thread: u32) {
+        if can_move(inode) {
+            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+            inode.file.receipts.add(self.cache.receipts.expect(thread));
+        }
+    }
+
+    /// Tells the other nodes of the directories that a rename here has seen under the names that it is about to move.
+    pub(super) async fn intend_moves(&self, moving: &[(&Name, Option<Sighting>)]) {
+        for (name, seen) in moving {
+            let file = match seen {
+                Some(Sighting::Shared(inode)) => self.file_of(*inode),
+                _ => self.cache.inodes.borrow().called(name).map(|inode| inode.file.id),
+            };
+            if let Some(dir) = file.filter(|file| file.is_directory()) {
+                self.fs.intend_move(dir).await;
+            }
+        }
     }
 
     /// Has every other kernel follow the directories that a rename here has brought to these `places`.
     pub(super) async fn announce_moves(&self, places: &[Place]) {
         places.iter().for_each(|place| self.moves.note(place));
         self.moves.announcing.update(|count| count + 1);
-        let confirmations =
-            futures::future::join_all(places.iter().map(|place| self.fs.announce_move(place)));
-        if confirmations.await.contains(&false) {
+        if join_all(places.iter().map(|place| self.fs.announce_move(place))).await.contains(&false) {
             count(&self.moves.unconfirmed);
         }
         self.moves.announcing.update(|count| count - 1);
     }
 
-    /// Starts to follow a directory that this kernel may have put in the wrong place, or have under another name too.
-    pub(super) fn check_place(&self, place: Place) {
-        if !self.strays(&place).is_empty() {
-            spawn(self.cache.moved(place));
+    /// Starts to follow `dir`, unless the kernel has it only at `place`.
+    pub(crate) fn check_place(&self, dir: FileId, place: Option<Place>) {
+        for inode in self.strays(dir, place.as_ref()) {
+            drop(self.follow(&inode, Cause::Moved(place.clone())));
         }
     }
 
     /// Starts to follow another node's move, and soon says whether that node has waited enough.
-    async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
+    pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
         self.moves.note(&place);
-        if self.strays(&place).is_empty() {
+        let strays = self.strays(place.dir, Some(&place));
+        let is_crossed = || self.moves.announcing.get() > 0;
+        let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
+        let mut following = pin!(join_all(strays.iter().map(follow)));
+        if timeout(CROSSED, &mut following).await.is_ok()
+            || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
+        {
             return true;
         }
-        let mut following = spawn(self.clone().follow(place));
-        timeout(CROSSED, &mut following).await.is_ok()
-            || self.moves.announcing.get() > 0
-            || timeout(ANSWER_WITHIN - CROSSED, following).await.is_ok()
+        let hide = |inode| spawn(self.clone().hide_until_followed(inode));
+        let hiding = join_all(self.strays(place.dir, Some(&place)).into_iter().map(hide));
+        timeout(CROSSED, hiding).await.is_ok() || is_crossed()
     }
 
-    /// The inodes of a directory that are not at `place`, oldest last.
-    fn strays(&self, place: &Place) -> Vec<Rc<Inode>> {
-        let inodes = self.cache.file(place.dir).map(|file| file.inodes()).unwrap_or_default();
-        let can_move =
-            |inode: &Inode| place.dir.is_directory() && inode.id != NodeId::ROOT && !inode.is_private.get();
-        inodes.into_iter().rev().filter(|it| can_move(it) && self.place(it).as_ref() != Some(place)).collect()
-    }
-
-    /// Where the kernel has `inode`.
-    fn place(&self, inode: &Inode) -> Option<Place> {
-        let (parent, name) = inode.name()?;
-        Some(Place { dir: inode.file.id, parent: self.file_of(parent)?, name: name.into() })
-    }
-
-    /// Follows a directory that was at `place` a moment ago. If it has several inodes in use, each gets the right
-    /// parent, but only the last keeps its path.
-    async fn follow(self: Rc<Self>, place: Place) {
-        for inode in self.strays(&place) {
-            self.clone().bring_home(inode, place.clone(), false).await;
+    async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
+        let Some(name) = self.hide(&inode).await else { return };
+        reached("a directory was hidden until it was followed");
+        // That has waited for a lock, so the name may be another's by now.
+        let successor = self.cache.inodes.borrow().called(&name).cloned();
+        for inode in successor.into_iter().chain([inode]).filter(|inode| can_move(inode)) {
+            drop(self.follow(&inode, Cause::Dropped));
         }
     }
 
-    /// Moves the dentry of `inode` to where its directory is. `is_under_loser` if it has the right name, but in an
-    /// inode that has lost its own.
-    fn bring_home(
-        self: Rc<Self>,
-        inode: Rc<Inode>,
-        guess: Place,
-        is_under_loser: bool,
-    ) -> LocalBoxFuture<'static, ()> {
-        Box::pin(async move {
-            while !self.moves.astray.borrow_mut().insert(inode.id.0) {
-                self.moves.settled.notified().await;
-            }
-            let mut is_home = !is_under_loser && self.place(&inode).as_ref() == Some(&guess);
-            let mut pause = PAUSES[0];
-            while !is_home && !self.is_unmounted() {
-                is_home = self.try_to_move(&inode, &guess).await;
-                if !is_home {
-                    reached("the kernel could not move a dentry at once");
-                    sleep(pause).await;
-                    pause = (2 * pause).min(PAUSES[1]);
-                }
-            }
-            self.moves.astray.borrow_mut().remove(&inode.id.0);
-            self.moves.settled.notify_waiters();
-        })
+    /// The inodes of `dir` that may not be at `place`.
+    fn strays(&self, dir: FileId, place: Option<&Place>) -> Vec<Rc<Inode>> {
+        let mut inodes = self.cache.file(dir).map(|file| file.inodes()).unwrap_or_default();
+        let is_there = |inode: &Inode| {
+            place.is_some() && self.place(inode).as_ref() == place && !self.following.is_followed(inode)
+        };
+        inodes.retain(|inode| can_move(inode) && !is_there(inode));
+        inodes
+    }
+}
+
+/// Rule 3.
+impl Adapter {
+    /// The directories whose dentry a lookup of `name` may have been sent to confirm: by its name, and by its last.
+    pub(super) fn expected_under(&self, name: &Name) -> [Option<Rc<Inode>>; 2] {
+        let former_names = self.moves.former_names.borrow();
+        let former = former_names.get(name).filter(|(_, lost)| lost.elapsed() < LATE_MAX);
+        let present = self.cache.inodes.borrow().called(name).cloned();
+        let expected = [present, former.and_then(|(inode, _)| inode.upgrade())];
+        expected.map(|inode| inode.filter(|inode| can_move(inode)))
     }
 
-    /// False if another try may do better.
-    async fn try_to_move(self: &Rc<Self>, inode: &Rc<Inode>, guess: &Place) -> bool {
-        let (kernel, name) = (&self.cache.kernel, inode.name());
-        if let Some(name) = &name {
-            self.cache.inodes.borrow_mut().take_name(name);
+    /// Notes a lookup that has told `thread` what is under `name`, if that is not what the kernel may have `expected`.
+    pub(super) fn note_contradiction(
+        &self,
+        thread: u32,
+        name: &Name,
+        expected: [Option<Rc<Inode>>; 2],
+        told: Sighting,
+    ) {
+        // Two inodes of one directory would take its name from each other for ever.
+        let found = if let Sighting::Shared(inode) = told { self.file_of(inode) } else { None };
+        if let Some(inode) = expected.into_iter().flatten().find(|inode| Some(inode.file.id) != found) {
+            let mut contradicted = self.moves.contradicted.borrow_mut();
+            make_room(&mut contradicted, |(.., when)| *when);
+            contradicted.insert(thread, (name.clone(), Rc::downgrade(&inode), now()));
         }
-        // No dentry has that name, so it only waits.
-        let name = name.map_or(Bytes::from_static(b"/"), |(_, name)| name);
-        kernel.notify(Notification::DropDentry(inode.last_parent(), name)).await;
+    }
+
+    /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that.
+    pub(super) async fn put_back(&self, inode: Rc<Inode>, is_ours: bool) {
         self.cache.hear_backlog().await;
-        if inode.is_forgotten() {
-            return true;
-        }
-        failpoint("fuse.follow.begin").await;
-        let path = match self.path_to(guess).await {
-            Ok(Some(path)) => path,
-            // A directory above it has moved meanwhile, and the word of that will not bring this one home.
-            Err(Error::NotFound | Error::Stale) => {
-                return !self.fs.getattr(guess.dir).await.is_ok_and(|attr| attr.links > 0);
-            }
-            _ => return true,
-        };
-        let _turn = self.moves.walks.acquire().await;
-        // A rename here, which had looked it up before, has moved it.
-        if inode.name().is_some() {
-            return false;
-        }
-        let Some((thread, walk)) = kernel.walker(path).await else { return true };
-        self.moves.offers.borrow_mut().insert(thread, Offer { inode: inode.clone(), made: None });
-        let end = walk.await;
-        let made = self.moves.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
-        let Some(name) = made.filter(|_| end == Walk::Arrived && !inode.is_forgotten()) else {
-            return end == Walk::Impossible;
-        };
-        reached("the kernel followed a directory that had moved");
-        count(&self.moves.followed);
-        let loser = self.cache.inodes.borrow_mut().take_name(&name);
-        self.cache.inodes.borrow_mut().give_name(name.clone(), inode.clone());
-        if let Some(loser) = loser.filter(|loser| loser.file.id == inode.file.id) {
-            for child in self.cache.inodes.borrow().directories_in(loser.id) {
-                if let Some(place) = self.place(&child) {
-                    spawn(self.clone().bring_home(child, place, true));
-                }
-            }
-            // A program's lookup may have dropped the dentry again. The next one puts it back.
-            if let Ok(Some(path)) = self.path_to(guess).await
-                && let Some((_, walk)) = kernel.walker(path).await
-            {
-                walk.await;
+        if !inode.is_forgotten() {
+            let following = self.follow(&inode, Cause::Dropped);
+            if !is_ours {
+                _ = timeout(BRIEFLY, following).await;
             }
         }
-        true
+    }
+}
+
+/// Rule 4.
+impl Adapter {
+    /// The inode that `dir` may have under another name, unless it surely has one under `name`.
+    pub(super) fn stray_for(&self, name: &Name, dir: FileId) -> Option<Rc<Inode>> {
+        if let Some(named) = self.cache.inodes.borrow().find(name, dir) {
+            return self.following.is_adrift(&named).then_some(named);
+        }
+        let inodes = self.cache.file(dir)?.inodes().into_iter().filter(|inode| can_move(inode));
+        inodes.max_by_key(|inode| inode.name().is_some())
     }
 
-    /// The names that lead from the mount's root to a directory. `None` if it is not below that.
-    async fn path_to(&self, guess: &Place) -> Result<Option<Vec<Bytes>>, Error> {
-        let (root, mut path) = (self.file_of(NodeId::ROOT), Vec::new());
-        let (mut dir, mut guess) = (guess.dir, Some(guess.clone()));
-        while Some(dir) != root {
-            let place = self.fs.place_of(dir, guess).await?.filter(|_| path.len() < DEPTH_MAX);
-            let Some(Place { parent, name, .. }) = place else { return Ok(None) };
-            path.push(Bytes::from(name));
-            let known = self.cache.file(parent).map(|file| file.inodes()).unwrap_or_default();
-            (dir, guess) = (parent, known.iter().rev().find_map(|inode| self.place(inode)));
+    /// Whether the sender of `request` may be given `stray` under `name`. If a lock is taken the call must start again,
+    /// which it can do once, and `mkdir` cannot. A rename would take two names with one inode for done.
+    pub(super) async fn may_fetch(&self, stray: &Rc<Inode>, name: &Name, request: &Request) -> bool {
+        let thread = request.header.thread;
+        if self.following.is_walking(thread) {
+            return true;
         }
-        path.reverse();
-        Ok(Some(path))
+        let is_look = self.cache.kernel.purpose(thread).await == Purpose::Look;
+        let is_second_try = self.retries.is_retrying(request) || self.following.has_fetched(thread, stray);
+        if is_look && !is_second_try && !self.lies_above(stray, name.0) {
+            return true;
+        }
+        // If the dentry is here already, an alias would displace it.
+        let following = self.follow(stray, Cause::Moved(None));
+        if self.following.was_given_as(stray, name) || stray.name().as_ref() == Some(name) {
+            _ = timeout(BRIEFLY, following).await;
+        }
+        false
+    }
+
+    /// The stray of `dir`, for a reply that gives it to `thread` under `name`.
+    pub(super) fn fetch(&self, name: &Name, dir: FileId, thread: u32) -> Option<Rc<Inode>> {
+        let stray = self.stray_for(name, dir)?;
+        let place = Place { dir, parent: self.file_of(name.0)?, name: name.1.to_vec() };
+        reached("a lookup fetched a directory from its old place");
+        stray.file.receipts.add(self.cache.receipts.expect(thread));
+        drop(self.follow(&stray, Cause::Fetched(thread, name.clone(), place)));
+        Some(stray)
+    }
+
+    /// Whether the kernel may have `inode` on its way to `below`. It would then refuse the move with `ELOOP`.
+    fn lies_above(&self, inode: &Inode, below: NodeId) -> bool {
+        let above = |it: &Rc<Inode>| self.inode(it.last_parent()).ok().filter(|_| it.id != NodeId::ROOT);
+        let way = std::iter::successors(self.inode(below).ok(), above);
+        way.take(libc::PATH_MAX as usize).any(|it| it.id == inode.id)
     }
 }

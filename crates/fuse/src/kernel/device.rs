@@ -30,7 +30,8 @@ use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
 use super::{
-    Buffer, Credentials, Kernel, Place, Rights, Sight, Walker, Write, WriteCall, callers, walker, writers,
+    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, walker,
+    writers,
 };
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
@@ -144,6 +145,11 @@ impl Kernel for Device {
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
         let look = tokio::task::spawn_blocking(move || writers::asks_to_truncate(thread, size));
         look.map(Result::unwrap_or_default).boxed_local()
+    }
+
+    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
+        let look = tokio::task::spawn_blocking(move || callers::purpose(thread));
+        look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 
     fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {

@@ -81,6 +81,9 @@ pub trait Kernel {
         Box::pin(async { Some(true) })
     }
 
+    /// What `thread`, which is waiting for a reply, is doing with its paths.
+    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose>;
+
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
     fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
         Box::pin(async { Buffer::Elsewhere })
@@ -213,6 +216,24 @@ pub enum Place {
     /// It is asynchronous, and what its program has submitted does not settle that.
     Doubtful,
     /// Its thread may not be looked at, or has not been.
+    Unknown,
+}
+
+/// What a system call does with its paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It has none, and looks at a descriptor or enters it.
+    Descriptor,
+    /// It looks at what one leads to, or opens or enters that. After `ESTALE` it walks again.
+    Look,
+    /// It renames.
+    Rename {
+        /// Whether either path may have `..` in it.
+        climbs: bool,
+    },
+    /// None of those.
+    Other,
+    /// It has come through `io_uring`, or its thread may not be looked at.
     Unknown,
 }
 

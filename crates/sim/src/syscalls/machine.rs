@@ -10,9 +10,9 @@ use std::time::Duration;
 use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
-use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Reply, Rights, Sight, Walk, Walker};
+use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Purpose, Reply, Rights, Sight, Walk, Walker};
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
-use allmend_kernel_model::{Device, Kernel, Process, Release};
+use allmend_kernel_model::{Call, Device, Kernel, Process, Release};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -233,6 +233,15 @@ impl allmend_fuse::Kernel for Machine {
             capabilities: if found.uid == 0 { u64::MAX } else { 0 },
             ..Credentials::default()
         })
+    }
+
+    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
+        let purpose = match self.kernel.call_of(thread) {
+            Call::Stat | Call::Open => Purpose::Look,
+            Call::Rename => Purpose::Rename { climbs: false },
+            Call::Other => Purpose::Other,
+        };
+        Box::pin(async move { purpose })
     }
 
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {

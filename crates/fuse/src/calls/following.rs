@@ -1,0 +1,296 @@
+//! Leading the kernel to the new place of a directory that has been moved behind its back.
+//!
+//! No notification moves a dentry. Only a lookup does, if it is answered with that very inode (`d_splice_alias`), and
+//! it fails if a lock is taken (`__d_unalias`). So the node walks to the new name on its own mount, and tries again
+//! until the dentry has moved. The same walk puts back a dentry that the kernel has dropped. `moves` says when.
+//!
+//! An inode that is being followed is a *stray*. In each *round* for it:
+//!
+//! 1. The replies that could still put its dentry somewhere take effect.
+//! 2. A thread of ours walks the directory's path, and is *offered* the inode at its end.
+//! 3. Only when that walk has succeeded does the inode get the new name.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{failpoint, reached, sleep, spawn};
+use allmend_format::FileId;
+use allmend_fs::{Error, Place};
+use bytes::Bytes;
+use tokio::sync::{Semaphore, oneshot};
+
+use super::Adapter;
+use crate::cache::count;
+use crate::cache::inodes::{Inode, Name};
+use crate::kernel::Walk;
+use crate::kernel::abi::NodeId;
+use crate::kernel::notification::Notification;
+
+/// The pauses between two tries at one inode double from the first to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
+
+/// Each walk has a thread.
+const WALKS_MAX: usize = 32;
+
+/// Nobody can make this node climb for ever.
+const DEPTH_MAX: usize = 1 << 15;
+
+/// Stands for all our walks' threads. No thread that may fetch has this id.
+const WALKER: u32 = 0;
+
+pub struct Following {
+    strays: RefCell<BTreeMap<u64, Stray>>,
+    /// By the thread that walks.
+    offers: RefCell<BTreeMap<u32, Offer>>,
+    walks: Semaphore,
+    pub followed: Cell<u64>,
+    pub hidden: Cell<u64>,
+}
+
+#[derive(Default)]
+struct Stray {
+    /// What has been asked for since its present try began.
+    next: Round,
+    /// The names under which it has been given, and to whom, since its place was last certain. Each may have moved it.
+    given: Vec<(Name, u32)>,
+    /// So many of those are older than its present try.
+    given_before: usize,
+}
+
+#[derive(Default)]
+struct Round {
+    guess: Option<Place>,
+    /// Whether the dentry may not be as the inode's name says.
+    must_walk: bool,
+    waiting: Vec<oneshot::Sender<bool>>,
+}
+
+/// Why an inode is followed.
+pub enum Cause {
+    /// Its directory may be elsewhere, perhaps at this place.
+    Moved(Option<Place>),
+    /// The kernel may have dropped its dentry.
+    Dropped,
+    /// This thread is being given it at this place, and may or may not get the dentry there.
+    Fetched(u32, Name, Place),
+}
+
+struct Offer {
+    inode: Rc<Inode>,
+    /// The name under which it was last given.
+    made: Option<Name>,
+}
+
+impl Default for Following {
+    fn default() -> Self {
+        let (strays, offers, followed, hidden) = Default::default();
+        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), followed, hidden }
+    }
+}
+
+impl Following {
+    pub fn is_walking(&self, thread: u32) -> bool {
+        self.offers.borrow().contains_key(&thread)
+    }
+
+    pub fn is_followed(&self, inode: &Inode) -> bool {
+        self.strays.borrow().contains_key(&inode.id.0)
+    }
+
+    fn was_given(&self, inode: &Inode, is_it: impl Fn(&Name, u32) -> bool) -> bool {
+        let strays = self.strays.borrow();
+        strays
+            .get(&inode.id.0)
+            .is_some_and(|stray| stray.given.iter().any(|(name, thread)| is_it(name, *thread)))
+    }
+
+    /// Whether a lookup may have moved the dentry of `inode` away from the name that it has.
+    pub fn is_adrift(&self, inode: &Inode) -> bool {
+        self.was_given(inode, |name, _| Some(name) != inode.name().as_ref())
+    }
+
+    pub fn was_given_as(&self, inode: &Inode, name: &Name) -> bool {
+        self.was_given(inode, |given, _| given == name)
+    }
+
+    pub fn has_fetched(&self, thread: u32, inode: &Inode) -> bool {
+        self.was_given(inode, |_, fetcher| fetcher == thread)
+    }
+
+    /// Adds to a `round` that is about to make a try what has been asked for since its last.
+    fn join(&self, inode: &Inode, round: &mut Round) {
+        let mut strays = self.strays.borrow_mut();
+        let stray = strays.get_mut(&inode.id.0).expect("it stays until its last round");
+        let next = std::mem::take(&mut stray.next);
+        stray.given_before = stray.given.len();
+        round.guess = next.guess.or(round.guess.take());
+        round.must_walk |= next.must_walk;
+        round.waiting.retain(|tell| !tell.is_closed());
+        round.waiting.extend(next.waiting);
+    }
+
+    /// Whether another round has been asked for.
+    fn end_round(&self, inode: &Inode) -> bool {
+        let mut strays = self.strays.borrow_mut();
+        let stray = strays.get_mut(&inode.id.0).expect("it stays until its last round");
+        stray.given.drain(..stray.given_before);
+        !stray.next.waiting.is_empty() || strays.remove(&inode.id.0).is_none()
+    }
+
+    /// The inode to give `thread`, if it is one of ours and has found what it is after.
+    pub fn offer(&self, thread: u32, name: &Name, found: FileId) -> Option<Rc<Inode>> {
+        let mut offers = self.offers.borrow_mut();
+        let offer = offers.get_mut(&thread)?;
+        offer.made = (offer.inode.file.id == found && !offer.inode.is_forgotten()).then(|| name.clone());
+        offer.made.as_ref()?;
+        let mut strays = self.strays.borrow_mut();
+        let stray = strays.get_mut(&offer.inode.id.0).expect("it stays until its last round");
+        if !stray.given[..stray.given_before].contains(&(name.clone(), WALKER)) {
+            stray.given.insert(0, (name.clone(), WALKER));
+            stray.given_before += 1;
+        }
+        Some(offer.inode.clone())
+    }
+}
+
+impl Adapter {
+    /// Starts to bring the dentry of `inode` to where its directory is. The result is ready once it has been there at
+    /// some moment after this call, or need not be. It is false if that cannot be done.
+    pub(super) fn follow(&self, inode: &Rc<Inode>, cause: Cause) -> impl Future<Output = bool> + use<> {
+        let (mut strays, (tell, told)) = (self.following.strays.borrow_mut(), oneshot::channel());
+        let Stray { next, given, .. } = strays.entry(inode.id.0).or_insert_with(|| {
+            let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");
+            spawn(this.bring_home(inode.clone()));
+            Stray::default()
+        });
+        next.waiting.retain(|tell| !tell.is_closed());
+        next.waiting.push(tell);
+        match cause {
+            Cause::Moved(guess) => next.guess = guess.or(next.guess.take()),
+            Cause::Dropped => next.must_walk = true,
+            Cause::Fetched(thread, name, place) => {
+                (next.guess, next.must_walk) = (Some(place), true);
+                given.push((name, thread));
+            }
+        }
+        async { told.await.unwrap_or(false) }
+    }
+
+    /// Where the kernel has `inode`.
+    pub(super) fn place(&self, inode: &Inode) -> Option<Place> {
+        let (parent, name) = inode.name()?;
+        Some(Place { dir: inode.file.id, parent: self.file_of(parent)?, name: name.into() })
+    }
+
+    /// Drops the dentry of `inode`, so that `getcwd` fails and does not show a path that may be another's by now.
+    pub(super) async fn hide(&self, inode: &Inode) -> Option<Name> {
+        let name = inode.name()?;
+        count(&self.following.hidden);
+        self.cache.kernel.notify(Notification::DropDentry(name.0, name.1.clone())).await;
+        Some(name)
+    }
+
+    /// Runs rounds for `inode` until no more are asked for.
+    async fn bring_home(self: Rc<Self>, inode: Rc<Inode>) {
+        loop {
+            let (mut round, mut pause) = (Round::default(), PAUSES[0]);
+            let end = loop {
+                self.following.join(&inode, &mut round);
+                match self.try_to_move(&inode, &round).await {
+                    Walk::Thwarted if !self.is_unmounted() => {
+                        reached("the kernel could not move a dentry at once")
+                    }
+                    end => break end,
+                }
+                // A try that was thwarted at its very end may have moved it.
+                round.must_walk = true;
+                sleep(pause).await;
+                pause = (2 * pause).min(PAUSES[1]);
+            };
+            if end == Walk::Impossible && self.is_misplaced(&inode, round.guess).await {
+                self.hide(&inode).await;
+            }
+            round.waiting.into_iter().for_each(|tell| _ = tell.send(end == Walk::Arrived));
+            if !self.following.end_round(&inode) {
+                return;
+            }
+        }
+    }
+
+    /// Whether `inode` is known to have another name than its directory.
+    async fn is_misplaced(&self, inode: &Inode, guess: Option<Place>) -> bool {
+        let place = self.fs.place_of(inode.file.id, guess.or_else(|| self.place(inode))).await;
+        place.is_ok_and(|place| place != self.place(inode))
+    }
+
+    async fn try_to_move(&self, inode: &Rc<Inode>, round: &Round) -> Walk {
+        let (kernel, dir) = (&self.cache.kernel, inode.file.id);
+        inode.file.receipts.wait(&**kernel).await;
+        if inode.is_forgotten() {
+            return Walk::Arrived;
+        }
+        failpoint("fuse.follow.begin").await;
+        let path = match self.path_to(dir, round.guess.clone().or_else(|| self.place(inode))).await {
+            Ok(Some((place, _))) if !round.must_walk && Some(&place) == self.place(inode).as_ref() => {
+                return Walk::Arrived;
+            }
+            Ok(Some((_, path))) => path,
+            // It has been removed, or else it or a directory above it has moved meanwhile.
+            Err(Error::NotFound | Error::Stale) => {
+                let exists = self.fs.getattr(dir).await.is_ok_and(|attr| attr.links > 0);
+                return if exists { Walk::Thwarted } else { Walk::Arrived };
+            }
+            _ => return Walk::Impossible,
+        };
+        let _turn = self.following.walks.acquire().await;
+        let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
+        let before = inode.name();
+        self.following.offers.borrow_mut().insert(thread, Offer { inode: inode.clone(), made: None });
+        let end = walk.await;
+        let made = self.following.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
+        match made {
+            _ if inode.is_forgotten() => Walk::Arrived,
+            _ if end != Walk::Arrived => end,
+            // A rename here, which had looked it up before, may have moved it on.
+            Some(name) if inode.name() == before || inode.name().is_none() => {
+                self.arrive(inode, name);
+                Walk::Arrived
+            }
+            _ => Walk::Thwarted,
+        }
+    }
+
+    fn arrive(&self, inode: &Rc<Inode>, name: Name) {
+        let mut inodes = self.cache.inodes.borrow_mut();
+        if inode.name().as_ref() == Some(&name) {
+            return;
+        }
+        reached("the kernel followed a directory that had moved");
+        count(&self.following.followed);
+        if let Some(old) = inode.name() {
+            inodes.take_name(&old);
+            self.moves.note_former_name(&old, inode);
+        }
+        inodes.give_name(name, inode.clone());
+    }
+
+    /// Where `dir` is, and the names that lead there from the mount's root. `None` if it is not below that.
+    async fn path_to(
+        &self,
+        mut dir: FileId,
+        mut guess: Option<Place>,
+    ) -> Result<Option<(Place, Vec<Bytes>)>, Error> {
+        let (root, mut places) = (self.file_of(NodeId::ROOT), Vec::new());
+        while Some(dir) != root {
+            let place = self.fs.place_of(dir, guess).await?.filter(|_| places.len() < DEPTH_MAX);
+            let Some(place) = place else { return Ok(None) };
+            let known = self.cache.file(place.parent).map(|file| file.inodes()).unwrap_or_default();
+            (dir, guess) = (place.parent, known.iter().rev().find_map(|inode| self.place(inode)));
+            places.push(place);
+        }
+        let path = places.iter().rev().map(|place| Bytes::copy_from_slice(&place.name)).collect();
+        Ok(places.into_iter().next().map(|place| (place, path)))
+    }
+}
