@@ -16,6 +16,9 @@ mode or the times of a FIFO or a directory that is open and has been freed.
 Keeping every file until the kernel forgets it: each that another node had ever looked at then counted as open, and `unlink` said `ENOSPC` (`tests/known-bugs/names/fifo_pins.py`).
 Answering with the last known attributes would show a size that may be out of date, which is worse than the error.
 
+`do_dentry_open` returns for `O_PATH` before it calls the file system, so no request says that such a descriptor exists. The one sign is that the kernel does not forget the inode
+when it is asked to. Every remover would have to ask every node that has ever looked the file up, and keep the file for any that is silent. That was not built.
+
 ## Test
 
 `a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes`, in `crates/cli/tests/removing.rs`, is expected to fail.
