@@ -53,6 +53,9 @@ const LATE_MAX: Duration = Duration::from_secs(1);
 /// So many moves are remembered for the lookups that are under way.
 const RECENT_MAX: usize = 4096;
 
+/// A name, the inode that the kernel may have had under it, and when a lookup said otherwise.
+type Contradiction = (Name, Weak<Inode>, Instant);
+
 #[derive(Default)]
 pub struct Moves {
     /// How many moves this node has heard of, and the last of them.
@@ -61,7 +64,7 @@ pub struct Moves {
     /// The names that directories' inodes have lately lost, and when. Users choose them, so this hash has a random key.
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
-    contradicted: RefCell<FxHashMap<u32, (Name, Weak<Inode>, Instant)>>,
+    contradicted: RefCell<FxHashMap<u32, Contradiction>>,
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
     /// The renames here that have returned without the word of some node.

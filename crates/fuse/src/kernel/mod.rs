@@ -82,7 +82,9 @@ pub trait Kernel {
     }
 
     /// What `thread`, which is waiting for a reply, is doing with its paths.
-    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose>;
+    fn purpose(&self, _thread: u32) -> LocalBoxFuture<'static, Purpose> {
+        Box::pin(async { Purpose::Unknown })
+    }
 
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
     fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
