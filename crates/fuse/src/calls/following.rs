@@ -45,6 +45,8 @@ pub struct Following {
     /// By the thread that walks.
     offers: RefCell<BTreeMap<u32, Offer>>,
     walks: Semaphore,
+    /// The inodes whose dentries the kernel will move once a rename here is answered.
+    pub being_renamed: RefCell<Vec<NodeId>>,
     pub followed: Cell<u64>,
     pub hidden: Cell<u64>,
 }
@@ -85,8 +87,8 @@ struct Offer {
 
 impl Default for Following {
     fn default() -> Self {
-        let (strays, offers, followed, hidden) = Default::default();
-        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), followed, hidden }
+        let (strays, offers, being_renamed, followed, hidden) = Default::default();
+        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), being_renamed, followed, hidden }
     }
 }
 
@@ -246,6 +248,10 @@ impl Adapter {
         };
         let _turn = self.following.walks.acquire().await;
         let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
+        // The walk could find the dentry where it is about to be taken from.
+        if self.following.being_renamed.borrow().contains(&inode.id) || !inode.file.receipts.are_in() {
+            return Walk::Thwarted;
+        }
         let before = inode.name();
         self.following.offers.borrow_mut().insert(thread, Offer { inode: inode.clone(), made: None });
         let end = walk.await;
