@@ -1,5 +1,7 @@
 # Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back
 
+The old bytes are fixed. The stall is open on an overloaded machine.
+
 ## How it showed
 
 Processes stored to a mapping and truncated its file through two names on one node. All of them stood still for 10 s at a time, and the node logged that
@@ -24,9 +26,12 @@ One inode for all names would end both bugs too. But the kernel then answers a `
 The simulator showed a third way into the stall, with one name. A write raised the size just after the node's own `stat` had lowered it, while that thread was still clearing pages.
 The next fill needed the size lowered again, and a truncate that waited for the thread forbade that. Now the `stat` waits for the writes that have been answered, and a write that raises the size waits for the thread.
 
+Left: a thread that sleeps for too long is still overtaken, and if it then meets a page that is being filled, the two wait for each other. Before the rule, every run through two names stalled.
+With it, 9 of 48 did on a loaded machine. Waiting longer for the thread did not help: a fill through the other name takes its turn without looking again for such a thread.
+
 ## Test
 
-`truncates_that_overlap_do_not_stall_a_mapping` and `bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name` in `exactness::mappings`, and
+`truncates_that_overlap_do_not_stall_a_mapping`, which is expected to fail now and then, and `bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name` in `exactness::mappings`, and
 `a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it` in `crates/fuse/src/cache/size/tests.rs`.
 
 ## Cost

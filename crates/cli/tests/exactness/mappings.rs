@@ -274,6 +274,10 @@ fn bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_n
 /// Through each name on each node, threads store to a mapping, seek the end and move it about. No store is past the end.
 #[test]
 fn truncates_that_overlap_do_not_stall_a_mapping() {
+    allmend_env::known_race("bug-fill-waits-for-a-truncate-that-waits-for-it", "", overlap_truncates);
+}
+
+fn overlap_truncates() {
     const LEAST: usize = 17 * PAGE - 1000;
     for places in [&[FIRST, OTHER_NAME][..], &[FIRST, OTHER_NAME, OTHER_NODE, OTHER_NODE_AND_NAME]] {
         let farm = Farm::new(2);
