@@ -30,7 +30,8 @@ What followed from it:
 ## Cost
 
 Each directory on a path took one request, and now takes up to three: the `LOOKUP`, a `GETATTR` unless the attributes have stood for 0.2 s, and a `GETXATTR` with a notification unless the caller owns it or its group has no rights.
-The file at the end costs the same two more when it is opened.
+The file at the end costs the same two more when it is opened. In a quiet tree, a `stat` five names down takes 5 requests for the owner, as before, and 11 for anybody else.
+An `open` and `close` took 8, and take 8 and 15.
 
 A `GETATTR` does not say whether it is for a check or for a `stat`. So a walk through a directory whose owner is another node now asks that node each time, and waits if it is silent.
 The first use of a file after another node has changed its mode waits up to 40 ms, and for three calls of the node's own.

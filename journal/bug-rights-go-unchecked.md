@@ -16,11 +16,12 @@ And the node reads groups and capabilities from `/proc`, which shows a worker's 
 
 ## What else was tried
 
-None of these gained a right, on Linux 7.3:
+None of these gained a right, on Linux 6.1 or 7.3:
 
 - A hundred `exec`s of a set-user-ID program beside threads in forbidden calls, half of them killed, with the pid then given to a process of root's. The node reads `/proc` only for its second check now.
 - `fanotify` on a closed directory. A listener of root's for permission events, beside changes of mode on another node, stalled nothing.
 - `open_by_handle_at` by a user, also in a user namespace of his own; and the long name by which the node reaches its own inodes.
+- A loop device on a file of the volume, on 6.1 only. Its writes, reads and discards agreed with another node's, with and without direct I/O.
 
 ## Test
 

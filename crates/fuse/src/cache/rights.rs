@@ -28,6 +28,13 @@ use crate::kernel::{Rights, abi};
 /// How long the node's own `stat` is waited for between two looks. It can take effect long before it returns.
 const LOOK_AFTER: Duration = Duration::from_millis(20);
 
+/// How long the node tries to store them, unless the file is open. Its `stat` of an open file may be waiting for a call
+/// that is itself held back. Any other waits only for a processor.
+const STORE_MAX: Duration = Duration::from_secs(10);
+
+/// What `stat` shows for an id that the node's user namespace does not have.
+const OVERFLOW_ID: u32 = 65534;
+
 /// What is known of the mode and the owner in one inode.
 #[derive(Default)]
 pub struct StoredRights {
@@ -76,18 +83,20 @@ impl Cache {
             return true;
         }
         inode.attributes.outlast_timeout().await;
+        let is_open = || self.is_in_use(inode) && !inode.file.id.is_directory();
         // The time in line counts, or each of a crowd would wait for all before it.
-        let give_up = now() + WAIT_MAX;
+        let began = now();
+        let time_left = || if is_open() { WAIT_MAX } else { STORE_MAX }.saturating_sub(began.elapsed());
         let _storing = state.storing.lock().await;
-        while state.are_behind.get() && now() < give_up {
+        while state.are_behind.get() && !time_left().is_zero() {
             // The kernel stores some replies however late they are.
             inode.file.receipts.wait(&*self.kernel).await;
-            let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
-            let Ok(Some(seen)) = timeout(WAIT_MAX, self.kernel.rights_of(inode.id, is_open)).await else {
-                break;
-            };
+            let look = self.kernel.rights_of(inode.id, is_open());
+            let Ok(Some(seen)) = timeout(time_left().max(WAIT_MAX), look).await else { break };
             if seen == rights_in(&inode.attributes.told()) {
                 state.are_behind.set(false);
+            } else if [seen.uid, seen.gid].contains(&OVERFLOW_ID) && began.elapsed() >= WAIT_MAX {
+                break;
             } else {
                 reached("the node gave the kernel a new mode or owner");
                 let next = now() + RETRY;
