@@ -7,7 +7,7 @@
 The simulator keeps a thread off the processor for at most 0.1 s. With `ALLMEND_SIM=stalls,hot,new` it is up to 3 s, and 2 seeds of 1,500 failed.
 In one, a truncate returned 2.9 s after its reply. Other nodes had extended the file meanwhile, and its machine went by the smaller size. The other, a read that gave zeros past the end, was not traced.
 Without `hot`, one seed also had a `stat` answered from the cache of a node that had been recovered (`fuse_time_to_jiffies` starts a timeout when the thread runs).
-Since the kernel checks permissions, a late thread of the node's own also leaves it an old mode, by which it refuses callers whom it should admit: 19 seeds of 255, nearly all on the root of a new mount.
+A thread of the node's own that is as late can leave an open file with an old mode, by which the kernel then judges. For any other file the node waits ten seconds.
 None of this has been seen on a real mount.
 
 ## Cause

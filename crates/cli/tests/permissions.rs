@@ -203,6 +203,33 @@ fn a_directorys_new_owner_is_obeyed_through_an_old_descriptor() {
 }
 
 #[test]
+fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up() {
+    let farm = Farm::new(2);
+    farm.shell("touch 0/file; chown 7000 0/file; ls 1/; sync 0/");
+    let (path, node) = (farm.path(1, "file"), farm.node(1));
+    let become_user = |uid| rustix::thread::set_thread_uid(Uid::from_raw(uid)).unwrap();
+    farm.node(0).set_failpoints("fs.commit.before hold");
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| rustix::fs::chmod(farm.path(0, "file"), 0o640.into()).unwrap());
+        farm.node(0).wait_for_failpoint("fs.commit.before");
+        let look_up = || {
+            become_user(7001);
+            rustix::fs::open(&path, rustix::fs::OFlags::PATH, 0.into()).unwrap()
+        };
+        let _place = scope.spawn(look_up).join().unwrap();
+        let owner = scope.spawn(|| {
+            become_user(7000);
+            rustix::fs::chmod(&path, 0o600.into())
+        });
+        wait_until("the owner's call", || owner.is_finished() || node.counter("/fuse/calls/setattr") > 0);
+        farm.node(0).set_failpoints("");
+        owner.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    farm.finish();
+}
+
+#[test]
 fn a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked() {
     type Attack = fn(&Path) -> std::io::Result<()>;
     let attacks: [(&str, &str, Attack); 5] = [

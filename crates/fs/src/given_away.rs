@@ -1,7 +1,7 @@
 //! Telling the other nodes that have a file open that it has another owner or group.
 //!
 //! Before a change through a descriptor, a kernel checks who owns the file, and never asks (`setattr_prepare`,
-//! `set_posix_acl`). It would refuse the new owner. Only that depends on the news, so it is not waited for long: the
+//! `set_posix_acl`). It would refuse the new owner. Only that depends on the news, so it is not waited for without end: the
 //! former owner is refused under the lock.
 
 use std::time::Duration;
@@ -13,7 +13,8 @@ use futures::future::join_all;
 use crate::inode::Exclusive;
 use crate::{Fs, Result, SetAttr, peers};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for a disk that stalls, and for a silent node to be fenced.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Fs {
     /// Whom to tell if `change` is made to `file`.

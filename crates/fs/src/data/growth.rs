@@ -153,8 +153,8 @@ impl Fs {
         });
     }
 
-    /// A node may die between extending a file and saying so. So whenever one has gone, this looks at the open
-    /// files. It runs for as long as the node does.
+    /// A node may die between extending a file, or giving it away, and saying so. So whenever one has gone, this looks
+    /// at the open files. It runs for as long as the node does.
     pub(crate) async fn catch_up_on_extensions(self: Rc<Self>) {
         let mut views = self.cluster.views();
         let mut before = views.borrow_and_update().clone();
@@ -168,6 +168,7 @@ impl Fs {
             let catch_up = async |file| {
                 if let Ok(attr) = self.getattr(file).await {
                     kernel.extended(file, attr.size).await;
+                    kernel.given_away(attr).await;
                 }
             };
             let Some(_turn) = self.background_turn() else { return };

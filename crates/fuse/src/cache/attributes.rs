@@ -74,6 +74,11 @@ impl Attributes {
         self.told.get()
     }
 
+    /// Whether it is a placeholder that has yet to be told the truth.
+    pub fn is_made_up(&self) -> bool {
+        self.is_placeholder && self.told().blksize == 0
+    }
+
     /// Notes what a reply is to say. False if it says the same as the last.
     pub(super) fn replace(&self, new: abi::Attr) -> bool {
         let old = self.told.replace(new);

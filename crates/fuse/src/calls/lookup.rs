@@ -37,6 +37,15 @@ struct Found {
     handle: Option<Handle>,
 }
 
+/// Whether `inode` is a file's placeholder that still has another caller for its owner. The true owner would be refused.
+fn is_anothers_guess(inode: &Inode, (uid, gid): (u32, u32)) -> bool {
+    let told = inode.attributes.told();
+    inode.attributes.is_made_up()
+        && !inode.file.id.is_directory()
+        && uid != 0
+        && (uid, gid) != (told.uid, told.gid)
+}
+
 impl Adapter {
     pub(super) async fn lookup(&self, parent: &Inode, request: &mut Request) -> Answer {
         let name = (parent.id, request.take_name()?);
@@ -170,7 +179,10 @@ impl Adapter {
     async fn if_given_away(&self, name: &Name, file: FileId, sender: &Sender<'_>) -> Option<Attr> {
         let inode = self.cache.inodes.borrow().find(name, file)?;
         let (told, since) = (inode.attributes.told(), &inode.attributes.rights.withheld_since);
-        if sender.ids().0 == 0 || sender.ids() == (told.uid, told.gid) {
+        if sender.ids().0 == 0
+            || sender.ids() == (told.uid, told.gid)
+            || is_anothers_guess(&inode, sender.ids())
+        {
             return None;
         }
         let give_up = since.get().unwrap_or(now()) + OWNER_PATIENCE;
@@ -219,11 +231,12 @@ impl Adapter {
         is_private: bool,
     ) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
+        let (uid, gid) = (request.header.uid, request.header.gid);
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
         let is_outgrown = |inode: &Inode| {
             inode.attributes.is_placeholder
                 && found.kind == FileKind::Regular
-                && found.attr.is_some()
+                && (found.attr.is_some() || is_anothers_guess(inode, (uid, gid)))
                 && inode.opens.get() == 0
         };
         let will_do = |inode: &Inode| !is_private && !is_outgrown(inode) && !self.following.is_adrift(inode);
@@ -231,7 +244,6 @@ impl Adapter {
             inodes.repeat(&inode);
             return inode;
         }
-        let (uid, gid) = (request.header.uid, request.header.gid);
         let attributes =
             found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);

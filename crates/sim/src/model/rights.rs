@@ -34,6 +34,10 @@ pub enum Act {
         by: u32,
         is_obeyed: bool,
     },
+    /// A kernel has refused `by` such a change through a descriptor, without asking its node.
+    Disowns {
+        by: u32,
+    },
     Sees(Terms),
     Confirm,
     Fsync,
@@ -49,7 +53,7 @@ impl State for Rights {
     fn role(Op(act, _): &Op, _: &Outcome) -> Role {
         match act {
             Act::Chmod { .. } | Act::Chown(_) => Role::Change,
-            Act::Allows { .. } | Act::Obeys { .. } | Act::Sees(_) => Role::Observation,
+            Act::Allows { .. } | Act::Obeys { .. } | Act::Disowns { .. } | Act::Sees(_) => Role::Observation,
             Act::Confirm => Role::Confirmation,
             Act::Fsync => Role::Fsync,
         }
@@ -67,6 +71,7 @@ impl State for Rights {
                 Step::same_if(is_allowed == (by == 0 || rights & !granted == 0))
             }
             Act::Obeys { by, is_obeyed } => Step::same_if(is_obeyed == obeys(by)),
+            Act::Disowns { by } => Step::same_if(!obeys(by)),
             Act::Sees(seen) => Step::same_if(seen == terms),
             Act::Confirm | Act::Fsync => Step::Same,
         }

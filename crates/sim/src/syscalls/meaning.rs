@@ -58,6 +58,8 @@ const RACED_CREATE: &str = "not judged: a create was refused while another node 
 const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
 const OLD_OWNER: &str =
     "excepted: the kernel of a node that had no lease refused a change through a descriptor";
+const KILLED_CHOWN: &str =
+    "excepted: a kernel refused a change through a descriptor while a killed call was being finished";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -383,9 +385,11 @@ impl<'a> Meaning<'a> {
                     self.judged(file, WRITE, true);
                 }
             }
-            (_, Some(Errno::PERM)) if !is_by_path && !self.record.sent_change && !self.record.had_lease => {
-                reached(OLD_OWNER)
-            }
+            (_, Some(Errno::PERM)) if !is_by_path && self.record.is_unasked => match self.record.had_lease {
+                true if self.record.follows_kill => reached(KILLED_CHOWN),
+                true => self.sees_rights(file, Act::Disowns { by }),
+                false => reached(OLD_OWNER),
+            },
             (_, Some(Errno::PERM)) => self.sees_rights(file, Act::Obeys { by, is_obeyed: false }),
             (Change::Mode(mode), _) => self.changes(self.rights(file, Act::Chmod { by, mode }))?,
             (Change::Owner(owner), _) => self.changes(self.rights(file, Act::Chown(owner)))?,

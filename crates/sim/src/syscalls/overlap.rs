@@ -2,10 +2,11 @@
 //!
 //! **A change may be missed.** A kernel learns of its own node's change only when the caller runs again, and by then another node may have seen
 //! it. Likewise a kernel's own size rises only just before the call that extended the file returns, and some calls go by
-//! that. So an observation that begins during such a change may show the state from before it. It must still show every
-//! change that had returned by then.
+//! that. The same holds for its owner of an open file. So an observation that begins during such a change may show the
+//! state from before it. It must still show every change that had returned by then.
 
 use crate::history::{Event, Moment, Op};
+use crate::model::rights::{self, Act};
 use crate::model::search::Tick;
 use crate::model::{Role, file, names};
 
@@ -30,9 +31,13 @@ pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
     let returned_at =
         |change: &Event| change.ended.map(|ended| ended.tick).filter(|tick| *tick < event.began.tick);
     let takes_old_size = part.goes_by_kernel && matches!(event.op, Op::File(_, file::Op::SeesSize(_)));
+    let takes_old_owner = |change: &Event| {
+        matches!(event.op, Op::Rights(_, rights::Op(Act::Disowns { .. }, _)))
+            && matches!(change.op, Op::Rights(_, rights::Op(Act::Chown(_), _)))
+    };
     let may_be_missed = |change: &&&Part| match change.event.mount == event.mount {
         true => returned_at(&change.event).is_none(),
-        false => takes_old_size && event.began.tick <= change.released,
+        false => (takes_old_size || takes_old_owner(&change.event)) && event.began.tick <= change.released,
     };
     let Some(missed) = earlier().filter(may_be_missed).map(|it| &it.event).min_by_key(|it| it.began.tick)
     else {

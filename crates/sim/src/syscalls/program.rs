@@ -531,6 +531,7 @@ impl Program {
             file: node.map(|nodeid| machine.file_of(nodeid)),
             is_relative: places.iter().any(|place| place.from.is_some()),
             sent_change: !was_dead && (trail.sent_change || places.is_empty()),
+            is_unasked: !trail.sent_change,
             can_map: machine.release >= Release(6, 6),
             had_lease,
             has_stopped: machine.has_stopped(),

@@ -24,6 +24,8 @@ pub struct Record {
     pub file: Option<FileId>,
     /// Whether the request that makes its change was sent.
     pub sent_change: bool,
+    /// Whether it is sure that its kernel has sent no such request.
+    pub is_unasked: bool,
     /// Whether its kernel can map a descriptor that bypasses the page cache.
     pub can_map: bool,
     /// Whether the node had its lease when the call began, and when it ended.
