@@ -1,20 +1,25 @@
-# A leave ends with an error on a full thin disk
-
-**Open.**
+# Writes that had returned were lost when a thin disk filled
 
 ## How it showed
 
-On `0840c75`, about one seed in 3,000 from 2000000 on ended with "an unmount failed: Err(Disk(NoSpace))": 2002175, 2007424, 2012633, 2013969, 2016272 and 2017973. The rest of such a seed is not judged.
+On `0840c75`, about one seed in 3,000 ended with "an unmount failed: Err(Disk(NoSpace))", 2002175 among them. The node had logged that buffered writes were lost.
 
 ## Cause
 
-In the first, the node logs that buffered writes are lost because the storage is full, and then leaves its slot. So the error is probably the report of that loss.
-Those writes were not confirmed, but a clean leave promises to keep them. The other seeds have not been read.
+A `write` reserved blocks of the volume, and nothing of the storage behind it. If that ran out before the write-back, the data was dropped, in a leave as at any other time.
 
-## What was tried
+## Fix
 
-Nothing yet. If the report is right, the simulator must allow it, and only after such a loss.
+The journal's reserve covers buffered data too (`journal/src/reserve.rs`). A write that needs new storage waits until the reserve is large enough, and holds a `Promise` of it. A write-back that finds the disk full
+unmaps that much. What is more than the reserve can cover is written before the call returns. So `ENOSPC` comes from `write`.
+
+To write each block once before accepting it would double all writes. The reserve is written once, and stays mapped while the node is busy.
 
 ## Test
 
-`a_node_leaves_without_an_error_while_a_thin_disk_is_full`, in `crates/sim/tests/campaign.rs`, is expected to fail.
+`writes_that_have_returned_outlast_a_leave_on_a_full_disk`, in `fs/tests/fs/thin_and_full.rs`. The simulator's last act on a full thin disk now allows no `ENOSPC` from a `close`.
+
+## Cost
+
+On a disk that has UNMAP, a node buffers at most a quarter of its journal's size in new data: 1 MiB with the smallest journals, and the full 64 MiB from 256 MiB on. The first writes after an idle time wait while the reserve grows.
+It can reach half of the journal, or 128 MiB. Where the reserve is of no use (see `docs/operations.md`), the data is still dropped and reported, after 3 s.

@@ -40,6 +40,7 @@ impl Shared {
         let percent = u64::from(self.config.checkpoint_at_percent.min(100));
         let over = |used: u64, limit: u64| used > limit / 100 * percent;
         !self.ring_has_room(state)
+            || self.outgrows_reserve(state)
             || over(state.open - state.tail, self.ring.capacity_bytes())
             || over((state.dirty.len() * BLOCK_BYTES) as u64, self.dirty_bytes_max(state) as u64)
     }

@@ -162,5 +162,6 @@ impl Shared {
         state.stats.commits += 1;
         state.stats.committed_bytes += commit.bytes.len() as u64;
         self.committed.notify_waiters();
+        self.made_room.notify_waiters();
     }
 }

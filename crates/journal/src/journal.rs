@@ -15,7 +15,7 @@ use futures::FutureExt;
 
 use crate::ring::Ring;
 use crate::state::{Phase, Shared, State, Stats};
-use crate::{Config, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
+use crate::{Config, Cover, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
 
 /// The number of a transaction in its journal, counted from one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -90,7 +90,7 @@ impl Journal {
     pub async fn room(&self) -> Result<Room> {
         let shared = self.shared();
         let settled = |state: &mut State| {
-            let fits = shared.may_add(state) && shared.memory_has_room(state);
+            let fits = shared.may_add(state) && shared.memory_has_room(state) && shared.seek_cover(state);
             fits || state.phase != Phase::Open
         };
         if !settled(&mut shared.state.borrow_mut()) {
@@ -200,6 +200,12 @@ impl Journal {
         shared.state.borrow_mut().reserve.from = Some(end);
         let run = shared.clone().run_reserve();
         shared.spawn(run.map(|ended| if ended == Err(Error::Closed) { Ok(()) } else { ended }));
+    }
+
+    /// Waits until the reserve covers `bytes` of file data, which the caller wants to accept before it writes them. This
+    /// needs nothing but the disk, so locks may be held.
+    pub async fn cover(&self, bytes: u64) -> Result<Cover> {
+        self.shared().promise(bytes).await
     }
 
     /// Whether a thin disk has been found full, and has not had room since. Work that needs space is then to be refused.

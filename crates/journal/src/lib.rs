@@ -41,6 +41,7 @@ pub use error::{Error, Result};
 pub use images::fuzz_records;
 pub use journal::{Change, Journal, Lsn, Room};
 pub use replay::{Replayed, replay, replay_offline};
+pub use reserve::{Cover, Promise};
 pub use ring::{discard, format_disk, format_slots};
 pub use salvage::{Salvage, salvage};
 pub use scan::{Summary, scan};

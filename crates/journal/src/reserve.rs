@@ -4,6 +4,9 @@
 //! journal keeps a *reserve*: a mapped stretch of its ring, just behind the tail, where no replay looks. Commits leave it
 //! mapped as they pass, so it has to be written only at the start, after it was used, and when dirty blocks outgrow it.
 //!
+//! **Nothing is accepted before the reserve covers it.** A transaction waits for that, and so does file data that the layer
+//! above wants to buffer, which holds a [`Promise`] until it is on the disk.
+//!
 //! When such a write finds the disk full, a piece of the reserve is unmapped and the write is sent again. From then on
 //! the disk counts as full, and the layer above takes no new work that needs space, until there has been room for the
 //! whole reserve and as much again. A write for which no reserve is left waits, and has the other nodes asked for theirs.
@@ -18,9 +21,19 @@ use allmend_format::BLOCK_BYTES;
 use crate::state::{Phase, Shared, State};
 use crate::{Error, Result};
 
-/// The least reserve is a 32nd of the ring, within these bounds. The dirty blocks come on top.
+/// The least reserve is a 32nd of the ring, within these bounds. It grows by steps with what is owed.
 const BYTES_MIN: u64 = 192 << 10;
 const BYTES_MAX: u64 = 8 << 20;
+const STEP_BYTES_MAX: u64 = 1 << 20;
+
+/// The largest is half of the ring, or this. Promises may take half of it.
+const LARGEST_BYTES: u64 = 128 << 20;
+
+/// What the reserve must have beyond what is owed: for the next transaction, and for deletions on a full disk.
+const MARGIN_BYTES: u64 = BYTES_MIN / 2;
+
+/// How long promised data waits for room that others have taken. It holds its file's lock, which a deletion may need.
+const PROMISE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The least that is unmapped for a write, and the most that is mapped by one command.
 const PIECE_BYTES_MIN: u64 = 32 << 10;
@@ -44,20 +57,139 @@ pub(crate) struct Reserve {
     pub is_tending: bool,
 }
 
+/// A part of the reserve that stands for file data which has been accepted and not written. Dropping it ends that.
+pub struct Promise {
+    shared: Rc<Shared>,
+    bytes: u64,
+}
+
+impl Promise {
+    /// Makes one of two.
+    #[must_use]
+    pub fn join(mut self, mut other: Self) -> Self {
+        self.bytes += std::mem::take(&mut other.bytes);
+        self
+    }
+
+    /// Repeats `write`, of so many `bytes` of the data, while it finds the disk full and room can be made. What the journal
+    /// itself needs of the reserve is left alone.
+    pub async fn keep<F>(&self, bytes: usize, write: impl Fn() -> F) -> Result<(), DiskError>
+    where
+        F: Future<Output = Result<(), DiskError>>,
+    {
+        let (shared, mut waited) = (&self.shared, Duration::ZERO);
+        loop {
+            match write().await {
+                Err(DiskError::NoSpace) if waited < PROMISE_PATIENCE => shared.note_disk_full(),
+                written => return written,
+            }
+            let keep_bytes = shared.owed_by_journal(&shared.state.borrow()) + MARGIN_BYTES / 2;
+            match Box::pin(shared.use_reserve(bytes as u64, keep_bytes)).await {
+                Ok(true) => env::reached("buffered data took room from the reserve"),
+                Ok(false) => {
+                    shared.starved.notify_one();
+                    let pause = waited.clamp(RETRY_MIN, RETRY_MAX);
+                    env::sleep(pause).await;
+                    waited += pause;
+                }
+                Err(Error::Disk(error)) => return Err(error),
+                Err(_) => return Err(DiskError::NoSpace),
+            }
+        }
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.shared.promised_bytes.update(|sum| sum - self.bytes);
+            self.shared.made_room.notify_waiters();
+        }
+    }
+}
+
+/// The answer to a request for a [`Promise`].
+pub enum Cover {
+    /// The reserve covers the data.
+    Promised(Promise),
+    /// The disk is not thin.
+    Needless,
+    /// It is more than the reserve can cover. The data must be on the disk before it is accepted.
+    TooMuch,
+    /// The disk is full.
+    Refused,
+}
+
 impl Shared {
+    /// Waits until the reserve covers `bytes` more.
+    pub(crate) async fn promise(self: &Rc<Self>, bytes: u64) -> Result<Cover> {
+        if self.state.borrow().reserve.from.is_none() {
+            return Ok(Cover::Needless);
+        }
+        if self.promised_bytes.get() + bytes > self.largest_reserve_bytes() / 2 {
+            return Ok(Cover::TooMuch);
+        }
+        self.promised_bytes.update(|sum| sum + bytes);
+        let promise = Promise { shared: self.clone(), bytes };
+        self.until(&self.made_room, |state| self.seek_cover(state) || state.phase != Phase::Open).await?;
+        let is_full = self.state.borrow().reserve.full_at.is_some();
+        Ok(if is_full { Cover::Refused } else { Cover::Promised(promise) })
+    }
+
+    /// Whether the reserve covers all that is owed, or cannot because the disk is full. If not, this sets off what will
+    /// bring that about, and `made_room` is signalled at each step.
+    pub(crate) fn seek_cover(&self, state: &mut State) -> bool {
+        if state.reserve.from.is_none() || state.reserve.full_at.is_some() {
+            return true;
+        }
+        if self.lacks_reserve(state) {
+            self.reserve_wanted.notify_one();
+        }
+        if self.outgrows_reserve(state) {
+            self.hurry(state);
+            self.checkpoint_wanted.notify_one();
+            return false;
+        }
+        self.next_piece(state, self.needed_reserve_bytes(state).min(self.largest_reserve_bytes())).is_none()
+    }
+
+    /// Whether it takes a checkpoint for the reserve to cover what is owed. Not if those are put off on purpose.
+    pub(crate) fn outgrows_reserve(&self, state: &State) -> bool {
+        let free = self.free_part(state);
+        let reach_bytes = free.end.saturating_sub(free.start).min(self.largest_reserve_bytes());
+        state.reserve.from.is_some()
+            && state.reserve.full_at.is_none()
+            && self.config.checkpoint_at_percent < 100
+            && state.end() > state.tail
+            && self.needed_reserve_bytes(state) > reach_bytes
+    }
+
+    /// The storage that the journal may yet need: a home for every dirty block, and the commits that have not landed.
+    fn owed_by_journal(&self, state: &State) -> u64 {
+        ((state.dirty.len() + state.batch.blocks.len()) * BLOCK_BYTES) as u64 + state.open - state.durable
+    }
+
+    fn owed_bytes(&self, state: &State) -> u64 {
+        self.owed_by_journal(state) + self.promised_bytes.get()
+    }
+
+    fn needed_reserve_bytes(&self, state: &State) -> u64 {
+        self.owed_bytes(state) + MARGIN_BYTES
+    }
+
     fn least_reserve_bytes(&self) -> u64 {
         (self.ring.capacity_bytes() / 32).clamp(BYTES_MIN, BYTES_MAX)
     }
 
     pub(crate) fn largest_reserve_bytes(&self) -> u64 {
-        (self.ring.capacity_bytes() / 2).min(5 * BYTES_MAX)
+        (self.ring.capacity_bytes() / 2).min(LARGEST_BYTES)
     }
 
-    /// How large the reserve should be. Every dirty block may have a home that is not mapped.
+    /// How large the reserve should be. It keeps ahead of need, so that few calls wait for it.
     pub(crate) fn wanted_reserve_bytes(&self, state: &State) -> u64 {
-        let (least, dirty) = (self.least_reserve_bytes(), (state.dirty.len() * BLOCK_BYTES) as u64);
-        let wanted = (dirty + least / 2).next_multiple_of(least).min(self.largest_reserve_bytes());
-        state.reserve.from.map_or(0, |_| wanted)
+        let least = self.least_reserve_bytes();
+        let wanted = (self.owed_bytes(state) + least / 2).next_multiple_of(least.min(STEP_BYTES_MAX));
+        state.reserve.from.map_or(0, |_| wanted.max(least).min(self.largest_reserve_bytes()))
     }
 
     /// The part of the ring that no commit can reach before it has asked for room again.
@@ -86,6 +218,7 @@ impl Shared {
             );
             self.reserve_wanted.notify_one();
             self.found_full.notify_one();
+            self.made_room.notify_waiters();
         }
     }
 
@@ -100,7 +233,7 @@ impl Shared {
                 Err(Error::Disk(DiskError::NoSpace)) => self.note_disk_full(),
                 written => return written,
             }
-            if Box::pin(self.use_reserve(bytes as u64)).await? {
+            if Box::pin(self.use_reserve(bytes as u64, 0)).await? {
                 continue;
             }
             self.starved.notify_one();
@@ -117,20 +250,26 @@ impl Shared {
         }
     }
 
-    /// Unmaps `bytes` of the reserve or a little more. False if it is used up, and nobody else has made room meanwhile.
-    pub(crate) async fn use_reserve(&self, bytes: u64) -> Result<bool> {
+    /// Unmaps `bytes` of the reserve or a little more, but leaves `keep_bytes`. False if it is used up, and nobody else
+    /// has made room meanwhile.
+    async fn use_reserve(&self, bytes: u64, keep_bytes: u64) -> Result<bool> {
         if self.state.borrow().spent.busy_from.is_some() {
             return self.until(&self.made_room, |state| state.spent.busy_from.is_none()).await.map(|()| true);
         }
         let Some(from) = self.state.borrow().reserve.from else { return Ok(false) };
-        let start = from.max(self.free_part(&self.state.borrow()).start);
-        self.unmap_up_to(start + PIECE_BYTES_MIN.max(bytes + 2 * BLOCK_BYTES as u64)).await
+        let free = self.free_part(&self.state.borrow());
+        let end = from.max(free.start) + PIECE_BYTES_MIN.max(bytes + 2 * BLOCK_BYTES as u64);
+        self.unmap_up_to(end.min(free.end.saturating_sub(keep_bytes))).await
     }
 
-    /// Gives another node, or a replay, a part of the reserve.
+    /// Gives another node, or a replay, a part of the reserve that this one does not owe.
     pub(crate) async fn share_reserve(&self) -> Result<()> {
         self.note_disk_full();
-        self.tend(self.use_reserve(self.least_reserve_bytes() / 8)).await
+        let share = async {
+            let owed_bytes = self.owed_bytes(&self.state.borrow());
+            self.use_reserve(self.least_reserve_bytes() / 8, owed_bytes).await
+        };
+        self.tend(share).await
     }
 
     /// Unmaps the free part of the ring as far as `end`. False if nothing there is mapped.

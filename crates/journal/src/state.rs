@@ -110,6 +110,8 @@ pub(crate) struct Shared {
     pub starved: Notify,
     /// When such a write last came to be logged.
     pub warned_at: Cell<Option<Instant>>,
+    /// The sum of all promises.
+    pub promised_bytes: Cell<u64>,
 }
 
 impl Shared {
@@ -129,6 +131,7 @@ impl Shared {
             found_full: Notify::new(),
             starved: Notify::new(),
             warned_at: Cell::new(None),
+            promised_bytes: Cell::new(0),
         }
     }
 

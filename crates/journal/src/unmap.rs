@@ -20,6 +20,11 @@ pub(crate) struct Spent {
 }
 
 impl State {
+    /// Counts nothing before `end` to the reserve any more.
+    fn end_reserve_at(&mut self, end: u64) {
+        self.reserve.from = self.reserve.from.map(|from| from.max(end));
+    }
+
     /// Whether an UNMAP that is under way could land on the open commit, if that grew by a transaction.
     pub fn would_meet_unmap(&self) -> bool {
         let end = self.open + self.batch.bytes_after_next_max() as u64;
@@ -45,6 +50,7 @@ impl Shared {
             (*state.spent.busy_from.insert(state.spent.mapped_from.max(state.open)), bytes)
         };
         let (bytes, unmap) = self.ring.unmap(from, bytes as usize);
+        self.state.borrow_mut().end_reserve_at(from + bytes as u64);
         let outcome = unmap.await;
         self.note_unmapped(from + bytes as u64);
         outcome.map(|()| bytes as u64)
@@ -54,7 +60,7 @@ impl Shared {
     pub(crate) fn note_unmapped(&self, end: u64) {
         let state = &mut *self.state.borrow_mut();
         state.spent = Spent { mapped_from: end, busy_from: None };
-        state.reserve.from = state.reserve.from.map(|from| from.max(end));
+        state.end_reserve_at(end);
         self.made_room.notify_waiters();
     }
 }

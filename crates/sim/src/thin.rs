@@ -43,7 +43,12 @@ async fn write_files(farm: &Farm, fs: &Fs, node: usize) -> Result<()> {
         let new = NewFile::of(FileKind::Regular, 0);
         let file = fs.create(farm.layout().yard, &name(node, number), new, IfExists::Fail).await?.1;
         fs.write(&file, WriteAt::End, &vec![1; (between(1..=20) * BLOCK) as usize]).await?;
-        fs.flush(&file).await?;
+        let flushed = fs.flush(&file).await;
+        assert!(
+            !matches!(flushed, Err(Error::Disk(allmend_iscsi::Error::NoSpace))),
+            "a write that had returned was lost"
+        );
+        flushed?;
     }
     Ok(())
 }

@@ -90,7 +90,5 @@ fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
 
 #[test]
 fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
-    allmend_env::known_race("bug-a-leave-fails-on-a-full-thin-disk", "an unmount failed", || {
-        assert_eq!(run(2_002_175, &Options::default()).failure, None);
-    });
+    assert_eq!(run(2_002_175, &Options::default()).failure, None);
 }

@@ -10,6 +10,7 @@ use std::ops::Range;
 use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use allmend_format::inode::Time;
+use allmend_journal::Promise;
 use tokio::sync::Notify;
 
 use super::{BLOCK, overlay};
@@ -23,6 +24,8 @@ pub(crate) struct Buffer {
     pub(super) runs: BTreeMap<u64, Vec<u8>>,
     /// Enough space to write all of it back.
     pub(super) space: Reservation,
+    /// The same of a thin disk's storage.
+    pub(super) promise: Option<Promise>,
     /// The size that the file will have.
     pub size: u64,
     pub modified: Time,
@@ -108,7 +111,15 @@ impl Fs {
             }
             started.push_back((env::now(), locked.id));
             let (space, size) = (Reservation::empty(&self.pool), locked.fields().size.get());
-            Box::new(Buffer { runs: BTreeMap::new(), space, size, modified: now(), blocks: 0, new_blocks: 0 })
+            Box::new(Buffer {
+                runs: BTreeMap::new(),
+                space,
+                promise: None,
+                size,
+                modified: now(),
+                blocks: 0,
+                new_blocks: 0,
+            })
         });
         let (blocks, new_blocks) = (buffer.blocks, buffer.new_blocks);
         change(buffer);

@@ -68,7 +68,7 @@ impl Fs {
                 interrupt::check()?;
                 let len = ZEROS_BLOCKS.min(mapping.extent.blocks - done) * BLOCK;
                 let piece = ((mapping.extent.start + done).offset(), zeros.slice(..len as usize));
-                self.write_data(locked, &[piece]).await?;
+                self.write_data(locked, &[piece], None).await?;
             }
             let mut edit = Edit::new(self, locked, space);
             edit.rewrite(mapping.key(), mapping.key(), &Mapping { written: true, ..mapping }.encode())

@@ -5,6 +5,7 @@ use std::ops::Range;
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
+use allmend_journal::{Cover, Promise};
 
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
@@ -130,7 +131,8 @@ impl Fs {
     }
 
     /// Puts `data` in the buffer, and grows the file to at least its end even if it is empty.
-    /// If this fails, nothing has changed.
+    /// If this fails, nothing has changed. But data for which a thin disk cannot promise room is written at once, and may
+    /// then be torn.
     pub(super) async fn stage(
         &self,
         locked: &Exclusive,
@@ -158,16 +160,46 @@ impl Fs {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
+        let mut cover = Cover::Needless;
         if new_blocks + tree_blocks > 0 {
             self.expect_room_on_disk()?;
+            space.ensure(new_blocks + tree_blocks)?;
+            let is_fresh = |block: &u64| locked.buffer.borrow().as_ref().is_none_or(|it| !it.has(*block));
+            let fresh = blocks.filter(is_fresh).count() + merged.len();
+            cover = self.journal.cover(fresh.max(1) as u64 * BLOCK).await?;
         }
-        space.ensure(new_blocks + tree_blocks)?;
+        let has_buffer = locked.buffer.borrow().is_some();
+        let (promise, is_covered) = match cover {
+            Cover::Promised(promise) => (Some(promise), true),
+            Cover::Needless => (None, true),
+            Cover::Refused => return Err(Error::Disk(allmend_device::Error::NoSpace)),
+            Cover::TooMuch if has_buffer => {
+                Box::pin(self.write_back(locked)).await?;
+                return Box::pin(self.stage(locked, offset, data, space)).await;
+            }
+            Cover::TooMuch => (None, false),
+        };
         self.put_in_buffer(locked, offset, data, merged).await?;
         self.change_buffer(locked, |buffer| {
             buffer.new_blocks += new_blocks;
             space.transfer(new_blocks + tree_blocks, &buffer.space);
+            buffer.promise = buffer.promise.take().into_iter().chain(promise).reduce(Promise::join);
         });
-        Ok(())
+        if is_covered { Ok(()) } else { Box::pin(self.write_uncovered(locked)).await }
+    }
+
+    /// Writes back a buffer that holds only a write which has not returned. So a failure is that call's, and no loss.
+    async fn write_uncovered(&self, locked: &Exclusive) -> Result<()> {
+        let buffer = self.take_buffer(locked).expect("it has just been filled");
+        let written = self.write_out(locked, *buffer).await;
+        if written.is_err() {
+            // Some of an overwrite may have landed, so no node may keep its old pages.
+            let space = Reservation::empty(&self.pool);
+            let mut edit = Edit::new(self, locked, &space).owed();
+            edit.touch(now());
+            self.commit([edit]).await?;
+        }
+        written
     }
 
     /// Puts `data` in the buffer, over the stored bytes of the `merged` blocks.

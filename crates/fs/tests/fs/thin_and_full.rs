@@ -6,7 +6,7 @@ use std::time::Duration;
 use allmend_device::Error as DiskError;
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::Host;
-use allmend_env::{known_bug, sleep, timeout};
+use allmend_env::{sleep, timeout};
 use allmend_format::Slot;
 use allmend_fs::{Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
 
@@ -183,5 +183,39 @@ fn a_reserve_grows_with_a_burst_of_new_files() {
 
 #[test]
 fn a_burst_of_new_files_does_not_outrun_the_reserve() {
-    known_bug("bug-a-burst-outruns-the-reserve", "no node can mount", || mount_after_a_burst(2000));
+    mount_after_a_burst(2000);
+}
+
+#[test]
+fn writes_that_have_returned_outlast_a_leave_on_a_full_disk() {
+    for piece_bytes in [3000, 100_000, MIB, 3 * MIB] {
+        on_thin_disk(2, async |rig, nodes| {
+            let disk = rig.disk.clone();
+            let write = async move |fs: &Fs| {
+                let mut files = Vec::new();
+                for name in ["a", "b", "c"] {
+                    files.push((create(fs, fs.root(), name).await.unwrap(), 0));
+                }
+                for turn in 0..12 {
+                    if turn == 5 {
+                        disk.set_backing_bytes(disk.mapped_bytes());
+                    }
+                    let (file, pieces) = &mut files[turn % 3];
+                    match fs.write(file, WriteAt::End, &noise(1, piece_bytes)).await {
+                        Ok(_) => *pieces += 1,
+                        refused => expect_full(refused),
+                    }
+                }
+                Vec::from_iter(files.into_iter().map(|(file, pieces)| (file.file(), pieces)))
+            };
+            let files = nodes[0].run(write).await;
+            rig.unmount(&nodes[0]).await;
+            let check = async move |fs: &Fs| {
+                for (file, pieces) in files {
+                    assert!(pieces > 0 && contents(fs, file).await == noise(1, piece_bytes).repeat(pieces));
+                }
+            };
+            nodes[1].run(check).await;
+        });
+    }
 }
