@@ -208,6 +208,8 @@ impl Fs {
             self.lock_waits.outlast_all().await;
             self.life.has_left_off_trading.set(true);
             drop(self.life.trading_turns.write().await);
+            // Whoever takes up the ledger may use all its blocks at once.
+            self.end_quarantine().await?;
             failpoint("fs.unmount.before_leave").await;
             self.leave().await.and(synced)
         };

@@ -259,7 +259,12 @@ impl Fs {
         edit.enter_in(&mut ledger);
         let Tree { root, changed, .. } = edit.tree;
         edit.claims.into_iter().for_each(|claim| _ = claim.keep());
-        edit.freed.into_iter().for_each(|extent| self.pool.quarantine(extent, None));
+        for extent in edit.freed {
+            match edit.freed_nodes.contains(&extent.start) {
+                true => self.pool.quarantine(extent, None),
+                false => self.pool.quarantine_data(extent, lsn),
+            }
+        }
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));
         // A prepared link is resolved by the call that prepared it.
         if edit.fate == Fate::Listed && !root.inode().has(Flag::PreparedLink) {

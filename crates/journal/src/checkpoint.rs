@@ -9,8 +9,8 @@ use allmend_env::failpoint;
 use allmend_format::BLOCK_BYTES;
 use allmend_format::record::Head;
 
-use crate::Result;
 use crate::state::{Phase, Shared, State, alarm};
+use crate::{Lsn, Result};
 
 impl Shared {
     /// Whether the ring could still take the open commit if a transaction of the largest size were added to
@@ -40,6 +40,7 @@ impl Shared {
         let percent = u64::from(self.config.checkpoint_at_percent.min(100));
         let over = |used: u64, limit: u64| used > limit / 100 * percent;
         !self.ring_has_room(state)
+            || state.checkpoint_due_lsn > state.checkpointed_lsn
             || self.outgrows_reserve(state)
             || over(state.open - state.tail, self.ring.capacity_bytes())
             || over((state.dirty.len() * BLOCK_BYTES) as u64, self.dirty_bytes_max(state) as u64)
@@ -73,44 +74,44 @@ impl Shared {
     async fn checkpoint(self: &Rc<Self>) -> Result<()> {
         failpoint("journal.checkpoint.begin").await;
         self.state.borrow_mut().unchecked_since = None;
-        let tail = self.send_all_home().await?;
+        let (tail, lsn) = self.send_all_home().await?;
         failpoint("journal.checkpoint.before_tail").await;
         self.ring.write_head(Head { stamp: self.stamp, tail: Some(tail) }).await?;
         failpoint("journal.checkpoint.after_tail").await;
-        self.move_tail(tail);
+        self.move_tail(tail, lsn);
         Ok(())
     }
 
     /// The last checkpoint, after which the head says that there is nothing to replay.
     async fn close(self: &Rc<Self>) -> Result<()> {
-        let tail = self.send_all_home().await?;
+        let (tail, lsn) = self.send_all_home().await?;
         // Once this node has left, others may reuse whatever it has freed.
         self.until(&self.went_home, |state| !state.dirty.is_writing_forgotten(state.last_lsn)).await?;
         self.until(&self.made_room, |state| !state.reserve.is_tending).await?;
         self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
         self.state.borrow_mut().phase = Phase::Closed;
-        self.move_tail(tail);
+        self.move_tail(tail, lsn);
         Ok(())
     }
 
     /// Sends every dirty block home. Returns the new tail: a position, past every record so far, before
-    /// which no replay needs anything.
-    async fn send_all_home(self: &Rc<Self>) -> Result<u64> {
+    /// which no replay needs anything. The last transaction before it comes along.
+    async fn send_all_home(self: &Rc<Self>) -> Result<(u64, Lsn)> {
         self.commit_all().await?;
-        let (tail, addrs) = {
+        let (tail, lsn, addrs) = {
             let state = self.state.borrow();
-            (state.durable, state.dirty.addrs())
+            (state.durable, state.durable_lsn, state.dirty.addrs())
         };
         self.send_home(&addrs, tail).await?;
         // A block that was freed meanwhile has not gone home. Until its freeing is durable, a crash would
         // bring it back, and its chain must still be there.
         self.commit_all().await?;
-        Ok(tail)
+        Ok((tail, lsn))
     }
 
-    fn move_tail(&self, tail: u64) {
+    fn move_tail(&self, tail: u64, lsn: Lsn) {
         let state = &mut *self.state.borrow_mut();
-        state.tail = tail;
+        (state.tail, state.checkpointed_lsn) = (tail, lsn);
         state.dirty.trim(tail);
         state.stats.checkpoints += 1;
         self.made_room.notify_waiters();

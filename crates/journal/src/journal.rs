@@ -173,6 +173,26 @@ impl Journal {
         self.shared().until(&self.shared().went_home, |state| !state.dirty.is_writing_forgotten(lsn)).await
     }
 
+    /// Whether the transactions up to `lsn` are home and behind the tail, so that no damage to the journal can undo them.
+    pub fn is_checkpointed(&self, lsn: Lsn) -> bool {
+        self.state().checkpointed_lsn >= lsn
+    }
+
+    /// Waits for that, without hurrying it.
+    pub async fn checkpointed(&self, lsn: Lsn) -> Result<()> {
+        self.shared().until(&self.shared().made_room, |state| state.checkpointed_lsn >= lsn).await
+    }
+
+    /// Brings it about without delay.
+    pub async fn checkpoint(&self, lsn: Lsn) -> Result<()> {
+        let shared = self.shared();
+        assert!(lsn <= self.last(), "{lsn:?} is not a transaction of this journal");
+        let due = self.state().checkpoint_due_lsn.max(lsn);
+        shared.state.borrow_mut().checkpoint_due_lsn = due;
+        shared.checkpoint_wanted.notify_one();
+        self.checkpointed(lsn).await
+    }
+
     /// Commits the changes to `owner`'s blocks and writes them home. A replay may still write them again.
     pub async fn write_home(&self, owner: Owner) -> Result<()> {
         self.shared().write_home(owner).await.map(drop)

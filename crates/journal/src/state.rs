@@ -72,6 +72,10 @@ pub(crate) struct State {
     pub sealed_lsn: Lsn,
     /// The last transaction in a commit that has been acknowledged.
     pub durable_lsn: Lsn,
+    /// The last transaction that lies before the tail.
+    pub checkpointed_lsn: Lsn,
+    /// The last transaction for which somebody wants that at once.
+    pub checkpoint_due_lsn: Lsn,
     /// When the oldest record was added that no checkpoint has set out to cover.
     pub unchecked_since: Option<Instant>,
     pub phase: Phase,

@@ -4,13 +4,17 @@
 //! *quarantine*: freed, but not to be written until the freeing is durable and no replay could
 //! write over it. A [`Reservation`] promises a number of available blocks without choosing them.
 //! None of this is on the disk, so a crash leaves it all simply free.
+//!
+//! A block of *data* stays in quarantine until a checkpoint has passed its freeing. If the journal were damaged before
+//! that, a repair would give the file its old map back, and nothing in such a block says whose bytes it holds.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::{BlockAddr, Extent, GroupId, Owner};
+use allmend_journal::Lsn;
 use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
@@ -25,6 +29,8 @@ pub(crate) struct Pool {
     /// How many of the available blocks are promised to reservations.
     reserved_blocks: Cell<u64>,
     quarantine: RefCell<Vec<Freed>>,
+    /// The extents of data in quarantine, each with the transaction that freed it, oldest first.
+    data_quarantine: RefCell<VecDeque<(Lsn, Extent)>>,
     /// How many extents are in quarantine, those being let out included.
     quarantined: Cell<usize>,
     /// Held while extents are being let out of quarantine.
@@ -51,7 +57,7 @@ pub(crate) struct Pool {
     pub(super) waiters: Waiters,
 }
 
-/// Blocks in quarantine.
+/// Metadata blocks in quarantine.
 pub(super) struct Freed {
     pub extent: Extent,
     /// For an inode's block, the deleted file. Its tombstone must reach the disk before the block is
@@ -66,6 +72,7 @@ impl Pool {
             available: ExtentSet::with_runs_from(runs.short_blocks).into(),
             reserved_blocks: Cell::new(0),
             quarantine: RefCell::default(),
+            data_quarantine: RefCell::default(),
             quarantined: Cell::new(0),
             quarantine_turn: Mutex::new(()),
             tending: Mutex::new(()),
@@ -127,6 +134,32 @@ impl Pool {
         self.quarantine.borrow_mut().push(Freed { extent, tombstone });
         self.quarantined.update(|count| count + 1);
         self.stirred.notify_one();
+    }
+
+    /// The same for blocks of data, which transaction `lsn` frees.
+    pub fn quarantine_data(&self, extent: Extent, lsn: Lsn) {
+        self.data_quarantine.borrow_mut().push_back((lsn, extent));
+        self.quarantined.update(|count| count + 1);
+        self.stirred.notify_one();
+    }
+
+    /// The first and the last transaction whose data is in quarantine.
+    pub(super) fn data_in_quarantine(&self) -> Option<(Lsn, Lsn)> {
+        let data = self.data_quarantine.borrow();
+        Some((data.front()?.0, data.back()?.0))
+    }
+
+    pub(super) fn quarantined(&self) -> usize {
+        self.quarantined.get()
+    }
+
+    /// Lets out the data of the transactions that are `checkpointed`.
+    pub(super) fn end_data_quarantine(&self, checkpointed: impl Fn(Lsn) -> bool) {
+        while let Some((_, extent)) =
+            self.data_quarantine.borrow_mut().pop_front_if(|(lsn, _)| checkpointed(*lsn))
+        {
+            self.end_quarantine(Freed { extent, tombstone: None });
+        }
     }
 
     pub(super) fn take_quarantine(&self) -> Vec<Freed> {

@@ -22,7 +22,14 @@ impl Fs {
     /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
     pub(crate) async fn tend_pool(self: Rc<Self>) {
         loop {
-            self.pool.stirred.notified().await;
+            match self.pool.data_in_quarantine() {
+                None => self.pool.stirred.notified().await,
+                Some((first, _)) => tokio::select! {
+                    biased;
+                    () = self.pool.stirred.notified() => {}
+                    Ok(()) = self.journal.checkpointed(first) => {}
+                },
+            }
             let Some(turn) = self.background_turn() else { return };
             if let Err(error) = self.tend_once().await {
                 tracing::debug!("tending the pool: {error}");
@@ -34,7 +41,10 @@ impl Fs {
 
     async fn tend_once(&self) -> Result<()> {
         let _tending = self.pool.tending.lock().await;
-        self.end_quarantine().await?;
+        match self.pool.quarantined() > FRAGMENTS_MAX / 2 || self.journal.is_disk_full() {
+            true => self.end_quarantine().await?,
+            false => self.ease_quarantine().await?,
+        }
         self.shed_surplus().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         if self.lacks_runs(target / 2) {
@@ -77,8 +87,17 @@ impl Fs {
     }
 
     /// Makes everything that has been freed so far available.
-    pub(super) async fn end_quarantine(&self) -> Result<()> {
+    pub(crate) async fn end_quarantine(&self) -> Result<()> {
+        if let Some((_, last)) = self.pool.data_in_quarantine() {
+            self.journal.checkpoint(last).await?;
+        }
+        self.ease_quarantine().await
+    }
+
+    /// The same, but for the data that no checkpoint has passed yet.
+    async fn ease_quarantine(&self) -> Result<()> {
         let _turn = self.pool.quarantine_turn.lock().await;
+        self.pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));
         let freed = self.pool.take_quarantine();
         if freed.is_empty() {
             return Ok(());

@@ -243,32 +243,70 @@ fn whichever_commit_is_lost_the_other_nodes_files_are_unharmed() {
 
 #[test]
 fn a_file_whose_truncation_is_lost_does_not_show_what_its_blocks_have_held_since() {
-    allmend_env::known_bug("bug-lost-commit-shows-another-files-bytes", "another file's bytes", || {
-        Specimen::with(Image::unmounted(), 0, async |specimen| {
-            let node = Node::mount(specimen, 1).await;
-            let work = node.run(async |fs| {
-                let (public, private) = (mkdir(fs, "public").await, mkdir(fs, "private").await);
-                let (_, secret) = write_file(fs, private, "secret", 0).await.unwrap();
-                let (old, _) = write_file(fs, public, "old", 16 * BLOCK_BYTES).await.unwrap();
-                let emptied = allmend_fs::SetAttr { size: Some(0), ..Default::default() };
-                fs.setattr(old, emptied).await.unwrap();
-                sleep(Duration::from_secs(5)).await;
-                fs.write(&secret, WriteAt::End, &[b'x'; 16 * BLOCK_BYTES]).await.unwrap();
-                fs.flush(&secret).await.unwrap();
-                fs.setattr(secret.file(), emptied).await.unwrap();
-                write_file(fs, private, "last", 10).await.unwrap();
-                old
-            });
-            let old = work.await;
-            node.host.kill();
-            let is_old = |record: Record<'_>| matches!(record, Record::Image { addr, .. } | Record::Delta { addr, .. } if addr == old.block());
-            specimen.flip_bit(node.commits_with(specimen, is_old).await.last().unwrap() + 70);
-            assert!(specimen.repair().await.unwrap().is_sound());
-            let read = async move |fs: &Fs| {
-                let found = fs.read(&fs.open(old).await.unwrap().0, 0, 16 * BLOCK_BYTES).await.unwrap();
-                found.chunks(BLOCK_BYTES).any(|block| block == [b'x'; BLOCK_BYTES])
-            };
-            assert!(!Node::mount(specimen, 2).await.run(read).await, "it shows another file's bytes");
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let node = Node::mount(specimen, 1).await;
+        let work = node.run(async |fs| {
+            let (public, private) = (mkdir(fs, "public").await, mkdir(fs, "private").await);
+            let (_, secret) = write_file(fs, private, "secret", 0).await.unwrap();
+            let (old, _) = write_file(fs, public, "old", 16 * BLOCK_BYTES).await.unwrap();
+            let emptied = allmend_fs::SetAttr { size: Some(0), ..Default::default() };
+            fs.setattr(old, emptied).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            fs.write(&secret, WriteAt::End, &[b'x'; 16 * BLOCK_BYTES]).await.unwrap();
+            fs.flush(&secret).await.unwrap();
+            fs.setattr(secret.file(), emptied).await.unwrap();
+            write_file(fs, private, "last", 10).await.unwrap();
+            old
         });
+        let old = work.await;
+        node.host.kill();
+        let is_old = |record: Record<'_>| matches!(record, Record::Image { addr, .. } | Record::Delta { addr, .. } if addr == old.block());
+        specimen.flip_bit(node.commits_with(specimen, is_old).await.last().unwrap() + 70);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let read = async move |fs: &Fs| {
+            let found = fs.read(&fs.open(old).await.unwrap().0, 0, 16 * BLOCK_BYTES).await.unwrap();
+            found.chunks(BLOCK_BYTES).any(|block| block == [b'x'; BLOCK_BYTES])
+        };
+        assert!(!Node::mount(specimen, 2).await.run(read).await, "it shows another file's bytes");
+    });
+}
+
+/// Space is short, so the blocks are reused at once. Nothing is left that says so: all of the journal is lost.
+#[test]
+fn a_file_shows_none_of_anothers_bytes_though_a_whole_journal_is_lost() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let first = Node::mount(specimen, 1).await;
+        let make = async |fs: &Fs| {
+            let (old, _) = write_file(fs, fs.root(), "old", 256 * BLOCK_BYTES).await.unwrap();
+            let (secret, _) = write_file(fs, fs.root(), "secret", 0).await.unwrap();
+            let (_, ballast) = write_file(fs, fs.root(), "ballast", 0).await.unwrap();
+            let (mut size, reserve) = (0, allmend_fs::Allocate::Reserve { keep_size: false });
+            for bytes in [1 << 24, 1 << 20, 1 << 16] {
+                while fs.allocate(&ballast, reserve, size, bytes).await.is_ok() {
+                    size += bytes;
+                }
+            }
+            fs.unmount().await.unwrap();
+            (old, secret)
+        };
+        let (old, secret) = first.run(make).await;
+        let node = Node::mount(specimen, 2).await;
+        let reuse = async move |fs: &Fs| {
+            fs.setattr(old, allmend_fs::SetAttr { size: Some(0), ..Default::default() }).await.unwrap();
+            let (secret, _) = fs.open(secret).await.unwrap();
+            fs.write(&secret, WriteAt::End, &[b'x'; 128 * BLOCK_BYTES]).await.unwrap();
+            fs.flush(&secret).await.unwrap();
+        };
+        node.run(reuse).await;
+        node.host.kill();
+        let (superblock, slot) = (specimen.superblock(), node.id().slot);
+        specimen.flip_bit(superblock.journal_head_offset(slot));
+        specimen.flip_bit(superblock.journal_area(slot).end - 512);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let read = async move |fs: &Fs| {
+            let found = fs.read(&fs.open(old).await.unwrap().0, 0, 256 * BLOCK_BYTES).await.unwrap();
+            found.chunks(BLOCK_BYTES).any(|block| block == [b'x'; BLOCK_BYTES])
+        };
+        assert!(!Node::mount(specimen, 3).await.run(read).await, "it shows another file's bytes");
     });
 }
