@@ -69,7 +69,14 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let slots = superblock.slots_max.max(control_sectors_in_use(disk, superblock).await);
     let controls = (0..slots).flat_map(|slot| control.encode(superblock.volume, slot));
     disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
-    // Until that write, a node of the old volume could take the loss of its key for the array's doing.
+    // Or by a stand-in for it.
+    for offset in superblock.stand_ins().step_by(SECTOR_BYTES) {
+        match disk.write(offset, vec![0; SECTOR_BYTES].into()).await {
+            Err(allmend_device::Error::Medium(_)) => {}
+            written => written?,
+        }
+    }
+    // Until those writes, a node of the old volume could take the loss of its key for the array's doing.
     fence_all_but(disk, &[sentinel]).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
 }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use allmend_device::Disk;
-use allmend_env::{net, now, sleep, timeout};
+use allmend_env::{now, sleep, timeout};
 use allmend_format::slot::{Control, ReservationKey, Tenant, Writer};
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, VolumeId};
 use futures::future::join_all;
@@ -64,22 +64,34 @@ pub(crate) async fn refuse_if_anybody_lives(
         let lobby = layout.view_area().step_by(SECTOR_BYTES);
         read(lobby.chain(slots().map(|slot| layout.heartbeat_offset(slot))).collect())
     };
-    let table = read(slots().map(|slot| layout.control_offset(slot)).collect()).await?;
-    let decode = |(slot, sector): (u16, &Sector)| {
+    let decode = |slot: Slot, sector: &Sector| {
         let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
-        let control = Control::decode(sector, volume, slot)?;
+        let control = Control::decode(sector, volume, slot.0)?;
         let tenant = control.tenant.clone().filter(|tenant| !tenant.fenced)?;
-        Some((control.node_in(Slot(slot)), control, tenant))
+        Some((volume, control.node_in(slot), control, tenant))
     };
-    let tenants: Vec<_> = (0..).zip(table.as_chunks().0).filter_map(decode).collect();
+    let table = read(slots().map(|slot| layout.control_offset(slot)).collect()).await?;
+    let mut tenants: Vec<_> =
+        slots().zip(table.as_chunks().0).filter_map(|(slot, sector)| decode(slot, sector)).collect();
+    let mut known = superblock.cloned();
+    if superblock.is_none() {
+        // Nothing says which control sectors a repair has moved.
+        let moved = read(layout.stand_ins().step_by(SECTOR_BYTES).collect()).await?;
+        tenants.extend(
+            moved.as_chunks().0.iter().filter_map(|sector| slots().find_map(|slot| decode(slot, sector))),
+        );
+        known = Superblock::decode(&read(vec![layout.copy_addr().offset()]).await?).ok();
+    }
 
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;
     let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());
     let is_reserved = disk.is_reserved().await?;
     loop {
-        let knocks = tenants.iter().map(|(node, _, tenant)| knock(superblock, *node, tenant.address));
-        for ((node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
+        let knocks = tenants.iter().map(|(volume, node, _, tenant)| {
+            knock(known.as_ref().filter(|it| it.volume == *volume), *node, tenant.address)
+        });
+        for ((_, node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
             match port {
                 Port::Answers if is_reserved => return Err(mounted(*node, control, tenant)),
                 Port::Refuses => keys.retain(|key| *key != tenant.key),
@@ -107,12 +119,12 @@ fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
     Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))
 }
 
-/// Calls `node`. Without the volume's secret, whatever takes the connection counts as an answer.
+/// Calls `node`. Without the volume's secret, it is enough that the answer has its slot and generation.
 pub(crate) async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
     let call = async {
         match superblock {
             Some(superblock) => Visit::open(superblock, node, address).await.map(drop),
-            None => net::connect(address, None).await.map(drop),
+            None => Visit::hail(node, address).await,
         }
     };
     match timeout(KNOCK_TIME, call).await {

@@ -41,6 +41,11 @@ impl Superblock {
         self.moved_sectors().enumerate().fold(offset, follow)
     }
 
+    /// The bytes that all stand-ins take, on every volume.
+    pub fn stand_ins(&self) -> std::ops::Range<u64> {
+        self.stand_in(0)..self.stand_in(MOVED_SECTORS_MAX)
+    }
+
     fn stand_in(&self, index: usize) -> u64 {
         self.view_area().start + (FIRST_STAND_IN + index as u64) * SECTOR
     }

@@ -70,6 +70,12 @@ pub(super) async fn call(
     Ok(version)
 }
 
+/// Exchanges greetings with `peer`, and no proofs.
+pub(super) async fn hail(stream: &mut Stream, me: Hello, peer: NodeId) -> Result<(), Failure> {
+    stream.write_all(&greeting(me)).await?;
+    if read_greeting(stream).await?.1.node == peer { Ok(()) } else { Err(Failure::AnotherNode) }
+}
+
 /// Shakes hands as the one who was called, and gives the caller and the version agreed on.
 pub(super) async fn answer(
     stream: &mut Stream,

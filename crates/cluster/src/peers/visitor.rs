@@ -28,6 +28,12 @@ impl Visit {
         Self::begin(net::connect(address, None).await?, volume, node).await
     }
 
+    /// Fails unless whoever is at `address` says that it is `node`. That needs no secret, and proves nothing.
+    pub(crate) async fn hail(node: NodeId, address: SocketAddr) -> io::Result<()> {
+        let hello = handshake::Hello { node: VISITOR, protocols: Protocols::SPOKEN };
+        handshake::hail(&mut net::connect(address, None).await?, hello, node).await.map_err(io::Error::other)
+    }
+
     pub(crate) async fn begin(mut stream: Stream, volume: &Superblock, node: NodeId) -> io::Result<Self> {
         let hello = handshake::Hello { node: VISITOR, protocols: Protocols::SPOKEN };
         handshake::call(&mut stream, volume, hello, node).await.map_err(io::Error::other)?;

@@ -112,6 +112,59 @@ fn the_tools_give_a_paused_node_the_time_that_it_was_mounted_with() {
     the_tools_spare(config, |_, node| node.host.pause(), |_, node| node.host.resume());
 }
 
+/// Takes away the superblock and, unless it `has_copy`, its copy.
+fn lose_superblock(rig: &Rig, has_copy: bool) {
+    rig.disk.poke(0, &[0; SECTOR_BYTES]);
+    if !has_copy {
+        rig.disk.poke(256 * MIB - 4096, &[0; SECTOR_BYTES]);
+    }
+}
+
+#[test]
+fn a_node_whose_control_sector_was_moved_is_found_without_a_superblock() {
+    for has_copy in [true, false] {
+        on_volume(256 * MIB, async |rig| {
+            let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
+            let offset = superblock.control_offset(Slot(0));
+            let bad_ranges = vec![allmend_disk::BadRange { offset, bytes: 512, reads: true, writes: false }];
+            rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+            let repair = allmend_fsck::Options { repair: true, ..Default::default() };
+            assert!(allmend_fsck::check(&connect(&rig.disk).await, repair).await.unwrap().is_sound());
+            let node = rig.mount().await;
+            let superblock = node.fs().cluster().superblock().clone();
+            assert_ne!(superblock.control_offset(node.fs().cluster().me().slot), offset);
+
+            sim::cut(node.host, rig.disk.host());
+            lose_superblock(rig, has_copy);
+            assert!(mkfs(&rig.disk, true).await.unwrap_err().to_string().contains("mounted"));
+            sim::mend(node.host, rig.disk.host());
+            [0, 256 * MIB - 4096].into_iter().for_each(|at| rig.disk.poke(at, &superblock.encode()));
+            node.run(async |fs| put(fs, fs.root(), "file", b"kept").await.unwrap()).await;
+        });
+    }
+}
+
+#[test]
+fn a_stranger_on_a_dead_nodes_port_is_not_taken_for_that_node() {
+    for has_copy in [true, false] {
+        on_volume(256 * MIB, async |rig| {
+            let (node, disk) = (rig.mount().await, connect(&rig.disk).await);
+            let superblock = allmend_fs::read_superblock(&disk).await.unwrap();
+            let status = allmend_cluster::status(&disk, &superblock).await.unwrap();
+            let address = status.slots.iter().find_map(|slot| slot.address).unwrap();
+            rig.kill(&node);
+            let _stranger = Host::new("stranger", address.ip()).spawn(async move {
+                let listener = allmend_env::net::Listener::bind(address).await.unwrap();
+                loop {
+                    listener.accept().await;
+                }
+            });
+            lose_superblock(rig, has_copy);
+            mkfs(&rig.disk, true).await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn a_snapshot_can_be_checked_while_the_original_is_mounted() {
     for is_damaged in [false, true] {
