@@ -69,7 +69,10 @@ impl Cluster {
     /// Whether `blockage` has been reported, and stands.
     pub fn is_blocked(&self, blockage: Blockage) -> bool {
         self.0.blockages.borrow().get(&blockage).is_some_and(|reported| match blockage {
-            Blockage::Recovery(dead) => self.0.me.views.roster().state(dead).is_some(),
+            // A node that could not be fenced may have come back.
+            Blockage::Recovery(dead) => {
+                self.0.me.views.roster().state(dead).is_some_and(|it| !it.is_trusted())
+            }
             Blockage::Partition(_) => reported.elapsed() < PARTITION_NOTICE,
         })
     }

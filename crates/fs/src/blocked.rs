@@ -3,7 +3,8 @@
 //! If a dead node cannot be recovered, its locks never come back. A call that waits for one fails, just as it would
 //! if it had the lock and could not read the inode. The node goes on, and so do all other calls.
 
-use allmend_cluster::Stopped;
+use allmend_cluster::{Blockage, Stopped};
+use allmend_format::NodeId;
 use allmend_locks::{Guard, Key, Mode};
 
 use crate::{Error, Fs, Result};
@@ -14,6 +15,19 @@ impl Fs {
         match self.locks.lock_cached(key, mode) {
             Some(guard) => Ok(guard),
             None => Box::pin(self.unless_blocked(&[(key, mode)], self.locks.lock(key, mode))).await,
+        }
+    }
+
+    /// Runs `asking`, which waits for an answer of `node` and can be dropped.
+    pub(crate) async fn unless_unrecoverable<T>(
+        &self,
+        node: NodeId,
+        asking: impl Future<Output = T>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            answer = asking => Ok(answer),
+            () = self.cluster.until_blocked(|| self.cluster.is_blocked(Blockage::Recovery(node))) => Err(Error::Blocked),
         }
     }
 

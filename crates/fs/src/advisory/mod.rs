@@ -189,13 +189,15 @@ impl Fs {
         }
         let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
         let ask = async |node| {
-            let answer: Option<Option<Claim>> = self.ask(node, OBSTACLE, &(file, claim)).await;
+            let answer: Option<Option<Claim>> =
+                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, claim))).await?;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }
-            answer.flatten().map(|held| Obstacle(Claim { pid: 0, ..held }, Some(node)))
+            Ok(answer.flatten().map(|held| Obstacle(Claim { pid: 0, ..held }, Some(node))))
         };
         let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
+        let elsewhere = elsewhere.into_iter().collect::<Result<Vec<_>>>()?;
         failpoint("fs.advisory.after_survey").await;
         self.cluster.lease().await?;
         Ok(here().or_else(|| elsewhere.into_iter().flatten().next()).map_or(Ok(turn), Err))

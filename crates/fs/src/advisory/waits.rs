@@ -33,7 +33,9 @@ impl Fs {
         };
         while let Some(node) = obstacle {
             let _place = match node {
-                Some(node) => (None, self.wait_there(node, file, claim, since).await),
+                Some(node) => {
+                    (None, self.unless_unrecoverable(node, self.wait_there(node, file, claim, since)).await?)
+                }
                 None => (Some(self.wait_here(file, claim, Origin::Here, since).await), None),
             };
             obstacle = self.attempt(handle, claim).await?.map(|Obstacle(_, node)| node);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allmend_disk::{BadRange, Faults};
-use allmend_env::{known_bug, random, sleep, spawn, timeout};
+use allmend_env::{random, sleep, spawn, timeout};
 use allmend_format::{BLOCK_BYTES, GroupId, Slot, Superblock};
 use allmend_fs::{Claim, Error, FileId, Fs, Locker, Mode, Plan, Rename};
 use allmend_fsck::{Options, Sectors};
@@ -332,8 +332,28 @@ fn a_request_for_a_dead_nodes_advisory_lock_ends_though_its_journal_cannot_be_re
 
 #[test]
 fn a_request_for_a_dead_nodes_advisory_lock_ends_though_its_slot_cannot_be_read() {
-    known_bug("bug-advisory-lock-waits-for-an-unrecoverable-node", "the request still waits", || {
-        lock_behind_an_unrecoverable_node(|farm| vec![("its slot", farm.superblock.control_offset(Slot(2)))]);
+    lock_behind_an_unrecoverable_node(|farm| vec![("its slot", farm.superblock.control_offset(Slot(2)))]);
+}
+
+#[test]
+fn a_waiter_in_a_dead_nodes_line_is_answered_though_its_slot_cannot_be_read() {
+    on_volume(256 * MIB, async |rig| {
+        let farm = Farm::start(rig).await;
+        let (file, bytes) = (farm.frames[0], Claim::WHOLE_FILE);
+        let claim = Claim { locker: Locker::Flock(1), mode: Mode::Exclusive, bytes, pid: 1, uid: 0 };
+        let lock = async move |fs: &Fs| {
+            let (handle, _) = fs.open(file).await.unwrap();
+            fs.lock(&handle, &claim).await.map(|()| std::mem::forget(handle))
+        };
+        farm.nodes[2].run(lock.clone()).await.unwrap();
+        let waiter = farm.nodes[0].run(lock);
+        sleep(SECOND).await;
+        fail_reads(rig, farm.superblock.control_offset(Slot(2)));
+        rig.kill(&farm.nodes[2]);
+        let outcome = timeout(300 * SECOND, waiter).await.expect("the request still waits");
+        assert!(matches!(outcome, Err(Error::Blocked)), "{outcome:?}");
+        rig.disk.set_faults(Faults::default());
+        sleep(20 * SECOND).await;
     });
 }
 
