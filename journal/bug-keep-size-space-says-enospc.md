@@ -1,6 +1,6 @@
 # Space set aside past a file's size cannot always be written
 
-**Open.**
+**Mostly fixed.** One case is open.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ Each write cuts an unwritten mapping in pieces, and the file's map then needs a 
 
 ## What was tried
 
-Nothing yet. The part of the mapping up to the write could be filled with zeros, which keeps it to two pieces.
+The write now makes room in the map: it fills the pieces that earlier writes have left with zeros, and joins them. So scattered writes succeed.
+
+That frees nothing in a leaf which separate extents have filled, well over a hundred of them. The write must cut one, since no written block may lie past the size, and there is no block for a new leaf.
 
 ## Test
 
-`space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume`, in `crates/fs/tests/fs/open_bugs.rs`, is expected to fail.
+`space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume`, in `crates/fs/tests/fs/set_aside.rs`, passes. The test after it is expected to fail.

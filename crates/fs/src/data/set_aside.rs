@@ -3,10 +3,13 @@
 //! Those are mapped as unwritten. To write a part of such a mapping cuts it in pieces, which the tree may
 //! have no room for, and a buffered write reserves for that. When the reservation is refused, the write goes
 //! straight to the disk instead. If the tree then really has no room, the mapping is filled with zeros and
-//! counts as written, so that it need not be cut.
+//! counts as written, so that it need not be cut. One that reaches past the size cannot count as written. Room for its
+//! pieces is made by joining those that earlier writes have left.
 
+use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
+use allmend_format::Extent;
 use allmend_format::item::Mapping;
 use bytes::Bytes;
 
@@ -19,6 +22,9 @@ use crate::{Error, Fs, Result, interrupt};
 
 /// How many blocks of zeros are written at a time.
 const ZEROS_BLOCKS: u64 = 1024;
+
+/// More mappings than a leaf holds. To join any that lie further off would make no room.
+const NEIGHBOURS_MAX: usize = 256;
 
 impl Fs {
     /// Writes `data` with no reservation. `NoSpace` unless the file has blocks for all of it.
@@ -36,10 +42,64 @@ impl Fs {
         edit.touch(now());
         self.commit([edit]).await?;
         match self.write_through(locked, offset, data).await {
-            Err(Error::NoSpace) => self.fill_with_zeros(locked, blocks, &space).await?,
+            Err(Error::NoSpace) => self.fill_with_zeros(locked, blocks.clone(), &space).await?,
             written => return written,
         }
-        self.write_through(locked, offset, data).await
+        loop {
+            match self.write_through(locked, offset, data).await {
+                Err(Error::NoSpace) if self.join_last_pieces(locked, blocks.start, &space).await? => {}
+                written => return written,
+            }
+        }
+    }
+
+    /// The last mappings that begin before block `index` and lie within the size.
+    async fn mappings_before(&self, locked: &Exclusive, index: u64) -> Result<VecDeque<Mapping>> {
+        let (end, mut found) = (blocks_of(0..locked.fields().size.get()).end, VecDeque::new());
+        let collect = |mapping: Mapping| {
+            if mapping.index >= index || mapping.end() > end {
+                return ControlFlow::Break(());
+            }
+            if found.len() == NEIGHBOURS_MAX {
+                found.pop_front();
+            }
+            found.push_back(mapping);
+            ControlFlow::Continue(())
+        };
+        Tree::of(self, locked).scan_mappings(0, collect).await?;
+        Ok(found)
+    }
+
+    /// Makes one of the last two mappings before block `index` that adjoin on the disk. False if no two do.
+    async fn join_last_pieces(&self, locked: &Exclusive, index: u64, space: &Reservation) -> Result<bool> {
+        let mut mappings = self.mappings_before(locked, index).await?;
+        while let (Some(second), Some(&first)) = (mappings.pop_back(), mappings.back()) {
+            let extent = Extent { blocks: first.extent.blocks + second.extent.blocks, ..first.extent };
+            if (first.end(), first.extent.end()) != (second.index, second.extent.start) {
+                continue;
+            }
+            allmend_env::reached("pieces of space set aside were joined");
+            for unwritten in [first, second].into_iter().filter(|mapping| !mapping.written) {
+                self.write_zeros(locked, unwritten.extent).await?;
+            }
+            let (mut edit, joined) =
+                (Edit::new(self, locked, space), Mapping { extent, written: true, ..first });
+            edit.rewrite(second.key(), joined.key(), &joined.encode()).await?;
+            edit.remove(first.key()).await?;
+            return self.commit([edit]).await.map(|_| true);
+        }
+        Ok(false)
+    }
+
+    async fn write_zeros(&self, locked: &Exclusive, extent: Extent) -> Result<()> {
+        let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS.min(extent.blocks) * BLOCK) as usize]);
+        for done in (0..extent.blocks).step_by(ZEROS_BLOCKS as usize) {
+            interrupt::check()?;
+            let len = ZEROS_BLOCKS.min(extent.blocks - done) * BLOCK;
+            let piece = ((extent.start + done).offset(), zeros.slice(..len as usize));
+            self.write_data(locked, &[piece], None).await?;
+        }
+        Ok(())
     }
 
     async fn write_through(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
@@ -62,14 +122,8 @@ impl Fs {
             if mapping.end() < blocks.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
         Tree::of(self, locked).scan_mappings(blocks.start, collect).await?;
-        let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS * BLOCK) as usize]);
         for mapping in unwritten {
-            for done in (0..mapping.extent.blocks).step_by(ZEROS_BLOCKS as usize) {
-                interrupt::check()?;
-                let len = ZEROS_BLOCKS.min(mapping.extent.blocks - done) * BLOCK;
-                let piece = ((mapping.extent.start + done).offset(), zeros.slice(..len as usize));
-                self.write_data(locked, &[piece], None).await?;
-            }
+            self.write_zeros(locked, mapping.extent).await?;
             let mut edit = Edit::new(self, locked, space);
             edit.rewrite(mapping.key(), mapping.key(), &Mapping { written: true, ..mapping }.encode())
                 .await?;

@@ -20,6 +20,7 @@ mod read_errors;
 mod rig;
 mod runaways;
 mod seams;
+mod set_aside;
 mod silent_nodes;
 mod slow_leave;
 mod space;

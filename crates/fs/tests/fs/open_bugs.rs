@@ -11,30 +11,6 @@ use crate::rig::*;
 const BLOCK: u64 = 4096;
 
 #[test]
-fn space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume() {
-    known_bug("bug-keep-size-space-says-enospc", "NoSpace", || {
-        on_volume(256 * MIB, async |rig| {
-            let write = rig.mount().await.run(async |fs| {
-                let file = create(fs, fs.root(), "scattered").await.unwrap();
-                fs.allocate(&file, Allocate::Reserve { keep_size: true }, 0, 8 * MIB).await.unwrap();
-                let mut count = 0;
-                for bytes in [MIB, 5000, 0] {
-                    while put(fs, fs.root(), &count.to_string(), &noise(0, bytes)).await.is_ok() {
-                        count += 1;
-                    }
-                    count += 1;
-                }
-                for offset in (0..8 * MIB).step_by(3 * BLOCK as usize) {
-                    fs.write(&file, WriteAt::Offset(offset), b"pixels").await?;
-                }
-                fs.flush(&file).await
-            });
-            write.await.unwrap();
-        });
-    });
-}
-
-#[test]
 fn a_hole_is_punched_whole_or_not_at_all_in_a_crash() {
     known_bug("bug-crash-leaves-a-punch-half-done", "half of the hole", || {
         on_volume(256 * MIB, async |rig| {
