@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::time::Duration;
 
-use allmend_format::{SECTOR_BYTES, Superblock};
+use allmend_format::Superblock;
 use allmend_iscsi::{Chap, Disk, Options, Url};
 use anyhow::Context;
 
@@ -62,7 +62,7 @@ impl DiskArgs {
     /// Opens a new session, and reads the superblock of the volume on the disk.
     pub async fn open_volume(&self) -> anyhow::Result<(Disk, Superblock)> {
         let disk = self.connect().await?;
-        let superblock = Superblock::decode(&disk.read(0, SECTOR_BYTES).await?)?;
+        let superblock = allmend_fs::read_either_place(&disk).await?;
         Ok((disk, superblock))
     }
 }

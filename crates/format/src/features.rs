@@ -17,6 +17,9 @@ const UNFINISHED_REPAIR: U64 = U64::new(1);
 /// Among the incompatible features: a repair has moved coordinating sectors (see `moved`).
 pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 
+/// Among the incompatible features: the superblock has a stand-in (see `moved`).
+pub(crate) const MOVED_SUPERBLOCK: U64 = U64::new(2);
+
 /// The additions to the format that a volume uses.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
@@ -33,7 +36,11 @@ pub struct Features {
 
 impl Features {
     /// Those that this program knows.
-    pub const KNOWN: Self = Self { compatible: U64::ZERO, read_only: U64::ZERO, incompatible: MOVED_SECTORS };
+    pub const KNOWN: Self = Self {
+        compatible: U64::ZERO,
+        read_only: U64::ZERO,
+        incompatible: U64::new(MOVED_SECTORS.get() | MOVED_SUPERBLOCK.get()),
+    };
 
     /// Fails unless this program can make sense of a volume that has these features.
     pub fn check_readable(self) -> Result<(), SuperblockError> {

@@ -2,11 +2,14 @@
 //!
 //! The table of bad sectors cannot cover these: it is one of them, and it rests on the view. So the superblock
 //! lists them. The list changes only while everybody is fenced, and so no node need ever read it again.
+//!
+//! Nothing can point away from the superblock's own sector, so its stand-in has a fixed place. It is read whenever
+//! sector 0 cannot be. Both are always written, since sector 0 may read again.
 
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::features::MOVED_SECTORS;
+use crate::features::{MOVED_SECTORS, MOVED_SUPERBLOCK};
 use crate::{SECTOR_BYTES, Superblock};
 
 /// The stand-ins lie in the view's area, between its pages and the lobby.
@@ -18,6 +21,25 @@ const MOVED_SECTORS_MAX: usize = 15;
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
 impl Superblock {
+    /// Where the superblock's stand-in is, on every volume.
+    pub const STAND_IN_OFFSET: u64 = crate::geometry::SPARES * crate::BLOCK_BYTES as u64 - SECTOR;
+
+    /// Gives the superblock a stand-in.
+    pub fn set_moved(&mut self) {
+        self.features.incompatible |= MOVED_SUPERBLOCK;
+    }
+
+    /// Whether it has one.
+    pub fn is_moved(&self) -> bool {
+        self.features.incompatible & MOVED_SUPERBLOCK == MOVED_SUPERBLOCK
+    }
+
+    /// The writes, in order, that make this the superblock which nodes read.
+    pub fn writes(&self) -> impl Iterator<Item = (u64, bytes::Bytes)> + use<> {
+        let stand_in = self.is_moved().then(|| (Self::STAND_IN_OFFSET, self.encode().slice(..SECTOR_BYTES)));
+        stand_in.into_iter().chain([(0, self.encode())])
+    }
+
     /// Gives the coordinating sector that is now at `offset` another place, and says where. `None` if none is left.
     pub fn move_sector(&mut self, offset: u64) -> Option<u64> {
         let index = self.moved_sectors().count();
@@ -56,6 +78,12 @@ mod tests {
     use super::*;
     use crate::view::{Roster, lobby_sector};
     use crate::{Plan, SLOTS_MAX, Slot, slot::ReservationKey};
+
+    #[test]
+    fn a_new_volume_has_no_feature_that_would_shut_out_an_earlier_release() {
+        let superblock = Superblock::plan(1 << 30, Plan::default(), || 1).unwrap();
+        assert_eq!(superblock.features, crate::Features::default());
+    }
 
     #[test]
     fn a_sector_can_move_again_and_again_and_stays_clear_of_the_view_and_the_lobby() {

@@ -62,7 +62,7 @@ pub use grow::order_growth;
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
-pub use mkfs::{mkfs, mkfs_for, read_superblock};
+pub use mkfs::{mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
 pub use names::{LINKS_MAX, Place, Presence};
 pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};

@@ -1,5 +1,7 @@
 //! Making a volume. The superblock is written last, so a disk holds a whole volume or none.
 
+use std::time::Duration;
+
 use allmend_cluster::{Exclusive, READ_PATIENCE, read_around_errors, read_steadily};
 use allmend_device::Disk;
 use allmend_env as env;
@@ -14,7 +16,7 @@ const WRITE_BLOCKS_MAX: usize = 256;
 
 /// The superblock of the volume on `disk`.
 pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
-    let superblock = Superblock::decode(&read_first_sector(disk).await?)?;
+    let superblock = read_either_place(disk).await?;
     let fits = || superblock.blocks <= disk.capacity_bytes() / BLOCK_BYTES as u64;
     if !fits() {
         disk.refresh_capacity().await?;
@@ -22,14 +24,32 @@ pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
     if fits() { Ok(superblock) } else { Err(VolumeError::Truncated) }
 }
 
-/// Outlasts passing read errors, and garbled reads.
-async fn read_first_sector(disk: &Disk) -> Result<Bytes, VolumeError> {
-    let read = async |offset, len| disk.read(offset, len).await;
-    let once = async || read_around_errors(&read, 0, SECTOR_BYTES, READ_PATIENCE).await;
-    match read_steadily(once, |bytes| Superblock::decode(bytes).is_ok()).await? {
-        Some(stretch) if stretch.unreadable.is_empty() => Ok(stretch.bytes),
-        _ => Err(allmend_device::Error::Medium("it cannot read sector 0, the superblock".to_owned()).into()),
+/// Reads the superblock from sector 0, or else from the stand-in that a repair has set up. The disk may be too small for it.
+pub async fn read_either_place(disk: &Disk) -> Result<Superblock, VolumeError> {
+    // Twice, so that no mount has to outwait a sector that has been given up.
+    for patience in [Duration::ZERO, READ_PATIENCE] {
+        if let Some(first) = read_sector(disk, 0, patience).await? {
+            return Ok(Superblock::decode(&first)?);
+        }
+        let stand_in = read_sector(disk, Superblock::STAND_IN_OFFSET, Duration::ZERO).await?;
+        if let Some(moved) = stand_in.and_then(|it| Superblock::decode(&it).ok()).filter(Superblock::is_moved)
+        {
+            return Ok(moved);
+        }
     }
+    Err(unreadable_first_sector())
+}
+
+fn unreadable_first_sector() -> VolumeError {
+    allmend_device::Error::Medium("it cannot read sector 0, the superblock".to_owned()).into()
+}
+
+/// Outlasts garbled reads, and read errors for `patience`.
+async fn read_sector(disk: &Disk, offset: u64, patience: Duration) -> Result<Option<Bytes>, VolumeError> {
+    let read = async |offset, len| disk.read(offset, len).await;
+    let once = async || read_around_errors(&read, offset, SECTOR_BYTES, patience).await;
+    let stretch = read_steadily(once, |bytes| Superblock::decode(bytes).is_ok()).await?;
+    Ok(stretch.filter(|it| it.unreadable.is_empty()).map(|it| it.bytes))
 }
 
 /// Makes an empty volume on `disk`, which must be able to fence and must not be in use. Whatever
@@ -50,13 +70,18 @@ pub async fn mkfs_for(
     if !force && let Some(occupant) = occupant::find(disk).await? {
         return Err(VolumeError::Occupied(occupant));
     }
-    match Superblock::decode(&read_first_sector(disk).await?) {
+    match Superblock::decode(&read_sector(disk, 0, READ_PATIENCE).await?.ok_or_else(unreadable_first_sector)?)
+    {
         // Its key stays registered, and becomes the new volume's sentinel.
         Ok(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
         Err(_) => allmend_cluster::check_nobody_beats(disk, &superblock).await?,
     }
     allmend_cluster::format_disk(disk, &superblock).await?;
     disk.write(0, vec![0; BLOCK_BYTES].into()).await?;
+    match disk.write(Superblock::STAND_IN_OFFSET, vec![0; SECTOR_BYTES].into()).await {
+        Err(allmend_device::Error::Medium(_)) => {}
+        blanked => blanked?,
+    }
     allmend_journal::format_disk(disk, &superblock).await?;
 
     format_tables(disk, &superblock, Slot(0), GroupId(0)).await?;
@@ -109,7 +134,10 @@ async fn write_run(
 pub(crate) async fn write_superblock(disk: &Disk, superblock: &Superblock) -> Result<(), VolumeError> {
     disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
     env::failpoint("fs.superblock.after_copy").await;
-    Ok(disk.write(0, superblock.encode()).await?)
+    for (offset, bytes) in superblock.writes() {
+        disk.write(offset, bytes).await?;
+    }
+    Ok(())
 }
 
 fn root(superblock: &Superblock, (uid, gid): (u32, u32)) -> Block {

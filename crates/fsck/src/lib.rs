@@ -174,6 +174,8 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
             mark::before_changing(&volume, &options, &mut report.found).await?;
             if addr == superblock.copy_addr() {
                 disk.write(addr.offset(), volume.superblock.encode()).await?;
+            } else if !superblock::is_readable(&volume).await? {
+                moving::move_superblock(&mut volume).await?;
             }
         }
         moving::check_keepers(&mut volume, &options, &mut report.found).await?;

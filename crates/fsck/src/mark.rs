@@ -31,5 +31,8 @@ pub(crate) async fn clear(volume: &Volume) -> Result<()> {
 }
 
 async fn write(volume: &Volume, superblock: &Superblock) -> Result<()> {
-    Ok(volume.disk.raw().write(0, superblock.encode()).await?)
+    for (offset, bytes) in superblock.writes() {
+        volume.disk.raw().write(offset, bytes).await?;
+    }
+    Ok(())
 }

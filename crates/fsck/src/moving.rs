@@ -4,7 +4,7 @@
 
 use allmend_cluster::read_around_errors;
 use allmend_device::Error as DiskError;
-use allmend_format::SECTOR_BYTES;
+use allmend_format::{SECTOR_BYTES, Superblock};
 
 use crate::volume::Volume;
 use crate::{Error, Findings, Options, Problem, Result, Subject, mark};
@@ -25,8 +25,20 @@ pub(crate) async fn blank(volume: &mut Volume, offsets: &[u64]) -> Result<()> {
             offset = superblock.move_sector(offset).ok_or(Error::TooManyToMove)?;
         }
     }
-    if superblock != volume.superblock {
-        *volume = Volume::new(&disk, &superblock, volume.unreadable.clone());
+    adopt(volume, &superblock).await
+}
+
+/// Has the superblock read from its stand-in, since sector 0 is unreadable though the repair's mark has been written there.
+pub(crate) async fn move_superblock(volume: &mut Volume) -> Result<()> {
+    let mut superblock = volume.superblock.clone();
+    superblock.set_moved();
+    adopt(volume, &superblock).await
+}
+
+async fn adopt(volume: &mut Volume, superblock: &Superblock) -> Result<()> {
+    if *superblock != volume.superblock {
+        let disk = volume.disk.raw().clone();
+        *volume = Volume::new(&disk, superblock, volume.unreadable.clone());
         disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
         mark::set(volume).await?;
     }

@@ -20,19 +20,19 @@ pub(crate) struct Found {
 pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &Unreadable) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
     let end = old_disk_bytes.map_or(blocks, |bytes| blocks.min(bytes / BLOCK_BYTES as u64));
-    match read(disk, unreadable, BlockAddr(0)).await? {
+    match read_first(disk, unreadable).await? {
         Ok((superblock, _)) if superblock.blocks > blocks => {
             Err(Error::Shrunk { needed: superblock.blocks, blocks })
         }
         Ok((superblock, _)) => {
-            let copy = read(disk, unreadable, superblock.copy_addr()).await?;
+            let copy = read(disk, unreadable, superblock.copy_addr().offset()).await?;
             // A growth that was cut short may have got as far as the copy.
             let spoilt =
                 (!copy.is_ok_and(|(copy, _)| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false })
         }
         Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
-        Err(error) => match read(disk, unreadable, BlockAddr(end.saturating_sub(1))).await? {
+        Err(error) => match read(disk, unreadable, BlockAddr(end.saturating_sub(1)).offset()).await? {
             Ok((superblock, _)) if superblock.blocks == end => {
                 if end < blocks && !is_genuine(disk, unreadable, &superblock).await? {
                     return Err(Error::UnprovenCopy);
@@ -76,7 +76,7 @@ pub(crate) async fn check_unchanged(
     unreadable: &Unreadable,
     found: &Superblock,
 ) -> Result<bool> {
-    match read(disk, unreadable, BlockAddr(0)).await? {
+    match read_first(disk, unreadable).await? {
         Ok((superblock, _)) if superblock != *found => Err(Error::Grown),
         read => Ok(read.is_ok_and(|(_, is_marked)| is_marked)),
     }
@@ -84,25 +84,37 @@ pub(crate) async fn check_unchanged(
 
 /// Whether a mount could read the superblock.
 pub(crate) async fn is_readable(volume: &Volume) -> Result<bool> {
-    Ok(read(volume.disk.raw(), &volume.unreadable, BlockAddr(0)).await?.is_ok())
+    Ok(read_first(volume.disk.raw(), &volume.unreadable).await?.is_ok())
 }
 
-/// The superblock at `addr` without the mark of an unfinished repair, and whether it had that.
-async fn read(
-    disk: &Disk,
-    unreadable: &Unreadable,
-    addr: BlockAddr,
-) -> Result<Result<(Superblock, bool), SuperblockError>> {
+/// A superblock without the mark of an unfinished repair, and whether it had that.
+type Read = Result<(Superblock, bool), SuperblockError>;
+
+/// The superblock that a mount goes by: that in sector 0, or its stand-in.
+async fn read_first(disk: &Disk, unreadable: &Unreadable) -> Result<Read> {
+    if let Some(first) = read_sector(disk, unreadable, 0).await? {
+        return Ok(first);
+    }
+    let stand_in = read(disk, unreadable, Superblock::STAND_IN_OFFSET).await?;
+    Ok(stand_in.ok().filter(|(it, _)| it.is_moved()).ok_or(SuperblockError::Damaged))
+}
+
+async fn read(disk: &Disk, unreadable: &Unreadable, offset: u64) -> Result<Read> {
+    Ok(read_sector(disk, unreadable, offset).await?.unwrap_or(Err(SuperblockError::Damaged)))
+}
+
+/// `None` if the disk cannot read it.
+async fn read_sector(disk: &Disk, unreadable: &Unreadable, offset: u64) -> Result<Option<Read>> {
     let (read, is_sound) =
         (async |at, len| disk.read(at, len).await, |it: &[u8]| Superblock::decode(it).is_ok());
-    let read = unreadable.read(read, addr.offset(), SECTOR_BYTES, is_sound).await?;
+    let read = unreadable.read(read, offset, SECTOR_BYTES, is_sound).await?;
     if !read.unreadable.is_empty() {
-        return Ok(Err(SuperblockError::Damaged));
+        return Ok(None);
     }
-    Ok(Superblock::decode(&read.bytes).map(|mut superblock| {
+    Ok(Some(Superblock::decode(&read.bytes).map(|mut superblock| {
         let was_marked = superblock.features.set_unfinished_repair(false);
         (superblock, was_marked)
-    }))
+    })))
 }
 
 /// Whether the block at `addr` is sealed with the key of `copy`.

@@ -121,19 +121,47 @@ fn a_second_repair_still_stops_at_the_journal_of_a_slot_that_the_first_has_rebui
 
 #[test]
 fn a_repair_gets_the_volume_back_though_the_first_sector_stays_unreadable() {
-    allmend_env::known_bug("bug-unreadable-superblock-stops-mounts", "cannot read sector 0", || {
-        Specimen::with(Image::unmounted(), 0, async |specimen| {
-            specimen.fail_sector(0, Failing::Reads);
-            specimen.repair().await.unwrap();
-            specimen.mount().await.unwrap().unmount().await.unwrap();
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(0, Failing::Reads);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert_unchanged(&contents(specimen).await);
+        let report = specimen.repair().await.unwrap();
+        assert!(report.is_clean(), "{report}");
+        specimen.disk.set_faults(Faults::default());
+        assert_unchanged(&contents(specimen).await);
+    });
+}
+
+#[test]
+fn an_unfinished_repair_keeps_mounts_out_though_the_first_sector_is_unreadable() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(0, Failing::Reads);
+        specimen.repair().await.unwrap();
+        specimen.flip_bit(specimen.file("/docs").block().offset() + 100);
+        let (disk, options) =
+            (specimen.clone(), allmend_fsck::Options { repair: true, ..Default::default() });
+        let has_died = std::rc::Rc::new(std::cell::Cell::new(false));
+        let flag = has_died.clone();
+        allmend_env::sim::on_failpoint(move |_, step| {
+            (step == "fsck.repair.before_inodes" && !flag.replace(true))
+                .then_some(allmend_env::sim::Fault::Kill)
         });
+        let _repair = allmend_env::sim::Host::new("fsck", [10, 9, 2, 1].into())
+            .spawn(async move { _ = allmend_fsck::check(&disk.connect().await, options).await });
+        while !has_died.get() {
+            allmend_env::sleep(std::time::Duration::from_secs(1)).await;
+        }
+        let refusal = specimen.mount().await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("not finished"), "{refusal}");
     });
 }
 
 #[test]
 fn a_repair_owns_up_to_an_unreadable_first_sector_and_loses_nothing() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
-        specimen.fail_sector(0, Failing::Reads);
+        let unreadable = |offset| BadRange { offset, bytes: 512, reads: true, writes: false };
+        let bad_ranges = [0, allmend_format::Superblock::STAND_IN_OFFSET].map(unreadable).into();
+        specimen.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
         assert!(!specimen.repair().await.unwrap().is_sound());
         specimen.disk.set_faults(Faults::default());
         assert_unchanged(&contents(specimen).await);
