@@ -11,6 +11,7 @@ mod inline;
 mod loss;
 mod mapping;
 mod prefetched;
+mod punch;
 mod read;
 mod resize;
 mod running;

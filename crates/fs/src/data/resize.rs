@@ -1,4 +1,4 @@
-//! Changing which blocks a file has without writing to it: truncating, preallocating and punching.
+//! Changing which blocks a file has without writing to it: truncating and preallocating, and the steps of a `punch`.
 
 use std::ops::Range;
 
@@ -16,8 +16,8 @@ use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt
 const STEP_BLOCKS: u64 = 32 * 1024;
 
 impl Fs {
-    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. A crash, an interrupt or
-    /// a full volume may leave a part of the range done; the size changes only at the end.
+    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. The size changes only at the end. A crash or
+    /// an interrupt may leave a part of the space set aside, or a part of a hole that takes steps (see `punch`).
     pub async fn allocate(
         &self,
         handle: &Handle,
@@ -160,43 +160,5 @@ impl Fs {
             edit.take(claim);
         }
         self.commit([edit]).await.map(drop)
-    }
-
-    /// Frees whole blocks of `bytes` for one transaction, and at the last zeroes the edges. Returns
-    /// where to go on, if there is more.
-    async fn punch_step(
-        &self,
-        locked: &Exclusive,
-        bytes: Range<u64>,
-        space: &Reservation,
-    ) -> Result<Option<u64>> {
-        let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
-        let is_inline = locked.fields().has(Flag::Inline);
-        if !inner.is_empty() && !is_inline {
-            let mut edit = Edit::new(self, locked, space);
-            let done = edit.free_blocks(inner.clone()).await?;
-            edit.fields().set(Flag::Sparse, true);
-            edit.touch(now());
-            self.commit([edit]).await?;
-            if !done {
-                return Ok(Some(bytes.start));
-            }
-        }
-        let edges = match inner.is_empty() || is_inline {
-            true => [bytes, 0..0],
-            false => [bytes.start..inner.start * BLOCK, inner.end * BLOCK..bytes.end],
-        };
-        for edge in edges
-            .map(|edge| edge.start..edge.end.min(locked.size()))
-            .into_iter()
-            .filter(|edge| !edge.is_empty())
-        {
-            let old = self.read_stored(locked, edge.clone()).await?;
-            if old.iter().any(|byte| *byte != 0) {
-                self.stage(locked, edge.start, &vec![0; old.len()], space).await?;
-            }
-        }
-        self.write_back(locked).await?;
-        Ok(None)
     }
 }

@@ -16,6 +16,7 @@ mod names;
 mod open_bugs;
 mod owners;
 mod prefetching;
+mod punching;
 mod read_errors;
 mod rig;
 mod runaways;

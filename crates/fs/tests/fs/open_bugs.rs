@@ -1,35 +1,10 @@
 //! Promises that are still broken. Each test is expected to fail, and its bug is among the README's known issues.
 
-use std::time::Duration;
-
-use allmend_env::sim::{self, Fault};
-use allmend_env::{known_bug, sleep};
-use allmend_fs::{Allocate, WriteAt};
+use allmend_env::known_bug;
+use allmend_env::sim;
+use allmend_fs::WriteAt;
 
 use crate::rig::*;
-
-const BLOCK: u64 = 4096;
-
-#[test]
-fn a_hole_is_punched_whole_or_not_at_all_in_a_crash() {
-    known_bug("bug-crash-leaves-a-punch-half-done", "half of the hole", || {
-        on_volume(256 * MIB, async |rig| {
-            let (node, heir) = (rig.mount().await, rig.mount().await);
-            let file = node.run(async |fs| put(fs, fs.root(), "file", &[1; 4 * BLOCK as usize]).await);
-            let file = file.await.unwrap();
-            let trap = Trap::set("fs.write_back.before_data", Fault::Delay(Duration::from_secs(5)));
-            let _punch = node.run(async move |fs| {
-                fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 100, 3 * BLOCK).await
-            });
-            trap.sprung().await;
-            sleep(Duration::from_secs(2)).await;
-            rig.kill(&node);
-            let found = heir.run(async move |fs| contents(fs, file).await).await;
-            let zeros = found.iter().filter(|byte| **byte == 0).count() as u64;
-            assert!(zeros == 0 || zeros == 3 * BLOCK, "half of the hole is there: {zeros} zeros");
-        });
-    });
-}
 
 #[test]
 fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
