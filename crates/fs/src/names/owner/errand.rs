@@ -125,12 +125,18 @@ impl Fs {
             drop(entrusted);
             pending().await
         };
+        // An owner that cannot be fenced never counts as gone, and may even come back.
+        let give_up = async {
+            _ = self.unless_unrecoverable(owner, pending::<()>()).await;
+            self.withdraw(owner, errand, term_end).await;
+        };
         let request = (request, reading);
         // The request is polled first, and so is sent first.
         let answer = tokio::select! {
             biased;
             answer = self.ask_and_read_clock(owner, channel, &request) => answer,
             never = withdraw => never,
+            () = give_up => None,
         };
         errands.sent.borrow_mut().remove(&errand);
         Ok(answer)

@@ -219,18 +219,27 @@ fn a_dead_owners_receipt_outlives_its_directory_until_the_asker_has_seen_it() {
 
 #[test]
 fn a_change_ends_though_its_owner_has_died_and_cannot_be_recovered() {
-    allmend_env::known_bug("bug-change-waits-for-an-unrecoverable-owner", "still waits", || {
-        on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_directory(rig).await;
-            let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
-            let offset = superblock.control_offset(owner.run(async |fs| fs.cluster().me().slot).await);
-            let bad_ranges = vec![allmend_disk::BadRange { offset, bytes: 512, reads: true, writes: false }];
-            rig.disk.set_faults(allmend_disk::Faults { bad_ranges, ..Default::default() });
-            let _trap = Trap::set("fs.update.owner_before_answer", Fault::Kill);
-            let call = asker.run(async move |fs| create(fs, dir, "c").await.map(drop));
-            assert!(timeout(Duration::from_secs(60), call).await.is_ok(), "it still waits after a minute");
-            rig.kill(&owner);
-            rig.disk.set_faults(Default::default());
-        });
-    });
+    for step in ["fs.update.owner_before_decision", "fs.update.owner_before_answer"] {
+        for fault in [Fault::Kill, Fault::PauseFor(Duration::from_secs(70))] {
+            on_volume(256 * MIB, async |rig| {
+                let (owner, asker, dir) = owned_directory(rig).await;
+                let superblock = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap();
+                let offset = superblock.control_offset(owner.run(async |fs| fs.cluster().me().slot).await);
+                let bad_ranges =
+                    vec![allmend_disk::BadRange { offset, bytes: 512, reads: true, writes: false }];
+                rig.disk.set_faults(allmend_disk::Faults { bad_ranges, ..Default::default() });
+                let _trap = Trap::set(step, fault);
+                let call = asker.run(async move |fs| create(fs, dir, "c").await.map(drop));
+                assert!(
+                    timeout(Duration::from_secs(60), call).await.is_ok(),
+                    "it still waits after a minute"
+                );
+                // An owner that was only paused goes on meanwhile. The check of the volume judges what it does.
+                sleep(Duration::from_secs(60)).await;
+                rig.kill(&owner);
+                rig.disk.set_faults(Default::default());
+                sleep(Duration::from_secs(30)).await;
+            });
+        }
+    }
 }
