@@ -12,10 +12,10 @@ Each write cuts an unwritten mapping in pieces, and the file's map then needs a 
 
 ## What was tried
 
-The write now makes room in the map: it fills the pieces that earlier writes have left with zeros, and joins them. So scattered writes succeed.
+The write now makes room in the map: it fills the pieces that earlier writes have left with zeros, and joins them. And `fallocate` leaves room for one cut in every leaf. So scattered writes succeed.
 
-That frees nothing in a leaf which separate extents have filled, well over a hundred of them. The write must cut one, since no written block may lie past the size, and there is no block for a new leaf.
+That frees nothing in a leaf whose room has since gone to other items. The write must cut its mapping, since no written block may lie past the size, and there is no block for a new leaf.
 
 ## Test
 
-`space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume`, in `crates/fs/tests/fs/set_aside.rs`, passes. The test after it is expected to fail.
+`space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume`, in `crates/fs/tests/fs/set_aside.rs`, passes, as does the next. The last one there is expected to fail.

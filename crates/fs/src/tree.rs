@@ -135,14 +135,20 @@ impl<'a> Tree<'a> {
 impl Edit<'_> {
     /// Sets the value of `key`.
     pub async fn insert(&mut self, key: u64, value: &[u8]) -> Result<()> {
+        self.insert_leaving(key, value, 0).await
+    }
+
+    /// The same, but it splits the leaf rather than leave it less than `spare_bytes`.
+    pub async fn insert_leaving(&mut self, key: u64, value: &[u8], spare_bytes: usize) -> Result<()> {
         let Path { mut branches, leaf: mut block } = self.tree.path(key).await?;
         let index = block.node().search(key).inspect(|found| block.node_mut().remove(*found));
-        let mut split = self.put(&mut block, index.unwrap_or_else(|higher| higher), key, value)?;
+        let mut split =
+            self.put(&mut block, index.unwrap_or_else(|higher| higher), key, value, spare_bytes)?;
         while let Some((mut parent, index)) = branches.pop() {
             self.relink(&mut parent, index, block);
             if let Some(right) = split {
                 let (key, pointer) = self.store(right);
-                split = self.put(&mut parent, index + 1, key, pointer.as_bytes())?;
+                split = self.put(&mut parent, index + 1, key, pointer.as_bytes(), 0)?;
             }
             block = parent;
         }
@@ -205,8 +211,15 @@ impl Edit<'_> {
 
     /// Makes an item number `index` of `block`. If that overflows it, returns its new right half;
     /// a root instead grows a level.
-    fn put(&mut self, block: &mut Block, index: usize, key: u64, value: &[u8]) -> Result<Option<Block>> {
-        if item_bytes(value.len()) <= block.node().free_bytes() {
+    fn put(
+        &mut self,
+        block: &mut Block,
+        index: usize,
+        key: u64,
+        value: &[u8],
+        spare_bytes: usize,
+    ) -> Result<Option<Block>> {
+        if item_bytes(value.len()) + spare_bytes <= block.node().free_bytes() {
             block.node_mut().insert(index, key, value);
             return Ok(None);
         }

@@ -1,6 +1,6 @@
 //! Space that was set aside past a file's size can be written on a full volume.
 
-use allmend_fs::{Allocate, Fs, WriteAt};
+use allmend_fs::{Allocate, Fs, SetXattr, WriteAt};
 
 use crate::rig::*;
 
@@ -8,12 +8,16 @@ const BLOCK: u64 = 4096;
 const KEEP_SIZE: Allocate = Allocate::Reserve { keep_size: true };
 
 async fn fill(fs: &Fs) {
-    let mut count = 0;
+    let (rest, mut count) = (create(fs, fs.root(), "rest").await.unwrap(), 0);
     for bytes in [MIB, 5000, 0] {
         while put(fs, fs.root(), &count.to_string(), &noise(0, bytes)).await.is_ok() {
             count += 1;
         }
         count += 1;
+    }
+    let mut size = 0;
+    while fs.allocate(&rest, KEEP_SIZE, size, BLOCK).await.is_ok() {
+        size += BLOCK;
     }
 }
 
@@ -38,25 +42,36 @@ fn space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume() 
 }
 
 #[test]
-fn space_set_aside_in_as_many_extents_as_a_leaf_holds_can_be_written_on_a_full_volume() {
+fn space_set_aside_in_more_extents_than_a_leaf_holds_can_be_written_on_a_full_volume() {
+    on_volume(256 * MIB, async |rig| {
+        let write = rig.mount().await.run(async |fs| {
+            let file = create(fs, fs.root(), "scattered").await.unwrap();
+            for number in 0..600 {
+                fs.allocate(&file, KEEP_SIZE, 4 * number * BLOCK, 3 * BLOCK).await.unwrap();
+            }
+            fill(fs).await;
+            for number in 0..600 {
+                fs.write(&file, WriteAt::Offset((4 * number + 1) * BLOCK), b"pixels").await.unwrap();
+            }
+        });
+        write.await;
+    });
+}
+
+#[test]
+fn space_set_aside_can_be_written_on_a_full_volume_though_attributes_have_filled_the_inode() {
     allmend_env::known_bug("bug-keep-size-space-says-enospc", "NoSpace", || {
         on_volume(256 * MIB, async |rig| {
             let write = rig.mount().await.run(async |fs| {
-                let probe = create(fs, fs.root(), "probe").await.unwrap();
-                let file = create(fs, fs.root(), "scattered").await.unwrap();
-                for number in 0.. {
-                    fs.allocate(&probe, KEEP_SIZE, 4 * number * BLOCK, 3 * BLOCK).await.unwrap();
-                    if fs.getattr(probe.file()).await.unwrap().blocks > 3 * (number + 1) {
+                let file = create(fs, fs.root(), "labelled").await.unwrap();
+                fs.allocate(&file, KEEP_SIZE, 0, 3 * BLOCK).await.unwrap();
+                fill(fs).await;
+                for name in (0..400).map(|number| format!("user.{number}")) {
+                    if fs.setxattr(file.file(), name.as_bytes(), b"", SetXattr::Create).await.is_err() {
                         break;
                     }
-                    fs.allocate(&file, KEEP_SIZE, 4 * number * BLOCK, 3 * BLOCK).await.unwrap();
                 }
-                let (rest, mut size) = (create(fs, fs.root(), "rest").await.unwrap(), 0);
-                fill(fs).await;
-                while fs.allocate(&rest, KEEP_SIZE, size, BLOCK).await.is_ok() {
-                    size += BLOCK;
-                }
-                fs.write(&file, WriteAt::Offset(0), b"pixels").await
+                fs.write(&file, WriteAt::Offset(BLOCK), b"pixels").await
             });
             write.await.unwrap();
         });
