@@ -2,21 +2,24 @@
 //!
 //! The images that a loss leaves doubtful (see `allmend_journal::salvage`) are written only where they can do
 //! no harm: not over a newer version, and not over a block that a file has for anything else. The home of a
-//! reused block can hold any bytes, so only a walk of the whole volume tells the second case.
+//! reused block can hold any bytes, so only a walk of the whole volume tells the second case. Nor is an inode
+//! written whose block is free elsewhere: another node has deleted that file, and its data blocks may have been anybody's since.
 //!
 //! The journals are closed afterwards, so a salvage that is cut short is repeated.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::item::{CONTENT, DirEntry, Mapping};
 use allmend_format::{Block, BlockAddr, BlockKind, Extent, Owner, Slot};
 use allmend_journal::salvage;
 
 use crate::census::Census;
-use crate::claims::{Claimant, union, within};
+use crate::claims::{Claim, Claimant, union, within};
 use crate::repair::write_homes;
 use crate::survey::Survey;
-use crate::volume::Volume;
+use crate::volume::{Volume, expect};
 use crate::{Findings, Options, Result, mark};
 
 /// How many homes are compared at a time.
@@ -60,7 +63,10 @@ pub(crate) async fn write_what_is_safe(
     if newer.is_empty() {
         return Ok(());
     }
-    let uses = Uses::of(volume, &Survey::take_from(census, volume, options).await?.census, &outdated, &newer);
+    let census = Survey::take_from(census, volume, options).await?.census;
+    let deleted = deleted_elsewhere(volume, &census, slots, &outdated, &newer).await?;
+    newer.retain(|image| !deleted.contains(&image.owner()));
+    let uses = Uses::of(volume, &census, &outdated, &newer);
     newer.retain(|image| uses.allow(image));
     allmend_env::failpoint("fsck.salvage.before_doubtful").await;
     write_homes(volume, &newer).await
@@ -86,6 +92,41 @@ async fn newer_than_home(volume: &Volume, images: Vec<Block>) -> Result<(Vec<Blo
         }
     }
     Ok((newer, outdated))
+}
+
+/// The files among `images`, which are sorted, whose inodes' blocks are free in a group or in the pool of a sound journal.
+async fn deleted_elsewhere(
+    volume: &Volume,
+    census: &Census,
+    damaged: &[Slot],
+    outdated: &BTreeSet<Owner>,
+    images: &[Block],
+) -> Result<BTreeSet<Owner>> {
+    let superblock = &volume.superblock;
+    let is_sound_pool =
+        |claim: &&Claim| matches!(claim.by(), Claimant::Pool(slot) if !damaged.contains(&slot));
+    let pools = union(census.claims.iter().filter(is_sound_pool).map(|claim| claim.extent()));
+    let (mut deleted, mut bitmaps) = (BTreeSet::new(), BTreeMap::new());
+    for inode in
+        images.iter().filter(|it| it.kind() == Some(BlockKind::Inode) && !outdated.contains(&it.owner()))
+    {
+        let Some(group) = superblock.group_of(inode.addr().into()) else { continue };
+        let number = inode.addr().0 - superblock.group_space(group).start.0;
+        let (addr, bit) =
+            (superblock.bitmap(group, (number / BITMAP_BLOCKS) as usize), number % BITMAP_BLOCKS);
+        if let Entry::Vacant(entry) = bitmaps.entry(addr) {
+            entry.insert(match images.binary_search_by_key(&addr, Block::addr) {
+                Ok(index) => Some(images[index].clone()),
+                Err(_) => expect(volume.fetch_one(addr).await?, BlockKind::Bitmap, group).ok(),
+            });
+        }
+        let is_free =
+            bitmaps[&addr].as_ref().is_some_and(|it| it.bit_runs(bit..bit + 1, false).next().is_some());
+        if is_free || within(&pools, inode.addr().into()).next().is_some() {
+            deleted.insert(inode.owner());
+        }
+    }
+    Ok(deleted)
 }
 
 /// The contents that `image` holds, if it is a leaf of a file's tree.

@@ -192,6 +192,20 @@ fn a_salvage_leaves_alone_a_block_that_another_file_has_reused() {
     });
 }
 
+/// Brought back, it would map blocks that may have been another file's.
+#[test]
+fn a_salvage_brings_back_no_file_that_another_node_has_deleted_though_its_tombstone_is_gone() {
+    lose_the_release_before(async |fs, specimen, old| {
+        let (new, file) = write_file(fs, specimen.file("/docs"), "new", 0).await.unwrap();
+        fs.unlink(specimen.file("/docs"), b"old").await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        fs.write(&file, WriteAt::End, &[b'x'; BLOCK_BYTES]).await.unwrap();
+        fs.flush(&file).await.unwrap();
+        assert!(specimen.disk.peek(old.block().offset(), BLOCK_BYTES) == [b'x'; BLOCK_BYTES], "no reuse");
+        fs.setattr(new, allmend_fs::SetAttr { size: Some(0), ..Default::default() }).await.unwrap();
+    });
+}
+
 /// Two nodes make files, and delete each other's, so that blocks change hands all the time. Both die, and one
 /// commit is lost. The files that the other node made and nobody else touched must come through whole.
 #[test]
