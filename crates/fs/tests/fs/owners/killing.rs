@@ -261,19 +261,22 @@ fn a_change_is_not_made_for_a_mount_that_has_ended_though_its_node_has_yet_to_no
 #[test]
 fn no_name_appears_just_after_its_asker_has_lost_power() {
     known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it appeared", || {
-        on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_directory(rig).await;
-            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
-            drop(asker.run(async move |fs| change(fs, dir, 0).await));
-            trap.sprung().await;
-            sim::set_link_delay(asker.host, owner.host, DELAY / 10);
-            sleep(DELAY / 50).await;
-            asker.host.power_off();
-            rig.kill(&asker);
-            let found = owner.run(async move |fs| entries(fs, dir).await).await;
-            sleep(DELAY).await;
-            assert!(owner.run(async move |fs| entries(fs, dir).await).await == found, "it appeared");
-        });
+        // What was on its way when the power went is lost in some seeds.
+        for seed in 1..=20 {
+            on_seeded_volume(seed, 256 * MIB, async |rig| {
+                let (owner, asker, dir) = owned_directory(rig).await;
+                let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+                drop(asker.run(async move |fs| change(fs, dir, 0).await));
+                trap.sprung().await;
+                sim::set_link_delay(asker.host, owner.host, DELAY / 10);
+                sleep(DELAY / 50).await;
+                asker.host.power_off();
+                rig.kill(&asker);
+                let found = owner.run(async move |fs| entries(fs, dir).await).await;
+                sleep(DELAY).await;
+                assert!(owner.run(async move |fs| entries(fs, dir).await).await == found, "it appeared");
+            });
+        }
     });
 }
 
