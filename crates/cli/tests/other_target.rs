@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use allmend_device::{PathState, PathStatus};
 use allmend_iscsi::wire::scsi::access_state::{OPTIMIZED, STANDBY, TRANSITIONING};
 use allmend_iscsi::{Chap, Options};
 use common::*;
@@ -96,7 +97,9 @@ fn writes_in_flight_on_a_portal_group_that_goes_away_are_drained_from_the_other(
         disk.register(7).await.and(disk.reserve().await).unwrap();
         let registrations = async || disk.read_keys().await.unwrap().iter().filter(|key| **key == 7).count();
         for group in [1, 2, 1, 2] {
-            while registrations().await < 2 {}
+            // A path is listed before it is admitted, and a write that was sent before that needs a reset.
+            let is_active = |path: &PathStatus| path.state == PathState::Active;
+            while registrations().await < 2 || !disk.stats().paths.iter().all(is_active) {}
             let failovers = disk.stats().failovers;
             let switched = std::thread::spawn(move || switch(group, false, OPTIMIZED));
             let lane = async |offset: u64| {
