@@ -285,7 +285,10 @@ impl Watch {
                 true
             }
             Some(State::Suspect | State::Void) => {
-                lags || is_stranded || silence.length() >= peers.port(ward).patience(me)
+                // A new guardian may know the heartbeat from a sweep, and have only just begun to ask.
+                let port = peers.port(ward);
+                let is_known = port != Port::Silent || peers.unanswered_by(ward) >= me.timing.fence_after / 3;
+                lags || is_stranded || (is_known && silence.length() >= port.patience(me))
             }
             Some(State::Evicted | State::Expired) => true,
             _ => false,

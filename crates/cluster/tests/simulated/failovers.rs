@@ -149,6 +149,22 @@ fn an_array_that_answers_nobody_for_a_minute_and_then_some_sooner_than_others_ge
     });
 }
 
+/// The last to lose the disk inherits wards that it has watched on the disk, and never spoken to.
+#[test]
+fn nor_does_one_that_drops_the_nodes_one_after_another() {
+    simulate(96, async || {
+        let farm = two_controllers(4).await;
+        farm.chatter.set(None);
+        for index in 0..4 {
+            sim::cut(farm.host(index), farm.disk.host());
+            sleep(ms(1000 + random() % 1500)).await;
+        }
+        sim::mend_all();
+        sleep(ms(5000)).await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (4, 0));
+    });
+}
+
 #[test]
 fn a_node_that_dies_in_a_long_failover_is_recovered_as_soon_as_any_other_has_the_disk() {
     simulate(4, async || {
