@@ -61,6 +61,8 @@ pub struct Faults {
     pub refuses_resets: bool,
     /// PREEMPT AND ABORT is answered as a command that the disk does not have.
     pub refuses_preemptions: bool,
+    /// The disk says that it is Linux's LIO, and like that answers PREEMPT AND ABORT without waiting for any write.
+    pub preempts_like_lio: bool,
     /// There is room for this many registrations.
     pub registrations_max: u32,
 }
@@ -117,6 +119,7 @@ impl Default for Faults {
             silent_aborts: false,
             refuses_resets: false,
             refuses_preemptions: false,
+            preempts_like_lio: false,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }
     }

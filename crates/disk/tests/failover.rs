@@ -447,6 +447,33 @@ fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
     });
 }
 
+#[test]
+fn on_lio_a_write_that_is_held_behind_a_lost_portal_does_not_undo_a_later_one() {
+    allmend_env::known_bug("bug-lio-preempts-without-waiting", "the older write has won", || {
+        simulate(1, async || {
+            let lio = Faults {
+                preempts_like_lio: true,
+                unabortable_writes: true,
+                late_writes_ms: 1,
+                ..Faults::default()
+            };
+            let slow = SlowRange { offset: 0, bytes: LANE_BYTES as u64, delay_ms: 5000 };
+            let array = new_array(2, Faults { slow_ranges: vec![slow], ..lio.clone() });
+            let disk = registered(&array, WRITER).await.urgent();
+            sleep(ms(100)).await;
+            let lose_the_portal = async {
+                sleep(ms(100)).await;
+                array.set_faults(lio);
+                array.set_controller(0, Dead);
+            };
+            futures::future::join(disk.write(0, filled(1, LANE_BYTES)), lose_the_portal).await.0.unwrap();
+            disk.write(0, filled(2, LANE_BYTES)).await.unwrap();
+            sleep(ms(6000)).await;
+            assert!(array.peek(0, LANE_BYTES) == [2; LANE_BYTES], "the older write has won");
+        });
+    });
+}
+
 /// Nobody can end its session there, just as on an array that lets nobody log in under another's name.
 #[test]
 fn nor_do_they_land_if_they_were_waiting_at_a_hung_controller() {

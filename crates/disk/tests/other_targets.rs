@@ -3,15 +3,21 @@
 //! `scripts/test-against-lio` runs this on Linux's own. For any other, name it in `ALLMEND_TEST_DISK`, and
 //! its secret's file in `ALLMEND_TEST_CHAP`, and pass `--ignored --test-threads 1`.
 
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
-use allmend_env::{block_on, random};
+use allmend_env::{block_on, random, sleep, timeout};
 use allmend_iscsi::{Chap, Disk, Error, Options, Preempt, Swap};
 use bytes::Bytes;
 use futures::future::join_all;
 
 async fn connect() -> Disk {
-    let url = std::env::var("ALLMEND_TEST_DISK").expect("set ALLMEND_TEST_DISK").parse().unwrap();
+    connect_to("ALLMEND_TEST_DISK").await
+}
+
+async fn connect_to(variable: &str) -> Disk {
+    let url = std::env::var(variable).unwrap_or_else(|_| panic!("set {variable}")).parse().unwrap();
     let chap = std::env::var("ALLMEND_TEST_CHAP").ok().map(|path| Chap::from_file(path.as_ref()).unwrap());
     allmend_iscsi::connect(&url, Options { chap, ..Options::default() }).await.unwrap()
 }
@@ -34,7 +40,7 @@ fn data_of_every_size_comes_back_with_hundreds_of_commands_waiting() {
         join_all((0..600).map(|index| round_trip(index * 4096, 4096))).await;
         disk.flush().await.and(disk.unmap(0, 1 << 20).await).unwrap();
         // LIO pings after 15 s, and gives up 30 s later on an initiator that does not answer.
-        allmend_env::sleep(Duration::from_secs(50)).await;
+        sleep(Duration::from_secs(50)).await;
         round_trip(0, 512).await;
         assert_eq!(disk.stats().reconnects, 0);
     });
@@ -66,7 +72,7 @@ fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
             {}
         }));
         let fence = async {
-            allmend_env::sleep(Duration::from_millis(200)).await;
+            sleep(Duration::from_millis(200)).await;
             assert_eq!(fencer.preempt_and_abort(2).await, Ok(Preempt::Done));
             fencer.read(0, 17 << 16).await.unwrap()
         };
@@ -82,4 +88,54 @@ fn a_preempted_initiator_is_refused_and_the_other_goes_on() {
         assert_eq!(victim.write(0, vec![6; 512].into()).await, Err(Error::Fenced));
         fencer.unregister().await.unwrap();
     });
+}
+
+fn serve_slow_disk(is_served: bool) {
+    let switch = std::env::var("ALLMEND_TEST_SWITCH").expect("set ALLMEND_TEST_SWITCH");
+    let mut stream = TcpStream::connect(switch).unwrap();
+    writeln!(stream, "slow {}", u8::from(is_served)).unwrap();
+    assert_eq!(io::read_to_string(stream).unwrap(), "done\n");
+}
+
+#[test]
+#[ignore = "needs another target, which holds writes to its first MiB for 2 s and to its second for 8 s"]
+fn a_fence_outlasts_the_writes_that_the_disk_holds() {
+    const DISK: &str = "ALLMEND_TEST_SLOW_DISK";
+    serve_slow_disk(true);
+    block_on(async {
+        let fencer = connect_to(DISK).await;
+        fencer.register(1).await.and(fencer.reserve().await).unwrap();
+        for (offset, seconds) in [(0, 2), (1 << 20, 8)] {
+            for (dies, has_slot) in [(false, false), (false, true), (true, false), (true, true)] {
+                let (wake, woken) = std::sync::mpsc::channel::<()>();
+                let (tell, told) = tokio::sync::oneshot::channel();
+                std::thread::spawn(move || {
+                    block_on(async {
+                        let victim = connect_to(DISK).await;
+                        victim.register(2).await.unwrap();
+                        let _ = timeout(Duration::from_millis(300), victim.write(offset, noise(512))).await;
+                        tell.send(()).unwrap();
+                        if !dies {
+                            let _ = woken.recv();
+                        }
+                    });
+                });
+                told.await.unwrap();
+                sleep(Duration::from_millis(200)).await;
+                if has_slot {
+                    fencer.end_sessions(2).await.unwrap();
+                }
+                assert_eq!(fencer.preempt_and_abort(2).await, Ok(Preempt::Done));
+                let fenced = fencer.read(offset, 512).await.unwrap();
+                sleep(Duration::from_secs(seconds)).await;
+                assert!(
+                    fencer.read(offset, 512).await.unwrap() == fenced,
+                    "a write has landed after the fence"
+                );
+                drop(wake);
+            }
+        }
+        fencer.unregister().await.unwrap();
+    });
+    serve_slow_disk(false);
 }

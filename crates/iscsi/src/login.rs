@@ -30,6 +30,9 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIRECTS_MAX: usize = 4;
 const ROUNDS_MAX: usize = 16;
 
+/// The kind of error for a target that takes the connection, and does not answer the login in time.
+pub(crate) const UNANSWERED: io::ErrorKind = io::ErrorKind::ResourceBusy;
+
 /// All that it takes to log in, again and again.
 pub(crate) struct Portal {
     /// They are tried in this order.
@@ -309,7 +312,8 @@ impl Link {
                 self.inbox.receive(&mut self.stream).await
             };
             let answer = allmend_env::timeout(ANSWER_TIMEOUT, round_trip).await;
-            let answer = answer.map_err(|_| io::Error::other("the target does not answer the login"))??;
+            let answer =
+                answer.map_err(|_| io::Error::new(UNANSWERED, "the target does not answer the login"))??;
             if answer.header.opcode() != kind || text.len() + answer.data.len() > TEXT_BYTES_MAX {
                 return Err(violation("the answer is not an iSCSI target's; check the port"));
             }

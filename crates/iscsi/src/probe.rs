@@ -25,6 +25,8 @@ pub(crate) struct Unit {
     pub durability: Durability,
     /// Whether it fails to tell sessions of one name apart when it checks a write, as LIO does.
     pub fences_by_name: bool,
+    /// Whether it answers PREEMPT AND ABORT only once the victim's writes have ended. LIO does not.
+    pub preemption_waits: bool,
 }
 
 /// What it takes to make a write durable.
@@ -87,6 +89,7 @@ impl Unit {
             Err(Error::Rejected(_)) => Bytes::new(),
             other => other?,
         };
+        let is_lio = inquire(session, lun).await?.get(8..15) == Some(b"LIO-ORG");
         Ok(Unit {
             lun,
             capacity_bytes,
@@ -97,7 +100,8 @@ impl Unit {
             unmap_bytes_max: UNMAP_BYTES_MAX.min(number(&limits, 20, 4) * SECTOR_BYTES as u64),
             compares_and_writes: number(&limits, 5, 1) > 0,
             durability: durability(session, lun).await?,
-            fences_by_name: inquire(session, lun).await?.get(8..15) == Some(b"LIO-ORG"),
+            fences_by_name: is_lio,
+            preemption_waits: !is_lio,
         })
     }
 }

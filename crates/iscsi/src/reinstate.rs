@@ -5,23 +5,26 @@
 //! the victim's paths, upon which the target must end the old session (RFC 7143, 6.3.5). The victim then has to log
 //! in again, and looks for the reservation and its own fence before it sends anything.
 //!
-//! The fence does not rest on this. An array may refuse, as one does that has a secret for each initiator.
+//! An array may refuse, as one does that has a secret for each initiator, and the fence does not rest on this. But on
+//! LIO it does. Its preemption waits for no write, and only this login waits for those of the old session.
 //!
 //! The same login is the only way to remove a registration without having one, which a full table calls for.
 
 use std::time::Duration;
 
-use allmend_env::{reached, spawn, timeout};
+use allmend_env::{now, reached, spawn, timeout};
 use futures::future::join_all;
 
 use crate::aside::Aside;
 use crate::keys;
+use crate::login::{Portal, UNANSWERED};
+use crate::probe::Unit;
 use crate::queue::Request;
 use crate::session::Session;
 use crate::wire::number;
 use crate::wire::scsi::action;
 
-/// How long a fence waits for these logins. They go on afterwards.
+/// How long a fence waits for these logins, on a disk whose preemption waits. They go on afterwards.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// The most that an allocation length can ask for. It has room for about 700 registrations.
 const STATUS_BYTES: usize = 0xfffc;
@@ -40,7 +43,8 @@ pub(crate) fn read_full_status() -> Request {
 }
 
 /// Ends the sessions that `status` lists under the family of `victim`.
-pub(crate) async fn end_sessions(session: &Session, status: &[u8], victim: u64) {
+pub(crate) async fn end_sessions(session: &Session, unit: &Unit, status: &[u8], victim: u64) {
+    let retry_for = if unit.preemption_waits { Duration::ZERO } else { session.resets.command_timeout.get() };
     let (listed, mut logins) = (parse(status), Vec::new());
     for path in session.paths.borrow().iter() {
         // Our own registrations tell which target port each of our portals leads to.
@@ -50,18 +54,33 @@ pub(crate) async fn end_sessions(session: &Session, status: &[u8], victim: u64) 
         };
         for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == victim && leads_to(nexus)) {
             let portal = path.portal.posing_as(nexus.initiator_name.clone(), nexus.isid);
-            logins.push(spawn(async move {
-                match portal.log_in().await {
-                    Ok(link) => {
-                        reached("a fenced node's session was ended");
-                        spawn(link.log_out());
-                    }
-                    Err(error) => tracing::debug!("cannot end a fenced node's session at {portal}: {error}"),
-                }
-            }));
+            logins.push(spawn(end_session(portal, retry_for)));
         }
     }
-    let _ = timeout(PATIENCE, join_all(logins)).await;
+    if unit.preemption_waits {
+        let _ = timeout(PATIENCE, join_all(logins)).await;
+    } else {
+        join_all(logins).await;
+    }
+}
+
+/// Logs in through `portal`. A login that the target holds is begun anew for as long as `retry_for`. LIO takes one at a
+/// time, so the answer to a later one shows that the first has done its work.
+async fn end_session(portal: Portal, retry_for: Duration) {
+    let began = now();
+    loop {
+        match portal.log_in().await {
+            Ok(link) => {
+                reached("a fenced node's session was ended");
+                spawn(link.log_out());
+                return;
+            }
+            Err(error) if error.kind() == UNANSWERED && began.elapsed() < retry_for => {
+                tracing::warn!("waiting for the disk at {portal} to end a fenced node's session");
+            }
+            Err(error) => return tracing::debug!("cannot end a fenced node's session at {portal}: {error}"),
+        }
+    }
 }
 
 /// Logs in as one of the paths that `status` lists under the family of `dead`, and gives up its registration.

@@ -75,7 +75,7 @@ impl Fencing for Initiator {
         if *session.standing.borrow() == Standing::Fenced {
             return Err(Error::Fenced);
         }
-        reinstate::end_sessions(session, &status, keys::family(victim_key)).await;
+        reinstate::end_sessions(session, &self.shared.unit, &status, keys::family(victim_key)).await;
         Ok(())
     }
 
@@ -88,7 +88,7 @@ impl Fencing for Initiator {
         let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
         let evicted = keys::evict(async |request| self.send(request).await, own_key, victim).await;
         if evicted.is_ok() {
-            reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
+            reinstate::end_sessions(&self.shared.session.0, &self.shared.unit, &status, victim).await;
         }
         match evicted {
             Ok(Proof::Whole) => Ok(Preempt::Done),

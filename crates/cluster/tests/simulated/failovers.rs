@@ -205,6 +205,30 @@ fn a_write_that_is_held_for_a_minute_lands_before_the_replay_though_its_fencer_h
 }
 
 #[test]
+fn so_it_does_on_lio_whose_preemption_waits_for_nothing() {
+    simulate(24, async || {
+        let farm = Farm::format_array(8, pick(&[1, 2])).await;
+        farm.disk.set_faults(Faults { preempts_like_lio: true, ..Faults::default() });
+        farm.mount_all(0..4).await;
+        let (victim, delay_ms) = (farm.node(0).me(), pick(&[4500, 20_000]));
+        hold_journal_write(&farm, victim, delay_ms).await;
+        farm.disk.set_faults(Faults { preempts_like_lio: true, ..farm.disk.faults() });
+        pick(&[Host::kill, Host::pause])(farm.host(0));
+        let fencer = trap("cluster.recover.before_fence", Fault::Delay(ms(0)));
+        let took = until("it is being fenced", || fencer.get().is_some()).await;
+        if pick(&[false, true]) {
+            sleep(ms(500)).await;
+            fencer.get().unwrap().kill();
+        }
+        let took = took + until("it is gone", || farm.all_see(victim, None)).await;
+        assert!(took < ms(u64::from(delay_ms) + 3000), "it took {took:?}");
+        sleep(ms(delay_ms.into())).await;
+        let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
 fn a_write_on_the_wire_does_not_land_after_the_replay_though_the_fencer_dies_and_the_reservation_goes() {
     simulate(8, async || {
         let farm = Farm::format_array(8, pick(&[1, 2])).await;

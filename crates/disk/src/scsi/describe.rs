@@ -18,10 +18,16 @@ fn fields(bytes: usize, fields: &[(usize, usize, u64)]) -> Vec<u8> {
 }
 
 /// `controller` is the one that is asked, if there are several.
-pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool, controller: Option<usize>) -> Outcome {
+pub(super) fn inquiry(
+    cdb: Cdb,
+    store: &dyn Store,
+    vendor: &[u8; 8],
+    lun_exists: bool,
+    controller: Option<usize>,
+) -> Outcome {
     const NO_DEVICE: u8 = 0x7f;
     let mut data = match (cdb.0[1], cdb.0[2]) {
-        (0, 0) => standard_inquiry(controller.is_some()),
+        (0, 0) => standard_inquiry(vendor, controller.is_some()),
         (1, page) => {
             let mut data = product_page(page, store).ok_or(Sense::INVALID_FIELD)?;
             if let Some(tag) = controller.map(|index| controller::tag(index).into()).filter(|_| page == 0x83)
@@ -45,7 +51,7 @@ pub(super) fn inquiry(cdb: Cdb, store: &dyn Store, lun_exists: bool, controller:
     Ok(Done::giving(data, cdb.field(3, 2)))
 }
 
-fn standard_inquiry(has_alua: bool) -> Vec<u8> {
+fn standard_inquiry(vendor: &[u8; 8], has_alua: bool) -> Vec<u8> {
     const IMPLICIT_ALUA_AND_SEVERAL_PORTS: u64 = 0x1010;
     let mut data = fields(
         74,
@@ -61,7 +67,8 @@ fn standard_inquiry(has_alua: bool) -> Vec<u8> {
             (64, 2, 0x04c0), // and SBC-3
         ],
     );
-    data[8..36].copy_from_slice(b"ALLMEND SHARED DISK     0001");
+    data[8..16].copy_from_slice(vendor);
+    data[16..36].copy_from_slice(b"SHARED DISK     0001");
     data
 }
 

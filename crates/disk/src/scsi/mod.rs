@@ -186,7 +186,8 @@ impl Task {
         // These three answer whatever state the unit is in.
         match cdb.op() {
             op::INQUIRY => {
-                return describe::inquiry(cdb, store, self.lun == 0, has_alua.then_some(controller));
+                let vendor = if self.faults.preempts_like_lio { b"LIO-ORG " } else { b"ALLMEND " };
+                return describe::inquiry(cdb, store, vendor, self.lun == 0, has_alua.then_some(controller));
             }
             op::REPORT_LUNS => return describe::luns(cdb),
             _ if self.lun != 0 => return Err(Sense::NO_SUCH_LUN.into()),

@@ -61,7 +61,7 @@ impl Task {
         } else {
             apply()?
         };
-        if action == action::PREEMPT_AND_ABORT {
+        if action == action::PREEMPT_AND_ABORT && !self.faults.preempts_like_lio {
             self.session.target.backend.drain(|port| preempted.contains(port)).await;
         }
         Ok(Done::took(PARAMETER_BYTES))
