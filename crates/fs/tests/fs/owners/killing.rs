@@ -151,6 +151,81 @@ fn what_a_successor_finds_stays_so_however_late_the_killed_callers_request_arriv
     }
 }
 
+/// The longer pause gets the owner fenced. A successor looks, saves every name that it has found, and looks again later.
+#[test]
+fn what_a_successor_on_any_node_saves_stays_wherever_the_owner_is_paused() {
+    let steps = ["fs.update.owner_before_decision", "fs.commit.before", "fs.update.owner_before_durable"];
+    for (step, pause) in steps.into_iter().flat_map(|step| [(step, DELAY / 2), (step, DELAY * 10)]) {
+        let places = if pause < DELAY { 3 } else { 2 };
+        for (kind, place) in (0..5).flat_map(|kind| (0..places).map(move |place| (kind, place))) {
+            on_volume(256 * MIB, async |rig| {
+                let third = rig.mount().await;
+                let (owner, asker, dir) = owned_directory(rig).await;
+                let found = third.run(async move |fs| [find(fs, dir, "a").await, find(fs, dir, "b").await]);
+                assert!(found.await.iter().all(Option::is_some));
+                let (host, is_paused) = (owner.host, Rc::new(Cell::new(false)));
+                let noted = is_paused.clone();
+                sim::on_failpoint(move |at, name| {
+                    (at == host && name == step && !noted.replace(true)).then_some(Fault::PauseFor(pause))
+                });
+                let interrupt = Interrupt::default();
+                let heeded = interrupt.clone();
+                let call = asker.run(async move |fs| heeded.scope(change(fs, dir, kind)).await);
+                sleep(DELAY / 20).await;
+                assert!(is_paused.get(), "{step}, {kind}");
+                asker.run(async move |_| interrupt.raise_and_wait().await).await;
+
+                let succeed = [&asker, &third, &owner][place].run(async move |fs| {
+                    let mut saved = Vec::new();
+                    for name in ["a", "b", "c"] {
+                        let Some(file) = find(fs, dir, name).await else { continue };
+                        let handle = fs.open(file).await.unwrap().0;
+                        let pixels = name.to_uppercase();
+                        fs.write(&handle, WriteAt::Offset(0), pixels.as_bytes()).await.unwrap();
+                        fs.fsync(&handle).await.unwrap();
+                        saved.push(format!("{name}={pixels}"));
+                    }
+                    saved.join(" ")
+                });
+                let saved = succeed.await;
+                _ = call.await;
+                sleep(pause + DELAY).await;
+                assert_eq!(state(&third, dir).await, saved, "{step} for {pause:?}, {kind}, {place}");
+                if pause > DELAY {
+                    rig.kill(&owner);
+                }
+            });
+        }
+    }
+}
+
+/// No confirmation comes in time, so the asker has to take the directory.
+#[test]
+fn every_change_is_made_over_a_link_that_is_too_slow_for_confirmations() {
+    for (kind, millis) in (0..5).flat_map(|kind| [90, 150, 300].map(|millis| (kind, millis))) {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let delay = Duration::from_millis(millis);
+            sim::set_link_delay(asker.host, owner.host, delay);
+            sim::set_link_delay(owner.host, asker.host, delay);
+            let is_done = Rc::new(Cell::new(false));
+            let stops = is_done.clone();
+            let busy = owner.run(async move |fs| {
+                while !stops.get() {
+                    drop(create(fs, dir, "busy").await.unwrap());
+                    fs.unlink(dir, b"busy").await.unwrap();
+                    sleep(DELAY / 100).await;
+                }
+            });
+            let began = now();
+            asker.run(async move |fs| change(fs, dir, kind).await).await.unwrap();
+            assert!(began.elapsed() < delay * 100, "{kind}, {delay:?}: {:?}", began.elapsed());
+            is_done.set(true);
+            busy.await;
+        });
+    }
+}
+
 /// This takes no file's lock, and so does not wait for an asker.
 async fn entries(fs: &Fs, dir: FileId) -> Vec<(Vec<u8>, FileId)> {
     let mut found = Vec::new();
