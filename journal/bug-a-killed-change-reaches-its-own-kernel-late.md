@@ -1,27 +1,25 @@
-# A killed program's change reaches its own kernel late
-
-**Open.**
+# A killed program's change reached its own kernel late
 
 ## How it showed
 
-In about one seed in 300 of `--syscalls --kills all`, on `607553d`. A program is killed in a call whose change has been made, and is reaped. For a moment its successor on the same node meets the old state:
-
-| Seeds | The killed call | What the successor got |
-|---|---|---|
-| 457, and by their look 65, 794 and 1767 | `chown` | `EPERM` from a `chmod` by the new owner |
-| 732 | `open` with `O_TRUNC` | the old size from `SEEK_END`, through another inode of the file |
-
-Seeds 726, 1197, 2345, 2669 and 2683 fail on sizes or bytes, and 1300, 1626 and 2387 on rights. They have not been traced.
+In about one seed in 300 of `--syscalls --kills all`. A program is killed in a call whose change has been made, and is reaped. For a moment its successor meets the old state:
+`EPERM` from the new owner's `chmod` after a `chown`, or the old end in an asynchronous read after a truncate or an allocation that extended the file.
 
 ## Cause
 
-The caller is answered `EINTR` at once, so the kernel does not apply the change. The node puts the kernel right only when the call has run to its end (`Adapter::undo`).
+The caller was answered `EINTR` at once, so the kernel did not apply the change. The node put the kernels right only when the call had run to its end (`Adapter::undo`).
 
-## What was tried
+## Fix
 
-Nothing yet. A [rename that has been made](bug-a-killed-rename-made-lookups-say-estale.md) is now answered with success, and the same should do for a `SETATTR`.
-The attributes of the file's other inodes can be expired before the answer, since that never blocks.
+A write, an allocation or a `SETATTR` that has changed something is no longer abandoned at once. It runs to its end first. One that then fails spreads the size that it has left, before its answer. A write always fails, or the kernel would send its next piece.
+From 0.4 s after the change it waits for no other node, and the telling goes on alone. Only 0.2 s later still is it abandoned.
+
+[What a silent node or a stalled disk leaves](bug-killed-extension-is-announced-late.md) is still open.
 
 ## Test
 
-`a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped`, in `crates/cli/tests/killing.rs`, is expected to fail.
+`a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped` and `every_kernel_hears_of_a_truncate_that_a_kill_has_stopped_half_way`, in `crates/cli/tests/killing.rs`, and `--kills all`.
+
+## Cost
+
+A killed program whose change has been made can take 0.6 s to end, where it took 0.2 s.

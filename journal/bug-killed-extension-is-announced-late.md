@@ -15,11 +15,14 @@ and the word came just afterwards.
 
 ## Cause
 
-Those go by the kernel's size, and a call normally returns only once every node has raised that. A killed caller is let go without waiting.
+Those go by the kernel's size, and a call normally returns only once every node has raised that. A killed caller waits only 0.4 s for that.
+
+The same holds for the owner that a `chown` has set, by which a kernel judges a change through a descriptor. No kernel can be given it while the file's lock waits for a stalled disk, not even the caller's own.
 
 ## What was tried
 
-Nothing that was kept. To raise a size can mean waiting for a read, and so for the disk. A killed program would then hang through an outage.
+A killed caller is now [kept while the kernels are told](bug-a-killed-change-reaches-its-own-kernel-late.md), which ends the bug unless a node or the disk is silent for longer than 0.4 s.
+To keep it until then would break the promise that it ends within a second: it would hang through an outage.
 
 ## Test
 

@@ -398,6 +398,29 @@ fn other_nodes_hear_of_an_extension_whose_call_was_killed_before_its_end() {
     assert_eq!(sent as u64, fs::metadata(node.path("file")).unwrap().len());
 }
 
+/// The file grows in the first of two commits. The second is refused while the killed caller is still being kept.
+#[test]
+fn every_kernel_hears_of_a_truncate_that_a_kill_has_stopped_half_way() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.ftruncate(fd, 9000)");
+    let files = [0, 1].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
+    node.set_failpoints("fs.truncate.before_commit hold");
+    job.resume();
+    node.wait_for_failpoint("fs.truncate.before_commit");
+    job.signal(Signal::KILL);
+    std::thread::sleep(Duration::from_millis(300));
+    node.set_failpoints("");
+    job.wait();
+    wait_until("the call to end", || node.counter("/fuse/unanswered") == 0);
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    let end_on = |node: usize| rustix::fs::sendfile(&inlet, &files[node], Some(&mut 0), 9000).unwrap() as u64;
+    let end = end_on(0);
+    assert_eq!(end, fs::metadata(node.path("file")).unwrap().len());
+    // On a slow machine the call may not have waited for this.
+    wait_until("the other node to hear", || end_on(1) == end);
+}
+
 /// The kernel lets the caller go by itself, and sends no `INTERRUPT`.
 #[test]
 fn a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards() {
@@ -455,28 +478,22 @@ fn a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped() {
 
 #[test]
 fn a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped() {
-    allmend_env::known_race(
-        "bug-a-killed-change-reaches-its-own-kernel-late",
-        "the new owner was refused",
-        || {
-            let farm = Farm::new(2);
-            let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
-            let successor = start(&farm, "fd = os.open('file', 0); os.setuid(7)", "os.utime(fd, (1, 1))");
-            // The call waits to tell this node, which gives up its lock first.
-            let _file = fs::File::open(farm.path(1, "file")).unwrap();
-            farm.shell("touch 0/file");
-            farm.node(1).pause();
-            job.resume();
-            std::thread::sleep(Duration::from_millis(100));
-            job.signal(Signal::KILL);
-            job.wait();
-            successor.resume();
-            std::thread::sleep(Duration::from_millis(100));
-            farm.node(1).resume();
-            let is_allowed = successor.wait().success();
-            assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
-        },
-    );
+    let farm = Farm::new(2);
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
+    let successor = start(&farm, "fd = os.open('file', 0); os.setuid(7)", "os.utime(fd, (1, 1))");
+    // The call waits to tell this node, which gives up its lock first.
+    let _file = fs::File::open(farm.path(1, "file")).unwrap();
+    farm.shell("touch 0/file");
+    farm.node(1).pause();
+    job.resume();
+    std::thread::sleep(Duration::from_millis(100));
+    job.signal(Signal::KILL);
+    job.wait();
+    successor.resume();
+    std::thread::sleep(Duration::from_millis(100));
+    farm.node(1).resume();
+    let is_allowed = successor.wait().success();
+    assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
 }
 
 /// Looks up a name, and is killed if that takes a second.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use allmend_env::{spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::inode::Exclusive;
@@ -37,7 +38,7 @@ impl Fs {
         let tell = spawn(async move {
             join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::GIVEN_AWAY, &file))).await;
         });
-        let _ = timeout(PATIENCE, tell).await;
+        _ = self.await_telling(file, timeout(PATIENCE, tell).map(|_| Ok(()))).await;
     }
 
     pub(crate) fn serve_new_owners(&self) {

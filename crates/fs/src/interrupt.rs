@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use allmend_env::{Instant, now};
 use tokio::sync::Notify;
 
 use crate::{Error, Result};
@@ -24,6 +25,9 @@ struct State {
     is_raised: Cell<bool>,
     /// How many changes other nodes may yet make for the call.
     entrusted: Cell<u32>,
+    /// When the call last changed something on this node.
+    acted: Cell<Option<Instant>>,
+    is_hurried: Cell<bool>,
     change: Notify,
 }
 
@@ -39,7 +43,8 @@ impl Interrupt {
         self.0.change.notify_waiters();
     }
 
-    pub(crate) fn is_raised(&self) -> bool {
+    /// Whether the call has been told to end.
+    pub fn is_raised(&self) -> bool {
         self.0.is_raised.get()
     }
 
@@ -49,6 +54,17 @@ impl Interrupt {
         while self.0.entrusted.get() > 0 {
             self.0.change.notified().await;
         }
+    }
+
+    /// When the call last made a change, if it has made any.
+    pub fn acted(&self) -> Option<Instant> {
+        self.0.acted.get()
+    }
+
+    /// Has the call of a killed program end without waiting for other nodes to hear of its change.
+    pub fn hurry(&self) {
+        self.0.is_hurried.set(true);
+        self.0.change.notify_waiters();
     }
 }
 
@@ -90,6 +106,21 @@ pub(crate) fn check() -> Result<()> {
     match CURRENT.try_with(Interrupt::is_raised) {
         Ok(true) => Err(Error::Interrupted),
         Ok(false) | Err(_) => Ok(()),
+    }
+}
+
+/// [`check`], for a change that is made in this very turn.
+pub(crate) fn act() -> Result<()> {
+    check()?;
+    _ = CURRENT.try_with(|call| call.0.acted.set(Some(now())));
+    Ok(())
+}
+
+/// Waits until the running call is hurried.
+pub(crate) async fn hurried() {
+    let Interrupt(state) = CURRENT.try_with(Interrupt::clone).unwrap_or_default();
+    while !state.is_hurried.get() {
+        state.change.notified().await;
     }
 }
 

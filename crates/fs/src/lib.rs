@@ -81,6 +81,8 @@ pub struct Fs {
     locks: Locks,
     kernel: RefCell<Option<Rc<dyn KernelCache>>>,
     life: mount::Life,
+    /// See [`Fs::files_untold`].
+    untold: RefCell<Vec<Weak<FileId>>>,
 
     /// The files whose locks are here, and that have been used since.
     inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,

@@ -137,6 +137,7 @@ impl Fs {
             locks: Locks::start(cluster.clone(), locks, this.clone()),
             kernel: RefCell::default(),
             life: Life::default(),
+            untold: RefCell::default(),
             inodes: RefCell::default(),
             nodes: RefCell::new(LruCache::with_hasher(
                 (cache_bytes / 4 / BLOCK_BYTES).max(16),

@@ -214,7 +214,7 @@ impl Fs {
             room = self.journal.room().await?;
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
-            interrupt::check()?;
+            interrupt::act()?;
             if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
                 self.expect_room_on_disk()?;
             }

@@ -15,12 +15,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{spawn, timeout};
+use allmend_env::{reached, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::inode::{Exclusive, Inode};
-use crate::{Fs, Result, peers};
+use crate::{Fs, Result, interrupt, peers};
 
 const CATCH_UP_BATCH: usize = 64;
 
@@ -59,6 +60,12 @@ impl Growth {
     /// Returns once every node that has the file open has raised its size, or has been fenced. The caller must
     /// hold no lock, since those nodes may first have to finish a read.
     pub async fn announce(self, fs: &Fs) -> Result<()> {
+        let Some((&(file, ..), fs)) = self.0.as_ref().zip(fs.this.upgrade()) else { return Ok(()) };
+        let teller = fs.clone();
+        fs.await_telling(file, async move { self.tell_openers(&teller).await }).await
+    }
+
+    async fn tell_openers(self, fs: &Fs) -> Result<()> {
         let Some((file, size, openers)) = self.0 else { return Ok(()) };
         let tell = async |node| {
             if fs.ask::<bool>(node, peers::EXTENDED, &(file, size)).await != Some(true) {
@@ -90,6 +97,33 @@ impl Inode {
 }
 
 impl Fs {
+    /// Waits for `telling`, by which other nodes hear of a change of `file`. It goes on alone if the call is hurried.
+    pub(crate) async fn await_telling(
+        &self,
+        file: FileId,
+        telling: impl Future<Output = Result<()>> + 'static,
+    ) -> Result<()> {
+        let mut telling = Box::pin(telling);
+        tokio::select! {
+            biased;
+            outcome = &mut telling => return outcome,
+            () = interrupt::hurried() => reached("a killed caller did not wait for a silent opener"),
+        }
+        let file = Rc::new(file);
+        self.untold.borrow_mut().retain(|it| it.strong_count() > 0);
+        self.untold.borrow_mut().push(Rc::downgrade(&file));
+        spawn(async move {
+            _ = telling.await;
+            drop(file);
+        });
+        Ok(())
+    }
+
+    /// The files with a killed program's change that some other node has yet to hear of.
+    pub fn files_untold(&self) -> Vec<FileId> {
+        self.untold.borrow().iter().filter_map(|file| file.upgrade().as_deref().copied()).collect()
+    }
+
     async fn openers(&self, file: &Exclusive) -> Result<Rc<Openers>> {
         if let Some(known) = file.openers.borrow().clone() {
             return Ok(known);
@@ -134,7 +168,7 @@ impl Fs {
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
         if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {
-            let _ = timeout(SHRINKING_PATIENCE, tell).await;
+            _ = self.await_telling(file, timeout(SHRINKING_PATIENCE, tell).map(|_| Ok(()))).await;
         }
     }
 

@@ -215,7 +215,7 @@ impl Fs {
             old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
         }
         // The caller may have been killed, and let go, during those reads.
-        interrupt::check()?;
+        interrupt::act()?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.put(offset, data);

@@ -5,6 +5,9 @@
 //! `EINTR` at once, and its call is *abandoned*: it runs on, but the file system lets it commit nothing new, and its
 //! reply is undone instead of sent. A caller whose signal is not fatal hears the true outcome, as on a local disk.
 //!
+//! A call that has already changed a file is not abandoned at once, since its successor would meet kernels that have
+//! not heard of the change. It ends in the usual way, except that it waits for no other node for long.
+//!
 //! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
 //! as it dies, so the sender of every slow `FLUSH` is watched too. So is that of a `READ` into the page cache: nobody
 //! waits for a read-ahead, but its locked pages hold up a write or a truncation that no signal can end.
@@ -12,8 +15,9 @@
 use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep};
+use allmend_env::{Instant, now, sleep, sleep_until};
 use allmend_fs::{FileId, Interrupt};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
@@ -28,6 +32,17 @@ use crate::kernel::abi::{
 };
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
+
+/// How long after its change a killed caller is kept for the sake of other nodes' kernels.
+const TELLING_MAX: Duration = Duration::from_millis(400);
+
+/// How much longer it is kept for the sake of its own.
+const ENDING_MAX: Duration = Duration::from_millis(200);
+
+/// Whether kernels may have to hear of what such a call does.
+fn changes_file(opcode: Opcode) -> bool {
+    matches!(opcode, Opcode::Write | Opcode::Fallocate | Opcode::Setattr)
+}
 
 /// The calls that have had to wait, by the numbers of their requests.
 #[derive(Default)]
@@ -103,6 +118,11 @@ impl Interrupts {
         self.made.borrow_mut().remove(&request.header.unique);
     }
 
+    /// Whether the call of `request` has been told to end.
+    pub fn is_unwanted(&self, request: &Request) -> bool {
+        self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.interrupt.is_raised())
+    }
+
     /// Whether the kernel has had an answer to `request` already.
     pub fn is_abandoned(&self, request: &Request) -> bool {
         self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.is_abandoned.get())
@@ -112,10 +132,12 @@ impl Interrupts {
 impl Adapter {
     /// The files whose contents an abandoned call may have changed, without every kernel having heard of it yet.
     pub fn files_being_undone(&self) -> Vec<FileId> {
-        let is_change = |opcode| matches!(opcode, Opcode::Write | Opcode::Fallocate | Opcode::Setattr);
         let waiting = self.interrupts.waiting.borrow();
-        let calls = waiting.values().filter(|call| call.is_abandoned.get() && is_change(call.opcode));
-        calls.filter_map(|call| self.file_of(NodeId(call.header.node))).collect()
+        let calls = waiting.values().filter(|call| call.is_abandoned.get() && changes_file(call.opcode));
+        calls
+            .filter_map(|call| self.file_of(NodeId(call.header.node)))
+            .chain(self.fs.files_untold())
+            .collect()
     }
 
     /// Finishes a `call` that has to wait. Meanwhile it watches the sender.
@@ -157,6 +179,12 @@ impl Adapter {
         }
         self.cache.kernel.killed(thread, waiting.fills_pages).await;
         waiting.interrupt.raise_and_wait().await;
+        if let Some(acted) = waiting.interrupt.acted().filter(|_| changes_file(waiting.opcode)) {
+            allmend_env::reached("a killed caller had changed a file");
+            sleep_until(acted + TELLING_MAX).await;
+            waiting.interrupt.hurry();
+            sleep(ENDING_MAX).await;
+        }
     }
 
     fn abandon(&self, waiting: &Waiting) {
@@ -176,6 +204,19 @@ impl Adapter {
         {
             inode.file.pages().abandon_read(waiting.header.unique);
         }
+    }
+
+    /// Gives every kernel the size that an interrupted call has left, which may have grown in its first steps.
+    pub(super) async fn spread_size(&self, request: &Request) {
+        let waiting = self.interrupts.waiting.borrow().get(&request.header.unique).cloned();
+        let has_acted = waiting.is_some_and(|it| changes_file(it.opcode) && it.interrupt.acted().is_some());
+        let Some(inode) = self.inode(request.inode()).ok().filter(|_| has_acted) else { return };
+        inode.size.falls_behind();
+        self.cache.expire_attributes(&inode.file).await;
+        if let Ok(attr) = self.fs.getattr(inode.file.id).await {
+            self.cache.raise_sizes(&inode.file, attr.size, |_| true).await;
+        }
+        _ = self.fs.announce_size(inode.file.id).await;
     }
 
     /// Takes back what an abandoned call has noted of the kernel, which will never have its `answer`.
@@ -204,7 +245,8 @@ impl Adapter {
                     self.cache.raise_unless_current(&inode.file, attr.size).await;
                     self.cache.bring_owner(&inode.file, &attr, |_| true).await;
                 }
-                _ = self.fs.announce_size(inode.file.id).await;
+                // The caller has gone, so nothing is to be hurried any more.
+                _ = Interrupt::default().scope(self.fs.announce_size(inode.file.id)).await;
             }
             _ => {}
         }

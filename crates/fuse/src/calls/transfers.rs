@@ -158,6 +158,10 @@ impl Adapter {
         if has(libc::O_DSYNC) {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
+        if self.interrupts.is_unwanted(request) {
+            // After a success the kernel would send the next piece, and keep its killed caller for that too.
+            return Err(Errno::INTR);
+        }
         self.cache.written_by(inode, end, thread).await;
         if may_be_append {
             inode.size.may_go_on_at(end);
