@@ -20,7 +20,7 @@ Four rules, in `fuse/src/calls/moves.rs`:
 3. A dentry that a lookup of the old name has made the kernel drop is put back.
 4. A lookup of the new name gets the same inode, if its call can start again.
 
-A rename may hold the lock that following takes. So after 0.1 s it goes on if neither of its paths has `..`, and is otherwise sent back. A `..` inside a symbolic link is not seen then.
+A call may hold a lock that following takes. So after 0.1 s it [goes on if it walks no `..`](bug-a-job-stood-still-in-a-moved-directory.md), and is otherwise sent back.
 [What `getcwd` can still get wrong](bug-getcwd-on-a-paused-node-shows-the-old-path.md).
 
 ## Test
@@ -30,5 +30,5 @@ In `crates/cli/tests/moving.rs`: `a_directory_has_its_new_parent_when_the_move_r
 
 ## Cost
 
-A new message in version 6 of the protocol, and a second round trip for the rename of a directory that another node has asked for. Every node whose kernel has it walks to it, even if no program there uses it. Walks from a moved directory wait until it is followed, which needs the locks
-of the directories above its new place. In one that cannot be followed they fail: it has left the mounted subtree, something is mounted on its new path, or the mount is no longer where it was.
+A new message in version 6 of the protocol, and a second round trip for the rename of a directory that another node has asked for. Every node whose kernel has it walks to it, even if no program there uses it. Walks of `..` from a moved directory wait until it is followed, which needs the locks
+of the directories above its new place. In one that cannot be followed they fail: [see when](bug-the-parent-of-a-moved-directory-is-out-of-reach.md).

@@ -12,7 +12,7 @@
 
 ## Why there is no fix
 
-`sys_flock` calls the file system only `if (f_op->flock)`, and otherwise `locks_lock_file_wait`. `vfs_lock_file` and `vfs_test_lock` do the same with `f_op->lock`. `fuse_init_dir` gives every directory
+`fuse_dir_operations` has `llseek`, `read`, `iterate_shared`, `open`, `release`, `fsync` and the two kinds of `ioctl`. `sys_flock` calls the file system only `if (fd_file(f)->f_op->flock)`, and otherwise `locks_lock_file_wait`. `vfs_lock_file` does so only `if (filp->f_op->lock)`, and otherwise calls `posix_lock_file`. `fuse_init_dir` gives every directory
 that one table, and `init_special_inode` gives FIFOs and sockets the kernel's own. No feature of the protocol turns these requests on, and it does not learn that a lock was asked for. The test shows that no request comes.
 
 ## Test

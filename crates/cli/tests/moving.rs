@@ -7,12 +7,15 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use allmend_env::known_bug;
-use common::{Farm, in_parallel, wait_until};
+use common::{Farm, in_parallel, wait_until, waits_for_lock};
 use rustix::fs::{self as sys, AtFlags, CWD, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
 fn path_of(open: &File) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
@@ -296,6 +299,79 @@ fn a_directory_that_has_left_the_mounted_subtree_leads_to_no_parent_until_it_is_
 }
 
 #[test]
+fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.follow.begin hold");
+    rename(&farm, "old/dir", "new/dir");
+    sys::mkdirat(&dir, "out", Mode::RWXU).unwrap();
+    sys::openat(&dir, "out/part", OFlags::CREATE, Mode::RWXU).unwrap();
+    sys::symlinkat("out", &dir, "link").unwrap();
+    sys::renameat(&dir, "link/part", &dir, "frame").unwrap();
+    sys::statat(&dir, "frame", AtFlags::empty()).unwrap();
+    sys::unlinkat(&dir, "out", AtFlags::REMOVEDIR).unwrap();
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn no_symbolic_link_leads_to_the_old_parent() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir; touch show/frame show/dir/{mine,bad}; ln -s .. show/dir/up");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let dir = enter(&farm, "dir");
+    rename(&farm, "show/dir", "dir");
+    assert_eq!(sys::renameat(&dir, "bad", &dir, "up/frame"), Err(Errno::STALE));
+    assert_eq!(sys::unlinkat(&dir, "up/frame", AtFlags::empty()), Err(Errno::STALE));
+    assert_eq!(sys::unlinkat(&dir, "mine", AtFlags::empty()), Ok(()));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_something_is_mounted_on_its_way() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p show/old/dir show/new");
+    let show = farm.path(1, "show");
+    mount_bind(&show, &show).unwrap();
+    let dir = enter(&farm, "show/old/dir");
+    rename(&farm, "show/old/dir", "show/new/dir");
+    let parent = sys::statat(&dir, "..", AtFlags::empty()).map(|it| it.st_ino);
+    drop(dir);
+    unmount(&show, UnmountFlags::DETACH).unwrap();
+    assert_eq!(parent, Ok(fs::metadata(farm.path(0, "show/new")).unwrap().ino()));
+    farm.finish();
+}
+
+/// A `mkdir` has the directory locked, and a rename waits for that with the lock that following takes.
+#[test]
+fn a_call_that_waits_for_its_directory_to_be_followed_gives_way_to_a_rename_that_hinders_that() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir/inner new; touch old/dir/frame");
+    let (node, [dir, inner]) = (farm.node(1), ["old/dir", "old/dir/inner"].map(|it| enter(&farm, it)));
+    let (top, (introduce, introduced)) = (enter(&farm, ""), mpsc::channel());
+    node.set_failpoints("fuse.lookup.begin hold");
+    let released = thread::scope(|scope| {
+        scope.spawn(|| sys::mkdirat(&inner, "../made", Mode::RWXU).unwrap());
+        node.wait_for_failpoint("fuse.lookup.begin");
+        scope.spawn(|| {
+            introduce.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+            sys::renameat(&dir, "frame", &top, "frame").unwrap();
+        });
+        let renamer = introduced.recv().unwrap();
+        wait_until("the rename to wait for the directory", || waits_for_lock(renamer));
+        rename(&farm, "old/dir", "new/dir");
+        node.set_failpoints("");
+        Instant::now()
+    });
+    assert!(released.elapsed() < Duration::from_secs(25), "it has waited until its patience ended");
+    drop((top, dir, inner));
+    farm.finish();
+}
+
+#[test]
 fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
     let farm = Farm::new(3);
     farm.shell("mkdir -p 0/own/0; stat 2/own/0");
@@ -331,5 +407,29 @@ fn a_node_that_is_paused_shows_no_old_path() {
         drop(dir);
         farm.finish();
         assert_ne!(path, farm.path(1, "old/dir"), "it has the old path");
+    });
+}
+
+#[test]
+fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy() {
+    known_bug("bug-the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
+        let farm = Farm::new(2);
+        farm.shell("cd 0; mkdir -p old/dir new; touch old/dir/frame");
+        let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+        node.set_failpoints("fuse.make.begin hold");
+        let published = thread::scope(|scope| {
+            scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
+            node.wait_for_failpoint("fuse.make.begin");
+            rename(&farm, "old/dir", "new/dir");
+            let (publishing, began) =
+                (scope.spawn(|| sys::renameat(&dir, "frame", &dir, "../frame")), Instant::now());
+            // To wait would be right.
+            wait_until("its end", || publishing.is_finished() || began.elapsed() > Duration::from_secs(40));
+            node.set_failpoints("");
+            publishing.join().unwrap()
+        });
+        drop(dir);
+        farm.finish();
+        assert_eq!(published, Ok(()), "the parent is out of reach");
     });
 }

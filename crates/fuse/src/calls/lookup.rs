@@ -65,6 +65,9 @@ impl Adapter {
             !matches!(kind, Some(FileKind::Directory | FileKind::Symlink)),
         );
         self.sightings.note(thread, name, sighting);
+        if let (Sighting::Shared(inode), Some(FileKind::Symlink)) = (sighting, kind) {
+            self.file_of(inode).inspect(|link| self.sightings.note_link(thread, *link));
+        }
         told.map(|(entry, ..)| Reply::Entry(entry))
     }
 

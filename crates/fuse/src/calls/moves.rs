@@ -3,8 +3,8 @@
 //! The kernel resolves both by the directory's dentry, and sends no request for either. `following` puts a dentry
 //! right. These rules say when, and who waits for it:
 //!
-//! 1. **The kernel gets no attributes of a directory that it has in the wrong parent.** It needs them to walk `..`,
-//!    and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
+//! 1. **A call that may walk `..` gets no attributes of a directory that the kernel has in the wrong parent.** It needs
+//!    them for that, and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
 //! 2. A rename waits until the other nodes have followed. One that is slow drops the dentry, so that `getcwd` fails.
 //! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
 //!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
@@ -31,6 +31,7 @@ use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Purpose;
 use crate::kernel::abi::NodeId;
+use crate::kernel::purposes::climbs;
 use crate::kernel::request::Request;
 
 /// How long a node that has announced a move is kept waiting for one answer.
@@ -43,7 +44,7 @@ const CROSSED: Duration = Duration::from_millis(20);
 /// How long a caller waits for a dentry to move if it may itself hold a lock that this needs.
 const BRIEFLY: Duration = Duration::from_millis(100);
 
-/// How long one of which nothing is known does, and one that holds none.
+/// How long one that walks `..` does, and how long in a second try, which has let go of its locks.
 const UNSURE: Duration = Duration::from_secs(1);
 const PATIENTLY: Duration = Duration::from_secs(30);
 
@@ -129,8 +130,9 @@ impl Adapter {
             && (self.file_of(inode.last_parent()) != Some(attr.parent) || self.following.is_adrift(inode))
     }
 
-    /// Returns `attr` once the kernel has followed its directory, or after a moment if the call walks no `..`. A rename
-    /// may hold the very lock that this takes, so it is sent back, and its second try comes with none.
+    /// Returns `attr` once the kernel has followed its directory, or after a moment if the call walks no `..`. Any call
+    /// may hold a lock that this takes, or one for which a rename waits with such a lock. So a first try is sent back,
+    /// and the second comes with none.
     pub(super) async fn once_at_home(
         &self,
         inode: &Rc<Inode>,
@@ -145,17 +147,34 @@ impl Adapter {
         let mut following = pin!(self.follow(inode, Cause::Moved(None)));
         let mut is_home = timeout(BRIEFLY, &mut following).await;
         if !matches!(is_home, Ok(true)) {
-            let patience = match self.cache.kernel.purpose(thread).await {
-                Purpose::Descriptor | Purpose::Rename { climbs: false } => return Ok(attr),
-                Purpose::Rename { .. } if !self.retries.is_retrying(request) => Duration::ZERO,
-                Purpose::Rename { .. } | Purpose::Unknown => UNSURE,
-                Purpose::Look | Purpose::Other => PATIENTLY,
+            let purpose = self.cache.kernel.purpose(thread).await;
+            if !self.may_climb(thread, purpose).await {
+                return Ok(attr);
+            }
+            let patience = match (purpose, self.retries.is_retrying(request)) {
+                (Purpose::Rename { .. }, false) => Duration::ZERO,
+                (Purpose::Look { .. } | Purpose::Other { .. }, true) => PATIENTLY,
+                _ => UNSURE,
             };
             if is_home.is_err() {
                 is_home = timeout(patience, following).await;
             }
         }
         if is_home.unwrap_or(false) { Ok(attr) } else { Err(Errno::STALE) }
+    }
+
+    /// Whether the call of `thread` may walk `..`, by its own paths or by a symbolic link.
+    async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
+        use Purpose::{Look, Other, Rename};
+        let (Look { climbs: false } | Rename { climbs: false } | Other { climbs: false }) = purpose else {
+            return true;
+        };
+        for link in self.sightings.links(thread) {
+            if self.fs.readlink(link).await.map_or(true, |target| climbs(&target)) {
+                return true;
+            }
+        }
+        false
     }
 }
 
@@ -295,7 +314,7 @@ impl Adapter {
         if self.following.is_walking(thread) {
             return true;
         }
-        let is_look = self.cache.kernel.purpose(thread).await == Purpose::Look;
+        let is_look = matches!(self.cache.kernel.purpose(thread).await, Purpose::Look { .. });
         let is_second_try = self.retries.is_retrying(request) || self.following.has_fetched(thread, stray);
         if is_look && !is_second_try && !self.lies_above(stray, name.0) {
             return true;

@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 
+use allmend_format::FileId;
 use rustc_hash::FxHashMap;
 
 use crate::cache::inodes::Name;
@@ -15,6 +16,9 @@ use crate::kernel::abi::NodeId;
 /// We do not hear of a thread's end, so the older half of the records goes when there are this many. None goes by
 /// the clock, since a thread may wait in the kernel for as long as the disk is away.
 const THREADS_MAX: usize = 16 << 10;
+
+/// A call has at most two paths, and each walk follows at most 40 symbolic links (`MAXSYMLINKS`).
+const LINKS_MAX: usize = 80;
 
 /// What a lookup has told its thread.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,6 +41,8 @@ struct Thread {
     turn: u64,
     /// Two different names, the later first.
     names: [Option<(Name, Sighting)>; 2],
+    /// The symbolic links that it has found, the latest first.
+    links: Vec<FileId>,
 }
 
 impl Sightings {
@@ -44,11 +50,25 @@ impl Sightings {
         let mut threads = self.threads.borrow_mut();
         make_room(&mut threads, |thread| thread.turn);
         self.lookups.update(|count| count + 1);
-        let Thread { turn, names } = threads.entry(thread).or_default();
+        let Thread { turn, names, .. } = threads.entry(thread).or_default();
         if names[0].as_ref().is_some_and(|(last, _)| *last != name) {
             names.swap(0, 1);
         }
         (*turn, names[0]) = (self.lookups.get(), Some((name, sighting)));
+    }
+
+    /// Notes that `thread` has found a symbolic `link`. The kernel keeps targets, so no request need say that it follows one.
+    pub fn note_link(&self, thread: u32, link: FileId) {
+        let mut threads = self.threads.borrow_mut();
+        let links = &mut threads.entry(thread).or_default().links;
+        links.retain(|other| *other != link);
+        links.truncate(LINKS_MAX - 1);
+        links.insert(0, link);
+    }
+
+    /// The symbolic links that the present call of `thread` may be following.
+    pub fn links(&self, thread: u32) -> Vec<FileId> {
+        self.threads.borrow().get(&thread).map(|seen| seen.links.clone()).unwrap_or_default()
     }
 
     /// Whether the last that `thread` has done is to look `inode` up. If not, it has come by a descriptor or a

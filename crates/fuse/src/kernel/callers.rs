@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::procfs::read;
 use super::submissions::{self, Operation, Submission};
-use super::{Buffer, MappedPart, Purpose};
+use super::{Buffer, MappedPart};
 
 /// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
 const SLEEP_POLLS_MAX: u32 = 50_000;
@@ -19,9 +19,6 @@ const SLEEP_POLL: Duration = Duration::from_micros(100);
 
 /// From Linux 6.13.
 const SYS_GETXATTRAT: libc::c_long = 464;
-
-/// No page is smaller.
-const PIECE_BYTES: u64 = 4096;
 
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u64 = 1024;
@@ -77,50 +74,6 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
 
 pub(super) fn maps(thread: u32) -> String {
     String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default()).into_owned()
-}
-
-/// See [`Kernel::purpose`](super::Kernel::purpose).
-pub fn purpose(thread: u32) -> Purpose {
-    let Some((number, arguments)) = registers(thread) else { return Purpose::Unknown };
-    let path = |index: usize| path_at(thread, arguments[index]);
-    let climbs =
-        |index| path(index).is_none_or(|path| path.split(|it| *it == b'/').any(|name| name == b".."));
-    match number {
-        libc::SYS_fstat | libc::SYS_fchdir => Purpose::Descriptor,
-        libc::SYS_newfstatat | libc::SYS_statx if arguments[1] == 0 || path(1) == Some(Vec::new()) => {
-            Purpose::Descriptor
-        }
-        libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_statfs | libc::SYS_readlinkat => Purpose::Look,
-        libc::SYS_openat | libc::SYS_openat2 | libc::SYS_chdir | libc::SYS_execve => Purpose::Look,
-        libc::SYS_faccessat | libc::SYS_faccessat2 | libc::SYS_getxattr | libc::SYS_lgetxattr => {
-            Purpose::Look
-        }
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => {
-            Purpose::Look
-        }
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => Purpose::Rename { climbs: climbs(0) || climbs(1) },
-        libc::SYS_renameat | libc::SYS_renameat2 => Purpose::Rename { climbs: climbs(1) || climbs(3) },
-        libc::SYS_io_uring_enter => Purpose::Unknown,
-        _ => Purpose::Other,
-    }
-}
-
-/// The path that `thread` has at `address`. It may be in a mapping of ours, but the kernel has just read it.
-fn path_at(thread: u32, address: u64) -> Option<Vec<u8>> {
-    let (memory, mut path) = (File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
-    while path.len() < libc::PATH_MAX as usize {
-        // Never into a further page than need be.
-        let next = address.checked_add(path.len() as u64)?;
-        let mut piece = vec![0; (PIECE_BYTES - next % PIECE_BYTES) as usize];
-        memory.read_exact_at(&mut piece, next).ok()?;
-        path.extend(piece.iter().take_while(|byte| **byte != 0));
-        if piece.contains(&0) {
-            return Some(path);
-        }
-    }
-    None
 }
 
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).

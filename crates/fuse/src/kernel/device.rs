@@ -30,8 +30,8 @@ use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
 use super::{
-    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, walker,
-    writers,
+    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, purposes,
+    walker, writers,
 };
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
@@ -148,7 +148,7 @@ impl Kernel for Device {
     }
 
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
-        let look = tokio::task::spawn_blocking(move || callers::purpose(thread));
+        let look = tokio::task::spawn_blocking(move || purposes::purpose(thread));
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 

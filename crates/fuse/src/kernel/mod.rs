@@ -14,6 +14,7 @@ mod notifier;
 pub mod own_calls;
 pub mod probe;
 pub mod procfs;
+pub mod purposes;
 pub mod reply;
 pub mod request;
 mod seal;
@@ -224,17 +225,21 @@ pub enum Place {
 /// What a system call does with its paths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// It has none, and looks at a descriptor or enters it.
-    Descriptor,
     /// It looks at what one leads to, or opens or enters that. After `ESTALE` it walks again.
-    Look,
+    Look {
+        /// Whether the path may have `..` in it.
+        climbs: bool,
+    },
     /// It renames.
     Rename {
         /// Whether either path may have `..` in it.
         climbs: bool,
     },
-    /// None of those.
-    Other,
+    /// Neither of those.
+    Other {
+        /// Whether it may have a path with `..` in it.
+        climbs: bool,
+    },
     /// It has come through `io_uring`, or its thread may not be looked at.
     Unknown,
 }

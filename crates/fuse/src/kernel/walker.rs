@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
@@ -9,12 +10,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
 use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
 use super::apart::apart;
 use super::{Walk, Walker};
 
 const STACK_BYTES: usize = 128 << 10;
+
+const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
+    .union(OpenTreeFlags::OPEN_TREE_CLOEXEC)
+    .union(OpenTreeFlags::AT_EMPTY_PATH);
 
 /// See [`Kernel::walker`](super::Kernel::walker).
 pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Option<Walker> {
@@ -46,8 +52,15 @@ fn walk(mount: &Path, connection: u32, names: &[Bytes]) -> Option<Walk> {
     }
     // One name at a time, since the path may be longer than a call can take.
     for name in names {
-        match openat2(&dir, &name[..], how, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
-        {
+        let enter = |dir: &OwnedFd| {
+            openat2(dir, &name[..], how, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
+        };
+        let next = match enter(&dir) {
+            // Something is mounted there, but not in a copy of the mount. Only root may make one.
+            Err(Errno::XDEV) => enter(&open_tree(&dir, c"", COPY).ok()?),
+            next => next,
+        };
+        match next {
             Ok(next) => dir = next,
             Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Some(Walk::Thwarted),
             Err(_) => return None,

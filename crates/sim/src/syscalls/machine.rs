@@ -237,9 +237,9 @@ impl allmend_fuse::Kernel for Machine {
 
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
         let purpose = match self.kernel.call_of(thread) {
-            Call::Stat | Call::Open => Purpose::Look,
+            Call::Stat | Call::Open => Purpose::Look { climbs: false },
             Call::Rename => Purpose::Rename { climbs: false },
-            Call::Other => Purpose::Other,
+            Call::Other => Purpose::Other { climbs: false },
         };
         Box::pin(async move { purpose })
     }

@@ -1,0 +1,87 @@
+//! What a caller's system call does with its paths, as far as `/proc` shows it.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use super::Purpose;
+use super::callers::registers;
+
+/// No page is smaller.
+const PIECE_BYTES: u64 = 4096;
+
+/// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of a 32-bit program's `open`.
+const ADDRESS_MIN: u64 = 4096;
+
+/// See [`Kernel::purpose`](super::Kernel::purpose).
+pub fn purpose(thread: u32) -> Purpose {
+    let Some((number, arguments)) = registers(thread) else { return Purpose::Unknown };
+    let climbs = |paths: &[usize]| paths.iter().any(|index| may_climb(thread, arguments[*index]));
+    let look = |path| Purpose::Look { climbs: climbs(&[path]) };
+    let other = |paths| Purpose::Other { climbs: climbs(paths) };
+    match number {
+        libc::SYS_openat | libc::SYS_openat2 | libc::SYS_newfstatat | libc::SYS_statx => look(1),
+        libc::SYS_readlinkat | libc::SYS_faccessat | libc::SYS_faccessat2 => look(1),
+        libc::SYS_chdir | libc::SYS_statfs | libc::SYS_getxattr | libc::SYS_lgetxattr => look(0),
+        // The path of its interpreter is not to be seen.
+        libc::SYS_execve => Purpose::Look { climbs: true },
+        libc::SYS_renameat | libc::SYS_renameat2 => Purpose::Rename { climbs: climbs(&[1, 3]) },
+        libc::SYS_mkdirat
+        | libc::SYS_mknodat
+        | libc::SYS_unlinkat
+        | libc::SYS_fchmodat
+        | libc::SYS_fchownat
+        | libc::SYS_utimensat => other(&[1]),
+        libc::SYS_truncate
+        | libc::SYS_setxattr
+        | libc::SYS_lsetxattr
+        | libc::SYS_listxattr
+        | libc::SYS_llistxattr => other(&[0]),
+        libc::SYS_linkat => other(&[1, 3]),
+        libc::SYS_symlinkat => other(&[2]),
+        libc::SYS_fstat | libc::SYS_fchdir if arguments[0] < ADDRESS_MIN => other(&[]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => look(0),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => Purpose::Rename { climbs: climbs(&[0, 1]) },
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_creat
+        | libc::SYS_mkdir
+        | libc::SYS_rmdir
+        | libc::SYS_unlink
+        | libc::SYS_chmod
+        | libc::SYS_chown
+        | libc::SYS_lchown => other(&[0]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_link => other(&[0, 1]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_symlink => other(&[1]),
+        libc::SYS_io_uring_enter => Purpose::Unknown,
+        _ => Purpose::Other { climbs: true },
+    }
+}
+
+/// Whether `path` has `..` among its names.
+pub fn climbs(path: &[u8]) -> bool {
+    path.split(|byte| *byte == b'/').any(|name| name == b"..")
+}
+
+/// Some calls take a null path to mean their descriptor.
+fn may_climb(thread: u32, address: u64) -> bool {
+    address != 0 && path_at(thread, address).is_none_or(|path| climbs(&path))
+}
+
+/// The path that `thread` has at `address`. It may be in a mapping of ours, but the kernel has just read it.
+fn path_at(thread: u32, address: u64) -> Option<Vec<u8>> {
+    let (memory, mut path) = (File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
+    while path.len() < libc::PATH_MAX as usize {
+        // Never into a further page than need be.
+        let next = address.checked_add(path.len() as u64)?;
+        let mut piece = vec![0; (PIECE_BYTES - next % PIECE_BYTES) as usize];
+        memory.read_exact_at(&mut piece, next).ok()?;
+        path.extend(piece.iter().take_while(|byte| **byte != 0));
+        if piece.contains(&0) {
+            return Some(path);
+        }
+    }
+    None
+}
