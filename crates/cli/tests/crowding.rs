@@ -29,6 +29,8 @@ fn many_links_whose_names_would_collide_in_a_table_without_a_key_hold_up_no_node
     }
     fs::rename(farm.path(1, "dir"), farm.path(1, "moved")).unwrap();
     assert!(!dir.exists());
+    // The kernel keeps the dentries of a directory that it has followed. A remount drops all that are unused (`shrink_dcache_sb`).
+    farm.shell("mount -i -o remount 0");
     wait_until("the kernel to forget them all at once", || farm.node(0).counter("/fuse/inodes") < LINKS / 2);
     farm.finish();
 }
