@@ -26,7 +26,9 @@ fn start(farm: &Farm, prelude: &str, script: &str) -> Process {
 
 fn start_unstopped(farm: &Farm, script: &str) -> Process {
     let mut command = Command::new("prlimit");
-    let program = format!("import os, signal, sys\nos.chdir(sys.argv[1])\n{script}");
+    // A shell has whatever it starts in the background ignore this signal, and that is inherited.
+    let mortal = "signal.signal(signal.SIGQUIT, signal.SIG_DFL)";
+    let program = format!("import os, signal, sys\n{mortal}\nos.chdir(sys.argv[1])\n{script}");
     command.args(["--core=0", "python3", "-c", &program]).arg(farm.path(0, ""));
     farm.start(command)
 }
