@@ -98,6 +98,49 @@ fn the_bare_directory_can_be_removed_once_the_jobs_of_a_node_that_has_left_have_
     farm.finish();
 }
 
+/// Runs `script` where `leave_beside_a_job` mounts on the directory `spare`, opens that, and has the node leave.
+fn with_a_spare_directory(script: &str) {
+    let farm = Farm::new(0);
+    let script = format!(
+        "mkdir spare; trap 'umount -l spare || true; chattr -i spare || true' EXIT
+        up() {{ : >spare.log; {} mount {} spare 2>spare.log & until grep -q ' mounted ' spare.log; do sleep 0.05; done; }}
+        leave_beside_a_job() {{ up; exec 3<spare; kill $!; wait $!; }}
+        {script}",
+        env!("CARGO_BIN_EXE_allmend"),
+        farm.url()
+    );
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "timeout", "60", "bash", "-ec", &script]).current_dir(farm.dir());
+    farm.run_command(command).expect_success();
+    farm.finish();
+}
+
+#[test]
+fn a_job_that_outlives_a_leave_saves_nothing_in_another_mount_that_lay_beneath() {
+    with_a_spare_directory(
+        "mount -t tmpfs beneath spare; leave_beside_a_job; if mkdir spare/shot; then exit 1; fi",
+    );
+}
+
+#[test]
+fn a_mount_keeps_the_immutable_flag_that_an_administrator_has_set_since_the_last_leave() {
+    // The node allows a second for its own setting of the flag. Where it cannot set any, there is nothing to test.
+    with_a_spare_directory(
+        "leave_beside_a_job; sleep 1.1; chattr -i spare && chattr +i spare || exit 0
+        up; exec 3<&-; kill $!; wait $!; if mkdir spare/shot; then exit 1; fi",
+    );
+}
+
+#[test]
+fn a_job_that_has_nothing_open_saves_nothing_in_the_bare_directory() {
+    allmend_env::known_race("bug-leaving-uncovers-the-bare-directory", "beside the volume", || {
+        let farm = Farm::new(1);
+        let frame = farm.path(0, "frame");
+        farm.node(0).leave();
+        assert!(fs::write(frame, "pixels").is_err(), "a closed frame lies beside the volume");
+    });
+}
+
 #[test]
 fn a_killed_nodes_mount_fails_calls_until_it_is_mounted_over() {
     let farm = Farm::new(1);

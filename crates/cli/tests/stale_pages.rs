@@ -210,6 +210,21 @@ fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps
 }
 
 #[test]
+fn a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), "old").unwrap();
+    let file = File::open(node.path("file")).unwrap();
+    let mapping = Mapping::new(&file, 3, false);
+    assert_eq!(mapping.get(0), b'o');
+    _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+    node.wait();
+    assert!(!mapping.can_be_read(), "the page is still there");
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    assert!(sendfile(&inlet, &file, Some(&mut 0), 3).is_err());
+}
+
+#[test]
 fn a_forced_unmount_leaves_no_pages() {
     known_race("bug-pages-stay-behind-a-busy-one", "the page is still there", || {
         let farm = Farm::new(1);

@@ -7,6 +7,7 @@ pub mod board;
 mod callers;
 mod combing;
 pub mod device;
+mod forced;
 pub mod handshake;
 pub mod mountpoint;
 pub mod notification;

@@ -2,39 +2,68 @@
 //!
 //! The directory is made immutable, which binds root too and lets anything be mounted there. Since it then cannot be
 //! removed either, a process stays behind to lift the seal once the last job has let go of the mount. If that process is
-//! killed, the next mount lifts it. An extended attribute tells our seal from an administrator's `chattr +i`.
+//! killed, the next mount lifts it. An extended attribute tells our seal from an administrator's `chattr +i`. If he
+//! sets the flag over ours, the directory's time of change shows it, and the flag is his from then on.
 
 #![allow(unsafe_code)]
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use rustix::fs::{CWD, IFlags, Mode, OFlags, XattrFlags};
-use rustix::fs::{fgetxattr, fremovexattr, fsetxattr, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{CWD, IFlags, Mode, OFlags, Stat, XattrFlags};
+use rustix::fs::{fgetxattr, fremovexattr, fsetxattr, fstat, ioctl_getflags, ioctl_setflags};
 use rustix::mount::{OpenTreeFlags, open_tree};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-/// Its value is the [`Owner`].
+/// Its value is a [`Mark`].
 const MARK: &std::ffi::CStr = c"trusted.allmend.sealed";
 
-const POLL: Duration = Duration::from_millis(10);
+/// A script that clears up comes just after the leave, so the pause between two looks grows slowly.
+const POLL_MIN: Duration = Duration::from_micros(100);
+const POLL_MAX: Duration = Duration::from_millis(10);
 
-/// A number that no other mount has had since the machine started.
-type Owner = [u8; 8];
+/// How long it may take to set the flag.
+const SEALING_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Mark {
+    /// A number that no other mount has had since the machine started.
+    owner: u64,
+    /// The flag was set before this many nanoseconds since 1970.
+    set_by: u64,
+}
+
+impl Mark {
+    fn of(dir: BorrowedFd<'_>) -> Option<Self> {
+        let mut mark = Self::new_zeroed();
+        fgetxattr(dir, MARK, mark.as_mut_bytes()).ok().map(|_| mark)
+    }
+
+    fn is_last_change_of(self, dir: BorrowedFd<'_>) -> bool {
+        let changed = |it: Stat| Duration::new(it.st_ctime as u64, it.st_ctime_nsec as u32);
+        fstat(dir).is_ok_and(|it| changed(it) <= Duration::from_nanos(self.set_by))
+    }
+}
 
 /// Seals the directory under the mount at `path` for as long as `is_needed`, which may make only plain system calls.
 pub fn seal(path: &Path, owner: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
-    let (dir, owner) = (beneath(path)?, owner.to_le_bytes());
+    let dir = beneath(path)?;
     let flags = ioctl_getflags(&dir)?;
     if flags.contains(IFlags::IMMUTABLE) {
         return Ok(());
     }
-    fsetxattr(&dir, MARK, &owner, XattrFlags::empty())?;
-    let set = ioctl_setflags(&dir, flags | IFlags::IMMUTABLE).map_err(io::Error::from);
+    let set_by = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + SEALING_MAX;
+    let mark = Mark { owner, set_by: set_by.as_nanos() as u64 };
+    fsetxattr(&dir, MARK, mark.as_bytes(), XattrFlags::empty())?;
+    let set = ioctl_setflags(&dir, flags | IFlags::IMMUTABLE)
+        .and_then(|()| mark.is_last_change_of(dir.as_fd()).then_some(()).ok_or(rustix::io::Errno::TIMEDOUT))
+        .map_err(io::Error::from);
     // SAFETY: the child makes only async-signal-safe calls and never returns.
     let guarded = set.and_then(|()| match unsafe { libc::fork() } {
-        0 => guard(dir.as_fd(), owner, is_needed),
+        0 => guard(dir.as_fd(), mark, is_needed),
         -1 => Err(io::Error::last_os_error()),
         _ => Ok(()),
     });
@@ -45,7 +74,9 @@ pub fn seal(path: &Path, owner: u64, is_needed: impl Fn() -> bool) -> io::Result
 
 /// Lifts the seal that an earlier node has left on the directory at `path`, or under the mount there.
 pub fn unseal(path: &Path) {
-    if let Some(dir) = beneath(path).ok().filter(|dir| owner_of(dir.as_fd()).is_some()) {
+    if let Ok(dir) = beneath(path)
+        && Mark::of(dir.as_fd()).is_some_and(|mark| mark.is_last_change_of(dir.as_fd()))
+    {
         lift(dir.as_fd());
     }
 }
@@ -57,18 +88,13 @@ fn beneath(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::openat(parent, name, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-fn owner_of(dir: BorrowedFd<'_>) -> Option<Owner> {
-    let mut owner = Owner::default();
-    fgetxattr(dir, MARK, &mut owner[..]).ok().map(|_| owner)
-}
-
 fn lift(dir: BorrowedFd<'_>) {
     _ = ioctl_getflags(dir).and_then(|flags| ioctl_setflags(dir, flags - IFlags::IMMUTABLE));
     _ = fremovexattr(dir, MARK);
 }
 
 /// The whole life of the process that stays behind.
-fn guard(dir: BorrowedFd<'_>, owner: Owner, is_needed: impl Fn() -> bool) -> ! {
+fn guard(dir: BorrowedFd<'_>, mark: Mark, is_needed: impl Fn() -> bool) -> ! {
     // SAFETY: plain system calls, in a process that owns its descriptors and uses none but the first from here on.
     let dir = unsafe {
         libc::setsid();
@@ -79,11 +105,13 @@ fn guard(dir: BorrowedFd<'_>, owner: Owner, is_needed: impl Fn() -> bool) -> ! {
         libc::syscall(libc::SYS_close_range, 1, libc::c_uint::MAX, 0);
         BorrowedFd::borrow_raw(0)
     };
-    while owner_of(dir) == Some(owner) {
+    let mut pause = POLL_MIN;
+    while Mark::of(dir) == Some(mark) && mark.is_last_change_of(dir) {
         if !is_needed() {
             lift(dir);
         }
-        std::thread::sleep(POLL);
+        std::thread::sleep(pause);
+        pause = POLL_MAX.min(pause + POLL_MIN / 1000);
     }
     // SAFETY: it ends the process.
     unsafe { libc::_exit(0) }
