@@ -30,4 +30,4 @@ The tests of `exactness::appends` that append by flag, by AIO and by io_uring. F
 
 ## Cost
 
-A plain write by io_uring over bytes that another node has added since this one's last write fails, if its entry or its list of segments has been reused before it runs.
+A plain write by io_uring over bytes that another node has added since this one's last write [can fail](bug-a-write-by-a-busy-ring-is-refused.md), if its entry has been reused before it runs.

@@ -94,12 +94,23 @@ pub fn rename_by_io_uring(dir: impl AsFd, from: &Path, to: &Path) -> Result<()> 
     unsafe { submit(&opcode::RenameAt::new(here, from.as_ptr(), here, to.as_ptr()).build()) }.map(drop)
 }
 
+thread_local!(static RING: std::cell::RefCell<IoUring> = IoUring::new(1).unwrap().into());
+
+/// Leaves an operation that never ends in this thread's ring.
+pub fn keep_io_uring_busy() {
+    static NEVER: types::Timespec = types::Timespec::new().sec(1 << 30);
+    RING.with_borrow_mut(|ring| {
+        // SAFETY: it points to a static.
+        unsafe { ring.submission().push(&opcode::Timeout::new(&NEVER).build()) }.unwrap();
+        ring.submit().unwrap();
+    });
+}
+
 /// Runs one operation to its end.
 ///
 /// # Safety
 /// What `entry` points to must stay valid until this returns.
 unsafe fn submit(entry: &squeue::Entry) -> Result<usize> {
-    thread_local!(static RING: std::cell::RefCell<IoUring> = IoUring::new(1).unwrap().into());
     RING.with_borrow_mut(|ring| {
         // SAFETY: the caller's promise, and the wait below.
         unsafe { ring.submission().push(entry) }.unwrap();
@@ -140,12 +151,39 @@ pub fn write_nothing_by_io_uring(file: &File, offset: u64) -> Result<usize> {
 /// Appends `bytes` by `io_uring`, and uses the ring's only entry for something else while that is under way.
 pub fn append_by_a_busy_io_uring(file: &File, bytes: &[u8]) -> Result<usize> {
     let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    // SAFETY: the bytes outlive the call.
+    unsafe { submit_to_a_busy_ring(write.rw_flags(libc::RWF_APPEND).build(), || {}) }
+}
+
+/// The same for a plain write, which a worker makes. It calls `reused` once the entry has been.
+pub fn write_by_a_busy_io_uring(
+    file: &File,
+    bytes: &[u8],
+    offset: u64,
+    reused: impl FnOnce(),
+) -> Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    // SAFETY: the bytes outlive the call.
+    unsafe { submit_to_a_busy_ring(write.offset(offset).build().flags(squeue::Flags::ASYNC), reused) }
+}
+
+/// The same for a read of the start of `file`.
+pub fn read_by_a_busy_io_uring(file: &File, buffer: &mut [u8], reused: impl FnOnce()) -> Result<usize> {
+    let read = opcode::Read::new(types::Fd(file.as_raw_fd()), buffer.as_mut_ptr(), buffer.len() as u32);
+    // SAFETY: the buffer outlives the call.
+    unsafe { submit_to_a_busy_ring(read.build().flags(squeue::Flags::ASYNC), reused) }
+}
+
+/// # Safety
+/// As for [`submit`].
+unsafe fn submit_to_a_busy_ring(entry: squeue::Entry, reused: impl FnOnce()) -> Result<usize> {
     let mut ring = IoUring::new(1).unwrap();
-    for entry in [write.rw_flags(libc::RWF_APPEND).build().user_data(1), opcode::Nop::new().build()] {
-        // SAFETY: the bytes outlive the wait below.
+    for entry in [entry.user_data(1), opcode::Nop::new().build()] {
+        // SAFETY: the caller's promise, and the wait below.
         unsafe { ring.submission().push(&entry) }.unwrap();
         ring.submit().unwrap();
     }
+    reused();
     loop {
         let _ = ring.submit_and_wait(1);
         if let Some(done) = ring.completion().find(|done| done.user_data() == 1) {

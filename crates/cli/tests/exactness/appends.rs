@@ -8,7 +8,8 @@ use std::path::Path;
 use allmend_env::{known_bug, skipped};
 use allmend_torture::calls::{append_by_a_busy_io_uring, append_by_aio, has_io_uring, has_readable_io_uring};
 use allmend_torture::calls::{
-    truncate_by_io_uring, write_by_aio, write_by_io_uring, write_nothing_by_io_uring,
+    truncate_by_io_uring, write_by_a_busy_io_uring, write_by_aio, write_by_io_uring,
+    write_nothing_by_io_uring,
 };
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
@@ -195,6 +196,59 @@ fn an_append_by_io_uring_goes_behind_another_nodes_append_or_fails_and_a_plain_w
     farm.finish();
 }
 
+/// Writes at offset 1 on node 0, and does `meanwhile` before the node begins with that. The ring keeps no trace of the write.
+fn overwrite_by_a_busy_ring(farm: &Farm, file: &File, meanwhile: impl FnOnce()) -> Result<usize, Errno> {
+    let node = farm.node(0);
+    let hits = || node.log().matches("failpoint fuse.write.begin\n").count();
+    let before = hits();
+    node.set_failpoints("fuse.write.begin hold");
+    write_by_a_busy_io_uring(file, b"x", 1, || {
+        wait_until("the write to be held", || hits() > before);
+        meanwhile();
+        node.clear_failpoints();
+    })
+}
+
+#[test]
+fn a_busy_io_uring_can_overwrite_what_another_node_has_added_before() {
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
+    }
+    let farm = Farm::new(2);
+    let names = ["kept", "reopened"];
+    let [kept, _reader] = names.map(|name| File::create(farm.path(0, name)).unwrap());
+    for (name, is_kept) in names.into_iter().zip([true, false]) {
+        append(&farm.path(1, name), b"abc");
+        let reopened = File::options().write(true).open(farm.path(0, name)).unwrap();
+        if is_kept {
+            // For so long, the write could be an append whose thread has been slow.
+            std::thread::sleep(std::time::Duration::from_millis(1100));
+        }
+        assert_eq!(
+            overwrite_by_a_busy_ring(&farm, if is_kept { &kept } else { &reopened }, || {}),
+            Ok(1),
+            "{name}"
+        );
+        assert_eq!(fs::read(farm.path(1, name)).unwrap(), b"axc");
+    }
+    drop((kept, _reader));
+    farm.finish();
+}
+
+#[test]
+fn a_busy_io_uring_can_overwrite_what_another_node_is_adding() {
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
+    }
+    known_bug("bug-a-write-by-a-busy-ring-is-refused", "the write", || {
+        let farm = Farm::new(2);
+        let log = File::create(farm.path(0, "log")).unwrap();
+        (&log).write_all(b"a").unwrap();
+        let outcome = overwrite_by_a_busy_ring(&farm, &log, || append(&farm.path(1, "log"), b"bc"));
+        assert_eq!(outcome, Ok(1), "the write");
+    });
+}
+
 /// The other node appends between the first of the call's three requests and the second.
 fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> String {
     let node = farm.node(0);
@@ -231,6 +285,24 @@ fn an_append_of_many_segments_stops_at_its_writers_limit() {
     let program = "import os; print(os.writev(os.open('0/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'ab'] * 600))";
     assert_eq!(farm.shell(&format!("prlimit --fsize=1000 python3 -c \"{program}\" | cat")).trim(), "1000");
     assert_eq!(fs::metadata(farm.path(0, "log")).unwrap().len(), 1000);
+    farm.finish();
+}
+
+#[test]
+fn a_node_leaves_though_the_rest_of_an_append_is_in_memory_that_never_comes() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(1, "source"), "b").unwrap();
+    farm.node(1).set_failpoints("fuse.read.begin hold");
+    let program = "import mmap, os, sys
+far = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, prot=mmap.PROT_READ)
+os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] * 300 + [far])";
+    let mut command = std::process::Command::new("python3");
+    command.args(["-c", program]).args([farm.path(1, "source"), farm.path(0, "log")]);
+    let job = farm.start(command);
+    farm.node(1).wait_for_failpoint("fuse.read.begin");
+    farm.node(0).leave();
+    farm.node(1).clear_failpoints();
+    job.wait();
     farm.finish();
 }
 

@@ -7,10 +7,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use allmend_torture::calls::{Way, has_readable_io_uring};
+use allmend_torture::calls::{Way, has_readable_io_uring, read_by_a_busy_io_uring};
 
 use crate::common::{Farm, Mapping, in_parallel, wait_until};
-
 use crate::rig::{PAGE, Rig, beside, judge_mapped, read_write, tries};
 
 /// A node, and which of the file's names is used there.
@@ -332,6 +331,43 @@ fn an_asynchronous_read_into_a_mapping_is_kept_though_its_pages_go_while_it_wait
         mapping.sync();
         assert!(fs::read(farm.path(1, "target")).unwrap() == [index as u8 + 1; PAGE], "{way:?} was lost");
     }
+    drop((mapping, source));
+    farm.finish();
+}
+
+#[test]
+fn a_read_that_has_ended_is_not_made_again_into_its_mapping() {
+    if !has_readable_io_uring() {
+        return allmend_env::skipped("a node cannot read the rings of io_uring here");
+    }
+    expect_no_second_read(|| {});
+}
+
+#[test]
+fn a_read_that_has_ended_is_not_made_again_though_its_ring_is_busy() {
+    if !has_readable_io_uring() {
+        return allmend_env::skipped("a node cannot read the rings of io_uring here");
+    }
+    allmend_env::known_bug("bug-an-ended-read-was-made-again", "a synced store was undone", || {
+        expect_no_second_read(allmend_torture::calls::keep_io_uring_busy);
+    });
+}
+
+fn expect_no_second_read(prepare: impl FnOnce()) {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    prepare();
+    fs::write(node.path("source"), [1; PAGE]).unwrap();
+    fs::write(node.path("target"), [0; PAGE]).unwrap();
+    let source = File::open(node.path("source")).unwrap();
+    let mapping = Mapping::new(&read_write(&node.path("target")), PAGE, true);
+    // This stays in one ring, while another keeps no trace of its own read.
+    mapping.read_asynchronously(Way::IoUring, &source, 0);
+    mapping.set(0, 2);
+    mapping.sync();
+    node.set_failpoints("fuse.read.direct hold");
+    assert_eq!(read_by_a_busy_io_uring(&source, &mut [0; PAGE], || node.clear_failpoints()), Ok(PAGE));
+    assert_eq!(mapping.get(0), 2, "a synced store was undone");
     drop((mapping, source));
     farm.finish();
 }

@@ -142,6 +142,7 @@ impl Adapter {
                 .and(written);
         }
 
+        let is_inside = inode.size.has_long_passed(offset, open.opened_at.get());
         failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let (thread, mut sender) = (request.header.thread, self.sender(request));
@@ -153,7 +154,7 @@ impl Adapter {
         let piece = open.pieces.receive(&write);
         let (may_be_append, ahead) = match piece {
             Piece::Written => (true, None),
-            _ => self.put(inode, &open, &write, piece, &sender).await?,
+            _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
         };
         if has(libc::O_DSYNC) {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
@@ -175,13 +176,14 @@ impl Adapter {
     }
 
     /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
-    /// follow, what of that has been written too.
+    /// follow, what of that has been written too. One that `is_inside` the file, as its kernel knew that, is above doubt.
     async fn put(
         &self,
         inode: &Inode,
         open: &OpenFile,
         write: &Write,
         piece: Piece,
+        is_inside: bool,
         sender: &dyn Caller,
     ) -> Result<(bool, Option<Bytes>), Errno> {
         let (file, kernel, offset) = (&inode.file, &self.cache.kernel, write.offset);
@@ -220,7 +222,7 @@ impl Adapter {
             }
             at = match call.as_ref().map(|it| it.place) {
                 Some(Place::End) => WriteAt::End,
-                Some(Place::Doubtful) => Box::pin(self.unless_overwriting(open, write)).await?,
+                Some(Place::Doubtful) if !is_inside => Box::pin(self.unless_overwriting(open, write)).await?,
                 _ => WriteAt::Offset(offset),
             };
         };

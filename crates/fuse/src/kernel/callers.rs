@@ -17,6 +17,9 @@ use super::{Buffer, MappedPart};
 const SLEEP_POLLS_MAX: u32 = 50_000;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
+/// A buffer may be a mapping of a file system that does not answer, and must not keep the node from leaving.
+const GATHER_MAX: Duration = Duration::from_secs(5);
+
 /// From Linux 6.13.
 const SYS_GETXATTRAT: libc::c_long = 464;
 
@@ -162,18 +165,23 @@ impl Memory {
     }
 
     /// The bytes in `segments`, which the caller has found to be few enough. Unlike `/proc`, this heeds `PROT_NONE`.
-    #[allow(unsafe_code)]
     pub fn gather(&self, segments: &[Range<u64>]) -> Option<Vec<u8>> {
-        let part =
-            |it: &Range<u64>| libc::iovec { iov_base: it.start as _, iov_len: (it.end - it.start) as _ };
-        let theirs: Vec<_> = segments.iter().map(part).collect();
-        let mut bytes = vec![0u8; theirs.iter().map(|it| it.iov_len).sum()];
-        let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
-        // SAFETY: the kernel stores only to `bytes`, and the other addresses are not ours.
-        let count =
-            unsafe { libc::process_vm_readv(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0) };
-        (count == bytes.len() as isize).then_some(bytes)
+        let (thread, segments, (done, gathered)) = (self.0, segments.to_vec(), std::sync::mpsc::channel());
+        std::thread::Builder::new().spawn(move || done.send(copy_from(thread, &segments))).ok()?;
+        gathered.recv_timeout(GATHER_MAX).ok()?
     }
+}
+
+#[allow(unsafe_code)]
+fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
+    let part = |it: &Range<u64>| libc::iovec { iov_base: it.start as _, iov_len: (it.end - it.start) as _ };
+    let theirs: Vec<_> = segments.iter().map(part).collect();
+    let mut bytes = vec![0u8; theirs.iter().map(|it| it.iov_len).sum()];
+    let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    // SAFETY: the kernel stores only to `bytes`, and the other addresses are not ours.
+    let count =
+        unsafe { libc::process_vm_readv(thread as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0) };
+    (count == bytes.len() as isize).then_some(bytes)
 }
 
 /// A caller's descriptors.

@@ -52,23 +52,34 @@ pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Vec<Submissio
     Some(pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?)).collect())
 }
 
-/// Those in all the rings of `thread`. `None` if it has none, or one cannot be read, as before Linux 6.10.
+/// Those in the busy rings of `thread`. `None` if it has no ring, or one cannot be read, as before Linux 6.10.
 pub fn of_rings(thread: u32, memory: &Memory) -> Option<Vec<Submission>> {
-    let rings: Vec<_> = maps(thread).lines().filter_map(entries_mapped_by).collect();
+    let maps = maps(thread);
+    let parts_at = |offset| maps.lines().filter_map(move |line| ring_mapped_by(line, offset));
     let mut all = Vec::new();
-    for ring in &rings {
-        let entries = memory.read(ring.start, (ring.end - ring.start) as usize)?;
-        all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
+    for (ring, addresses) in parts_at(ENTRIES_OFFSET) {
+        let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize)?;
+        let counters = parts_at(0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
+        if !counters.is_some_and(|it| is_idle(&it)) {
+            all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
+        }
     }
-    (!rings.is_empty()).then_some(all)
+    parts_at(ENTRIES_OFFSET).next().map(|_| all)
 }
 
-fn entries_mapped_by(line: &str) -> Option<Range<u64>> {
-    let [addresses, _, offset, _, _, name] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
+/// Whether a ring has completed as much as was submitted. `struct io_rings` begins with the head and tail of each queue.
+fn is_idle(counters: &[u8]) -> bool {
+    let (submitted, completed) = (field::<4>(counters, 4), field(counters, 12));
+    submitted == completed && submitted != [0; 4]
+}
+
+/// The inode of the ring whose part at `wanted` this line of `maps` shows, and the addresses of that.
+fn ring_mapped_by(line: &str, wanted: u64) -> Option<(&str, Range<u64>)> {
+    let [addresses, _, offset, _, ino, name] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
         return None;
     };
     let (start, end) = addresses.split_once('-')?;
-    (name == "anon_inode:[io_uring]" && hex(offset)? == ENTRIES_OFFSET).then_some(hex(start)?..hex(end)?)
+    (name == "anon_inode:[io_uring]" && hex(offset)? == wanted).then_some((ino, hex(start)?..hex(end)?))
 }
 
 fn field<const N: usize>(entry: &[u8], at: usize) -> [u8; N] {
