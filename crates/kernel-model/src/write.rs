@@ -27,9 +27,8 @@ impl Process {
             return self.write_through(file, start, data).await;
         }
         let written = self.write_direct(file, start, data).await?;
-        if self.kernel.since(Release(6, 19)) {
+        if self.kernel.since(Release(6, 19)) && !self.kernel.since(Release(7, 3)) {
             // At first `fuse_direct_write_iter` went by the offset that the program gave, even for an append.
-            let offset = if self.kernel.since(Release(7, 3)) { start } else { offset };
             self.kernel.invalidate_pages(inode, touched_by(offset..offset + written)).await;
         }
         Ok(written)
@@ -50,6 +49,10 @@ impl Process {
         let head =
             IoIn { io_flags: LOCKOWNER | kill, lock_owner: self.lock_owner(), ..transfer(file, bytes) };
         let written = self.send_write(file, head, data).await;
+        if let Some(count) = written.ok().filter(|_| kernel.since(Release(7, 3))) {
+            // `fuse_dio_update_attr` drops the pages before it raises the size.
+            kernel.invalidate_pages(inode, touched_by(start..start + count)).await;
+        }
         kernel.note_written(inode, written.map_or(0, |count| start + count));
         written
     }

@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, now, reached, sleep, spawn, timeout};
 use tokio::sync::{MutexGuard, Notify};
 
 use super::Cache;
@@ -40,6 +40,9 @@ pub enum Clears {
     /// All from this size on.
     From(u64),
     Hole(Range<u64>),
+    /// It drops the pages that it has written, and only then raises the size to their end, where the file may no longer
+    /// reach. A page that is filled meanwhile would show zeros up to there. Nothing but such a fill waits for a writer.
+    Written(Range<u64>),
 }
 
 pub struct Truncator {
@@ -49,19 +52,32 @@ pub struct Truncator {
     holds_lock: bool,
     is_watched: Cell<bool>,
     is_overtaken: Cell<bool>,
+    /// When the last look began that found it asleep.
+    seen_asleep: Cell<Option<Instant>>,
     change: Notify,
 }
 
 impl Truncator {
+    fn is_writer(&self) -> bool {
+        matches!(self.clears, Clears::Written(_))
+    }
+
     fn holds_back(&self) -> bool {
         !self.receipt.has_left() && !self.is_overtaken.get()
     }
 
-    fn would_clear(&self, offset: u64, data: &[u8]) -> bool {
-        let index = |at: u64| at.saturating_sub(offset).min(data.len() as u64) as usize;
+    /// `locked_since` is for a single page.
+    fn would_spoil(&self, pages: &Range<u64>, data: &[u8], locked_since: Option<Instant>) -> bool {
+        let index = |at: u64| at.saturating_sub(pages.start).min(data.len() as u64) as usize;
         match &self.clears {
             Clears::From(size) => index(*size) < data.len(),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
+            Clears::Written(written) => {
+                // If it waits for this very page, it drops that before it raises the size.
+                let is_dropped = locked_since.is_some_and(|since| self.seen_asleep.get() > Some(since))
+                    && (written.start < pages.end && pages.start < written.end);
+                pages.start + (data.len() as u64) < pages.end.min(written.end) && !is_dropped
+            }
         }
     }
 }
@@ -73,9 +89,17 @@ impl Inode {
     }
 
     /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone.
+    /// A writer is not: it may be asleep on a page whose `READ` has yet to be sent.
     pub(super) fn sift_truncators(&self) {
-        let has_gone = |it: &Truncator| it.receipt.has_left() || it.receipt.is_in() && !self.may_have_pages();
-        self.size.truncators.borrow_mut().retain(|truncator| !has_gone(truncator));
+        let has_gone = |it: &Truncator| {
+            it.receipt.has_left() || it.receipt.is_in() && !it.is_writer() && !self.may_have_pages()
+        };
+        for gone in self.size.truncators.borrow_mut().extract_if(.., |it| has_gone(it)) {
+            if let Clears::Written(written) = &gone.clears {
+                // The size may have been looked at while it slept.
+                self.size.may_rise_to(written.end);
+            }
+        }
     }
 
     /// A request has come that holds `i_rwsem`, so the calls that held it before have ended.
@@ -83,6 +107,7 @@ impl Inode {
         for truncator in self.size.truncators.borrow().iter().filter(|truncator| truncator.holds_lock) {
             truncator.receipt.leave();
         }
+        self.sift_truncators();
     }
 
     fn truncators(&self) -> Vec<Rc<Truncator>> {
@@ -111,9 +136,10 @@ impl Cache {
     /// Notes that `thread` is being sent a reply after which it may clear pages.
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
-        let (receipt, (is_watched, is_overtaken, change)) =
-            (self.receipts.expect(thread), Default::default());
-        let truncator = Truncator { receipt, clears, holds_lock, is_watched, is_overtaken, change };
+        let (receipt, (is_watched, seen_asleep, change)) = (self.receipts.expect(thread), Default::default());
+        let is_overtaken = matches!(clears, Clears::Written(_)).into();
+        let truncator =
+            Truncator { receipt, clears, holds_lock, is_watched, is_overtaken, seen_asleep, change };
         inode.size.truncators.borrow_mut().push(Rc::new(truncator));
     }
 
@@ -124,9 +150,17 @@ impl Cache {
         self.add_truncator(inode, thread, Clears::Hole(hole), true);
     }
 
-    /// Whether a truncator would clear some of `data`, if the pages at `offset` were filled with it.
-    pub fn would_be_cleared(&self, inode: &Rc<Inode>, offset: u64, data: &[u8]) -> bool {
-        let truncators = inode.truncators().into_iter().filter(|it| it.would_clear(offset, data));
+    /// Whether a truncator would make these `pages` wrong, if they got `data` from a `READ` that `arrived` then.
+    pub fn would_be_spoilt(
+        &self,
+        inode: &Rc<Inode>,
+        pages: &Range<u64>,
+        data: &[u8],
+        arrived: Instant,
+    ) -> bool {
+        let locked_since = (pages.end - pages.start <= self.kernel.page_bytes()).then_some(arrived);
+        let truncators =
+            inode.truncators().into_iter().filter(|it| it.would_spoil(pages, data, locked_since));
         truncators.map(|truncator| self.watch(inode, &truncator)).count() > 0
     }
 
@@ -214,7 +248,11 @@ impl Cache {
         let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
-            match timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden) {
+            let looked = now();
+            let sight =
+                timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden);
+            truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
+            match sight {
                 Sight::Elsewhere => return,
                 Sight::Hidden if receipt.is_in() => return,
                 Sight::Running { user_ticks } if user_ticks > *first_ticks.get_or_insert(user_ticks) => {
@@ -226,6 +264,10 @@ impl Cache {
                 Sight::Blocked => unexplained += pause,
             }
             if unexplained >= if inode.may_have_pages() { WAIT_MAX } else { PATIENCE } {
+                return;
+            }
+            // Some kernels raise the size first, and drop other pages after an append than it has written.
+            if truncator.is_writer() && began.elapsed() >= WAIT_MAX {
                 return;
             }
             let is_hopeless =

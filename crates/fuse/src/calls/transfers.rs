@@ -49,7 +49,7 @@ impl Adapter {
         let (file, length) = (&inode.file, (bytes.end - bytes.start) as usize);
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         expect_wanted()?;
-        let fill = self.cache.begin_fill(inode, bytes.clone(), request.header.unique);
+        let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
         }
@@ -74,7 +74,8 @@ impl Adapter {
             let cluster = self.fs.cluster();
             let needs_lease =
                 !cluster.is_disk_slow_for_all() && (lease_misses < LEASE_MISSES_MAX || now() < give_up);
-            let is_short = data.len() < length;
+            let (is_short, is_spoilt) =
+                (data.len() < length, self.cache.would_be_spoilt(inode, &bytes, &data, arrived));
             if is_retry && self.stage.get() != Stage::Serving {
                 // Other nodes could keep moving the size, and so keep this one from leaving.
                 return Err(Errno::NOTCONN);
@@ -85,17 +86,17 @@ impl Adapter {
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
-            } else if !self.cache.would_be_cleared(inode, bytes.start, &data) {
+            } else if !is_spoilt {
                 fill.finish();
                 return Ok(Reply::Data(data));
             } else if length as u64 > self.cache.kernel.page_bytes() {
                 // No caller sees a read-ahead fail. That unlocks its pages, and the kernel asks again for one of them.
                 return Err(Errno::AGAIN);
             } else {
-                effort.spend(file, size, sleep(PATIENCE)).await?;
+                effort.spend(file, size, sleep(PATIENCE / 10)).await?;
             }
-            if inode.size.is_unstable() || inode.yields_to_alias() {
-                // The request that keeps the size as it is, or a fill of the alias, may be waiting for its turn.
+            if inode.size.is_unstable() || inode.yields_to_alias() || is_spoilt {
+                // The request that keeps the size as it is, or a fill that a truncator needs, may be waiting for its turn.
                 drop(turn);
                 turn = self.cache.turn_to_fill(inode).await;
             }
@@ -163,7 +164,7 @@ impl Adapter {
             // After a success the kernel would send the next piece, and keep its killed caller for that too.
             return Err(Errno::INTR);
         }
-        self.cache.written_by(inode, end, thread).await;
+        self.cache.written_by(inode, offset..end, thread).await;
         if may_be_append {
             inode.size.may_go_on_at(end);
         }

@@ -1,7 +1,6 @@
 //! A kernel whose notifications and callers are kept off the processor.
 
 use std::future::{pending, ready};
-use std::ops::Range;
 
 use allmend_env::sim::Sim;
 use allmend_format::{BlockAddr, FileId};
@@ -116,7 +115,7 @@ fn a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it() {
     play(async |kernel, cache, inode| {
         let _fill = cache.begin_fill(inode, 0..4096, 1);
         cache.lowered_by(inode, 0, 6);
-        let mut write = std::pin::pin!(cache.written_by(inode, 8192, 7));
+        let mut write = std::pin::pin!(cache.written_by(inode, 0..8192, 7));
         assert!(timeout(PATIENCE, &mut write).await.is_err());
         kernel.has_let_all_run.set(true);
         write.await;
@@ -133,5 +132,22 @@ fn an_old_announcement_waits_for_a_seek_that_has_been_answered() {
         cache.receipts.heard_from(7);
         _ = timeout(WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
+    });
+}
+
+#[test]
+fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_size() {
+    play(async |kernel, cache, inode| {
+        cache.written_by(inode, 8192..8200, 7).await;
+        assert_eq!(cache.measure(inode).await, Some(0));
+        let (_read_ahead, arrived) = (cache.begin_fill(inode, 0..16384, 1), now());
+        let spoilt =
+            || [0..16384, 4096..8192, 8192..12288].map(|it| cache.would_be_spoilt(inode, &it, &[], arrived));
+        assert_eq!(spoilt(), [true; 3]);
+        sleep(PATIENCE).await;
+        assert_eq!(spoilt(), [true, true, false], "it may be waiting for the last of these");
+        kernel.has_let_all_run.set(true);
+        sleep(PATIENCE).await;
+        assert!(spoilt() == [false; 3] && !inode.size.is_up_to(0, true));
     });
 }
