@@ -15,7 +15,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{reached, spawn, timeout};
+use allmend_env::{failpoint, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -144,6 +144,15 @@ impl Fs {
         growth.announce(self).await
     }
 
+    /// For a killed caller whose call may have extended `file`, and now be waiting for the disk. This starts to tell every kernel.
+    pub fn announce_for_killed(&self, file: FileId) {
+        let Some(inode) = self.inodes.borrow().get(&file).cloned() else { return };
+        let (size, openers) = (inode.size(), inode.openers.borrow().clone());
+        let growth = Growth(openers.filter(|it| size > it.size.get()).map(|openers| (file, size, openers)));
+        let (Some(fs), Some(kernel)) = (self.this.upgrade(), self.kernel_cache()) else { return };
+        spawn(async move { futures::join!(growth.announce(&fs), kernel.extended(file, size)).1 });
+    }
+
     /// Whom to tell if `file` is given this `size`.
     pub(crate) async fn to_tell_of_shrinking(&self, file: &Exclusive, size: u64) -> Result<Vec<NodeId>> {
         if size >= file.size() {
@@ -175,6 +184,7 @@ impl Fs {
     /// Hears of growth elsewhere, and answers whether the file is still open here.
     pub(crate) fn serve_extensions(&self) {
         self.serve(peers::EXTENDED, async |fs, _, (file, size): (FileId, u64)| {
+            failpoint("fs.growth.heard").await;
             if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file)) {
                 kernel.extended(file, size).await;
             }

@@ -181,9 +181,19 @@ impl Adapter {
         waiting.interrupt.raise_and_wait().await;
         if let Some(acted) = waiting.interrupt.acted().filter(|_| changes_file(waiting.opcode)) {
             allmend_env::reached("a killed caller had changed a file");
+            self.announce_size(waiting);
             sleep_until(acted + TELLING_MAX).await;
             waiting.interrupt.hurry();
             sleep(ENDING_MAX).await;
+        }
+    }
+
+    /// The call may be held up until long after its caller has gone, with the file extended already.
+    fn announce_size(&self, waiting: &Waiting) {
+        let Ok(inode) = self.inode(NodeId(waiting.header.node)) else { return };
+        if inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG {
+            inode.file.inodes().iter().for_each(|inode| inode.size.falls_behind());
+            self.fs.announce_for_killed(inode.file.id);
         }
     }
 
