@@ -208,8 +208,7 @@ fn neither_a_read_nor_a_seek_goes_by_an_old_size_beside_an_appender() {
 
 #[test]
 fn a_mapping_has_no_page_past_the_end_beside_an_appender() {
-    let look = || look_beside_an_appender(true);
-    allmend_env::known_race("bug-reads-gave-zeros-past-the-end", "a mapping had a page past the end", look);
+    look_beside_an_appender(true);
 }
 
 /// Node 1 keeps storing to the page in which the file ends, while node 0 cuts it there and extends it again.
