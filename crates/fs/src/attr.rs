@@ -108,7 +108,11 @@ impl Fs {
         Box::pin(self.tell_of_new_owner(to_tell_of_owner, file)).await;
         Box::pin(self.tell_of_shrinking(to_tell, file, attr.size)).await;
         growth.announce(self).await?;
-        self.getattr(file).await
+        match self.getattr(file).await {
+            // It has been deleted meanwhile. The change was made, and must not be tried again on its name's next file.
+            Err(Error::Stale) => Ok(Attr { links: 0, ..attr }),
+            attr => attr,
+        }
     }
 }
 

@@ -271,6 +271,27 @@ fn a_create_of_a_second_name_does_not_wait_for_a_write_that_waits_for_it() {
     farm.finish();
 }
 
+#[test]
+fn a_truncate_whose_file_is_replaced_before_it_returns_leaves_the_new_one_alone() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "frame"), "").unwrap();
+    let reader = File::open(farm.path(1, "frame")).unwrap();
+    farm.node(1).set_failpoints("fs.growth.heard hold");
+    std::thread::scope(|scope| {
+        let truncate = scope.spawn(|| farm.shell("python3 -c 'import os; os.truncate(\"0/frame\", 1)'"));
+        farm.node(1).wait_for_failpoint("fs.growth.heard");
+        drop(reader);
+        fs::write(farm.path(1, "next"), "pixels").unwrap();
+        fs::rename(farm.path(1, "next"), farm.path(1, "frame")).unwrap();
+        // A removed file stays for a moment.
+        std::thread::sleep(Duration::from_secs(4));
+        farm.node(1).clear_failpoints();
+        truncate.join().unwrap();
+    });
+    assert_eq!(fs::read(farm.path(1, "frame")).unwrap(), b"pixels");
+    farm.finish();
+}
+
 /// The file is shortened once no path leads to node 1's mount, where it is still open.
 fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
     let farm = Farm::new(1);
