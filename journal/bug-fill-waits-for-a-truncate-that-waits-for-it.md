@@ -27,7 +27,8 @@ The simulator showed a third way into the stall, with one name. A write raised t
 The next fill needed the size lowered again, and a truncate that waited for the thread forbade that. Now the `stat` waits for the writes that have been answered, and a write that raises the size waits for the thread.
 
 Left: a thread that sleeps for too long is still overtaken, and if it then meets a page that is being filled, the two wait for each other. Before the rule, every run through two names stalled.
-With it, 9 of 48 did on a loaded machine. Waiting longer for the thread did not help: a fill through the other name takes its turn without looking again for such a thread.
+With it, 9 of 48 did on a loaded machine. Waiting longer for the thread did not help: a fill through the other name had taken its turn without looking again for such a thread. It now does, and none of 48 runs stalled,
+but a seek can still lower the size just after that look.
 
 ## Test
 

@@ -16,7 +16,7 @@ the node that was extending its file had died.
 
 ## Cause
 
-Not traced. The first looks like what is left of [the zeros past the end](bug-reads-gave-zeros-past-the-end.md).
+The first was [a late notification](bug-a-late-notification-raised-a-size-again.md), and is fixed. Of 4,000 later seeds, one ended a `splice` with `EIO`. That is not traced.
 
 ## What was tried
 

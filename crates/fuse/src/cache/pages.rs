@@ -286,7 +286,13 @@ impl Cache {
 
     /// Holds off fills, and leaves no pages in the aliases of `inode`.
     async fn take_pages_for<'a>(&self, inode: &'a Inode) -> RwLockWriteGuard<'a, ()> {
-        let (file, turn) = (&inode.file, self.hold_off_fills(&inode.file).await);
+        let (file, mut turn) = (&inode.file, self.hold_off_fills(&inode.file).await);
+        while inode.yields_to_alias() {
+            // That truncator needs the turn for a fill, and a truncate behind it may hold up the pages to be dropped.
+            drop(turn);
+            self.outlast_aliases(inode).await;
+            turn = self.hold_off_fills(file).await;
+        }
         if inode.has_alias_with_pages() {
             file.pages().outlast_hold().await;
             Box::pin(self.drop_pages(file, WHOLE_FILE, |other| other.id != inode.id)).await;
@@ -305,6 +311,9 @@ impl Cache {
             () = inode.file.pages().until(|| !inode.has_alias_with_pages()) => return None,
             turn = self.hold_off_fills(&inode.file) => turn,
         };
+        if inode.yields_to_alias() {
+            return None;
+        }
         self.drop_pages(&inode.file, WHOLE_FILE, |other| other.id != inode.id).await;
         Some(turn)
     }
