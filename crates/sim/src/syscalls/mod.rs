@@ -196,6 +196,7 @@ impl Syscalls {
                     event,
                     released,
                     goes_by_kernel,
+                    earliest: Default::default(),
                 });
             }
         }

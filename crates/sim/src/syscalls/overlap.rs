@@ -5,6 +5,8 @@
 //! that. The same holds for its owner of an open file. So an observation that begins during such a change may show the
 //! state from before it. It must still show every change that had returned by then.
 
+use std::cell::Cell;
+
 use crate::history::{Event, Moment, Op};
 use crate::model::rights::{self, Act};
 use crate::model::search::Tick;
@@ -17,10 +19,18 @@ pub struct Part {
     pub released: Tick,
     /// Whether it takes the kernel's size without asking the node: a load, a store, a `splice` or an asynchronous read.
     pub goes_by_kernel: bool,
+    /// Its [`allowance`], if it has had one. What follows a store that has missed a change may miss that too.
+    pub earliest: Cell<Option<Moment>>,
+}
+
+impl Part {
+    fn earliest(&self) -> Moment {
+        self.earliest.get().unwrap_or(Moment { tick: self.event.began.tick + 1, ..self.event.began })
+    }
 }
 
 /// When `part` is taken to have begun, and the ends of the changes that it must follow all the same. `changes` are
-/// those of its subject.
+/// those of its subject. Parts must be taken in the order of their ends.
 pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
     let event = &part.event;
     // A store depends on the size, which it does not ask for.
@@ -39,21 +49,19 @@ pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
         true => returned_at(&change.event).is_none(),
         false => (takes_old_size || takes_old_owner(&change.event)) && event.began.tick <= change.released,
     };
-    let Some(missed) = earlier().filter(may_be_missed).map(|it| &it.event).min_by_key(|it| it.began.tick)
-    else {
+    let Some(missed) = earlier().filter(may_be_missed).min_by_key(|it| it.event.began.tick) else {
         return (event.began, Vec::new());
     };
-    let seen = || {
-        let events = earlier().map(|change| &change.event);
-        events.filter(|change| returned_at(change).is_some() && bears_on(&change.op, &event.op))
-    };
+    let seen =
+        || earlier().filter(|it| returned_at(&it.event).is_some() && bears_on(&it.event.op, &event.op));
     let last = seen()
         .chain([missed])
-        .map(|change| change.began)
+        .map(|change| change.earliest())
         .max_by_key(|began| began.tick)
         .expect("there is one");
-    let follows = seen().filter_map(returned_at).filter(|tick| *tick > last.tick);
-    (Moment { tick: last.tick + 1, ..last }, follows.collect())
+    let follows = seen().filter_map(|it| returned_at(&it.event)).filter(|tick| *tick >= last.tick);
+    part.earliest.set(Some(last));
+    (last, follows.collect())
 }
 
 /// Whether `observation` could tell that it had come before `change`, which is of the same subject.
@@ -88,5 +96,47 @@ fn bears_on(change: &Op, observation: &Op) -> bool {
             }
         }
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::history::History;
+    use crate::model::contents::Noise;
+    use crate::model::{Ident, Kind, Outcome};
+
+    /// Mount 0 stores twice during a truncate of its own that ends at `truncated`, and that mount 1 has seen at tick 5.
+    fn judge(truncated: Tick) -> Result<(), String> {
+        use file::Op::*;
+        let store = || Store(0, Noise { from: 0, length: 8 });
+        let calls = [
+            (0, Truncate(4096), 1, 2),
+            (1, SeesSize(0..=0), 4, 5),
+            (0, store(), 6, 7),
+            (0, Truncate(0), 3, truncated),
+            (0, store(), 9, 10),
+        ];
+        let at = |tick| Moment { tick, time: Duration::ZERO };
+        let parts = calls.map(|(mount, op, began, ended)| {
+            let op = Op::File(Ident { serial: 1, kind: Kind::Regular }, op);
+            let event = Event { mount, op, began: at(began), ended: Some(at(ended)), outcome: Outcome::Done };
+            Part { event, released: ended, goes_by_kernel: mount == 0, earliest: Cell::default() }
+        });
+        let changes = Vec::from_iter(parts.iter().filter(|part| part.event.role() == Role::Change));
+        let allowances = Vec::from_iter(parts.iter().map(|part| allowance(part, &changes)));
+        let history = History::default();
+        for (Part { event, .. }, (began, follows)) in parts.into_iter().zip(allowances) {
+            history.add_after(Event { began, ..event }, follows);
+        }
+        history.check(&[None, None])
+    }
+
+    #[test]
+    fn one_store_after_another_may_miss_a_truncate_until_that_returns() {
+        assert_eq!(judge(11), Ok(()));
+        assert!(judge(8).is_err());
     }
 }
