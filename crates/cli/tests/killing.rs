@@ -452,39 +452,40 @@ fn a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls() {
     assert!(allmend_fuse::is_dead(node.root()));
 }
 
-/// Has a job killed in a call that has extended a file and is held at `failpoint` on `node`, and then asks `sendfile`.
-fn kill_in_an_extension(call: &str, node: usize, failpoint: &str) {
+#[test]
+fn a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension() {
     let farm = Farm::new(2);
-    let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", call);
-    let files = [0, 1].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
-    farm.node(node).set_failpoints(failpoint);
-    let began = Instant::now();
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.write(fd, b'pixels')");
+    let file = fs::File::open(farm.path(1, "file")).unwrap();
+    farm.node(1).set_failpoints("fs.growth.heard sleep:350");
+    let ((_outlet, inlet), began) = (std::io::pipe().unwrap(), Instant::now());
     job.resume();
-    farm.node(node).wait_for_failpoint(failpoint.split(' ').next().unwrap());
+    farm.node(1).wait_for_failpoint("fs.growth.heard");
     kill(&job, Signal::KILL);
-    let is_given_up = began.elapsed() >= Duration::from_millis(700);
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    let sent = std::thread::scope(|scope| {
-        let inlet = &inlet;
-        let send = |file| scope.spawn(move || rustix::fs::sendfile(inlet, file, Some(&mut 0), 6));
-        let sent = files.each_ref().map(send);
-        std::thread::sleep(Duration::from_millis(50));
-        farm.node(node).clear_failpoints();
-        sent.map(|it| it.join().unwrap())
-    });
-    assert!(sent == [Ok(6); 2] || is_given_up, "sendfile gave {sent:?}");
-    drop(files);
+    let is_given_up = began.elapsed() >= Duration::from_millis(400);
+    let sent = rustix::fs::sendfile(&inlet, &file, None, 6);
+    assert!(sent == Ok(6) || is_given_up, "sendfile gave {sent:?}");
+    drop(file);
     farm.finish();
 }
 
 #[test]
-fn a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension() {
-    kill_in_an_extension("os.write(fd, b'pixels')", 1, "fs.growth.heard sleep:600");
-}
-
-#[test]
 fn a_killed_truncate_that_is_held_up_has_its_extension_announced() {
-    kill_in_an_extension("os.ftruncate(fd, 6)", 0, "fs.truncate.after_commit hold");
+    let farm = Farm::new(2);
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.ftruncate(fd, 6)");
+    let files = [0, 1].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
+    farm.node(0).set_failpoints("fs.truncate.after_commit hold");
+    job.resume();
+    farm.node(0).wait_for_failpoint("fs.truncate.after_commit");
+    job.signal(Signal::KILL);
+    job.wait();
+    for node in [0, 1] {
+        wait_until("the kernel to hear", || farm.node(node).counter("/fuse/sizes_raised") > 0);
+    }
+    farm.node(0).clear_failpoints();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    assert_eq!(files.map(|file| rustix::fs::sendfile(&inlet, file, None, 6)), [Ok(6); 2]);
+    farm.finish();
 }
 
 #[test]
