@@ -31,6 +31,21 @@ So a fault can lock a page of the hole at any moment before that thread has fini
 - The old bytes. A `read` or another node may have seen the hole already, and the page would be written back into it.
 - An error. `filemap_fault` asks again at once, without waiting for the puncher, and after two or three errors gives `SIGBUS`. That would kill programs that only read beside a punch.
 
+## What was tried
+
+The errors, in the hope that the puncher would take the page between two of them. One thread punched a page, while another waited to see the hole through a mapping and then stored to it:
+
+| Fills of the hole that were failed before zeros were given | Stores erased | `SIGBUS` |
+|--:|--:|--:|
+| none | 326 of 888 | 0 |
+| one | 291 of 825 | 0 |
+| two | 134 of 830 | 797 |
+
+The faulting thread unlocks the page itself, and has it again before the puncher has woken.
+
+Not built: giving the old bytes to a page on which the puncher sleeps, and hiding the hole from everybody until it has left. The node cannot tell on which page a thread sleeps, nor whether it is still in that call.
+A wrong guess would leave the old bytes in the file after the punch had returned, which is worse.
+
 ## Test
 
 `exactness::sizes::a_synced_write_survives_stores_to_the_last_page_on_another_node`, and the simulator, which now judges every store.
