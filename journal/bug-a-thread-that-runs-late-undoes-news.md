@@ -1,6 +1,6 @@
 # A thread that runs over a second late undoes what its kernel has been told since
 
-**Open.**
+Fixed for a program's size. Open for the node's own threads, and for the attributes on a node that has lost its lease.
 
 ## How it showed
 
@@ -13,13 +13,23 @@ None of this has been seen on a real mount.
 ## Cause
 
 The kernel acts on a reply in the thread that asked, whenever that next runs, and stores a truncate's size however old it is (`fuse_do_setattr`). So the node holds later news back until
-the thread has run, but for a second at most (`cache/receipts.rs`).
+the thread has run. But a receipt counted as in after a second, whatever had become of its thread, and a writer was followed for no longer.
+
+## Fix
+
+No time makes a receipt come in (`cache/receipts.rs`). It takes a sign from the thread, or a look at it, and a thread that waits for a processor is waited for however long that takes.
+With [the next bug](bug-a-sleeping-truncator-erased-a-store.md) mended too, 4 of 6,500 such seeds failed, where 7 of 1,500 had. Two of them ended in `EIO`, one was about an owner, and one `SIGBUS` was not traced.
 
 ## What was tried
 
-Nothing yet. Without that limit one starved job would hold up every node's calls on its file. The node could instead tell the kernel again once the thread has run, which would
-narrow the wrong answers to that moment.
+The rest is left as it was. A thread in another PID namespace cannot be looked at, and gets 0.2 s. A timeout that starts late can be ended only by the node, which may be dead by then.
+The node cannot wait without limit for a notification or a `stat` of its own, since either may be asleep on a page that waits for the node.
 
 ## Test
 
-`every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds`, in `crates/sim/tests/campaign.rs`, is expected to fail now and then.
+`no_news_overtakes_a_reply_whose_thread_waits_for_a_processor` and the two after it, in `crates/fuse/src/cache/size/tests.rs`.
+For the rest, `every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds`, in `crates/sim/tests/campaign.rs`, may fail now and then.
+
+## Cost
+
+A starved job holds up other nodes' changes to a file that it has just changed, until it has slept or had 20 ms on a processor. That used to end after a second.

@@ -16,7 +16,8 @@ the node that was extending its file had died.
 
 ## Cause
 
-The first was [a late notification](bug-a-late-notification-raised-a-size-again.md), and is fixed. Of 4,000 later seeds, one ended a `splice` with `EIO`. That is not traced.
+The first was [a late notification](bug-a-late-notification-raised-a-size-again.md), and is fixed. Of 4,000 later seeds, one ended a `splice` with `EIO`. That was [a cycle of waits](bug-a-fill-waited-for-a-size-that-waited-for-it.md), and is fixed too.
+Stores that succeed beside a local truncate to 0 are allowed until that returns, but the check allowed only the first of a thread's stores (`syscalls/overlap.rs`).
 
 ## What was tried
 

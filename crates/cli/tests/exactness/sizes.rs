@@ -292,6 +292,42 @@ fn a_truncate_whose_file_is_replaced_before_it_returns_leaves_the_new_one_alone(
     farm.finish();
 }
 
+/// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
+fn zero_beside_a_sendfile(size: usize) {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
+    fs::hard_link(node.path("file"), node.path("link")).unwrap();
+    let (file, (_outlet, inlet)) = (read_write(&node.path("file")), std::io::pipe().unwrap());
+    read_write(&node.path("link")).set_len(size as u64).unwrap();
+    node.set_failpoints("fuse.allocate.begin hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100).unwrap());
+        node.wait_for_failpoint("fuse.allocate.begin");
+        let reads = node.counter("/fuse/calls/read");
+        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
+        wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
+        node.clear_failpoints();
+        let sent = sent.join().unwrap();
+        assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
+        assert_eq!(sent, Ok(size));
+    });
+    drop(file);
+    farm.finish();
+}
+
+#[test]
+fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
+    zero_beside_a_sendfile(6000);
+}
+
+#[test]
+fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
+    allmend_env::known_race("bug-a-fill-waited-for-a-size-that-waited-for-it", "the two waited", || {
+        zero_beside_a_sendfile(3000);
+    });
+}
+
 /// The file is shortened once no path leads to node 1's mount, where it is still open.
 fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
     let farm = Farm::new(1);

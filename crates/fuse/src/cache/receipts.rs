@@ -5,19 +5,21 @@
 //! A notification that overtook one of those would be undone by it.
 //!
 //! So such a reply gets a *receipt*, and the notification waits for it. Nearly always the receipt is the same
-//! thread's next request. Failing that, the scheduler's record shows that the thread has run.
+//! thread's next request. Failing that, the scheduler's record shows that the thread has run. A thread
+//! that is waiting for a processor is waited for however long that takes, as if it held the file's lock.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, now, planted, timeout};
+use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until, spawn, timeout};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::kernel::Kernel;
+use super::Cache;
+use crate::kernel::{Kernel, Sight};
 
-/// A thread that cannot get a processor holds up the cluster for no longer than this.
+/// How long the node waits for something that may in turn be waiting for the node.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The wait for a thread that has no id in our PID namespace, and so can give no sign.
@@ -26,35 +28,42 @@ const WAIT_FOR_UNSEEN: Duration = Duration::from_millis(200);
 /// The evidence that one reply has taken effect.
 pub struct Receipt {
     thread: u32,
-    /// By when it has, or will be taken to have.
-    due: Cell<Instant>,
+    /// By when it has, or will be taken to have. `None` while it takes a look at the thread to tell.
+    due: Cell<Option<Instant>>,
+    /// How often [`Cache::collect_receipts`] has come by.
+    rounds: Cell<u32>,
     /// Whether the thread has also done all that follows in its call.
     has_left: Cell<bool>,
     arrival: Notify,
 }
 
 impl Receipt {
-    pub fn due(&self) -> Instant {
-        self.due.get()
-    }
-
     pub fn is_in(&self) -> bool {
-        self.due() <= now()
+        self.due.get().is_some_and(|due| due <= now())
     }
 
     pub async fn wait(&self, kernel: &dyn Kernel) {
         if self.is_in() {
             return;
         }
-        let sign = async {
-            tokio::select! {
-                biased;
-                () = self.arrival.notified() => {}
-                () = kernel.has_run(self.thread) => {}
-            }
-        };
-        let _ = timeout(self.due().saturating_duration_since(now()), sign).await;
+        tokio::select! {
+            biased;
+            () = self.arrival.notified() => {}
+            () = kernel.has_run(self.thread) => {}
+            () = self.out_of_sight(kernel) => {}
+        }
         self.arrive();
+    }
+
+    /// Ready once there is no sign to hope for. A look at a thread can itself wait for the node.
+    async fn out_of_sight(&self, kernel: &dyn Kernel) {
+        if let Some(due) = self.due.get() {
+            return sleep_until(due).await;
+        }
+        sleep(WAIT_MAX).await;
+        while let Ok(Sight::Running { .. }) = timeout(WAIT_MAX, kernel.look_at(self.thread)).await {
+            sleep(WAIT_MAX).await;
+        }
     }
 
     pub fn thread(&self) -> u32 {
@@ -79,7 +88,7 @@ impl Receipt {
     }
 
     fn arrive(&self) {
-        self.due.update(|due| due.min(now()));
+        self.due.set(Some(now()));
         self.arrival.notify_waiters();
     }
 }
@@ -96,10 +105,12 @@ impl Awaited {
         {
             return receipt;
         }
-        let wait = if thread == 0 { WAIT_FOR_UNSEEN } else { WAIT_MAX };
-        let due = if planted(Bug::OvertakenReply) { now() } else { now() + wait };
-        let receipt =
-            Rc::new(Receipt { thread, due: due.into(), has_left: false.into(), arrival: Notify::new() });
+        let due = match planted(Bug::OvertakenReply) {
+            true => Some(now()),
+            false => (thread == 0).then(|| now() + WAIT_FOR_UNSEEN),
+        };
+        let (rounds, has_left, arrival) = Default::default();
+        let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival });
         if awaited.len() == awaited.capacity() {
             awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.has_left()));
         }
@@ -113,6 +124,24 @@ impl Awaited {
     pub fn heard_from(&self, thread: u32) {
         if let Some(receipt) = self.0.borrow_mut().remove(&thread).and_then(|receipt| receipt.upgrade()) {
             receipt.leave();
+        }
+    }
+}
+
+impl Cache {
+    /// Looks after the receipts that nobody has asked for, so that those of threads which never call again come in too.
+    pub(super) async fn collect_receipts(this: Weak<Self>) {
+        loop {
+            sleep(WAIT_MAX / 2).await;
+            let Some(cache) = this.upgrade().filter(|cache| !cache.is_unmounted.get()) else { return };
+            let awaited = cache.receipts.0.borrow();
+            for receipt in awaited.values().filter_map(Weak::upgrade).filter(|receipt| !receipt.is_in()) {
+                receipt.rounds.update(|rounds| rounds + 1);
+                if receipt.rounds.get() == 2 {
+                    let kernel = cache.kernel.clone();
+                    spawn(async move { receipt.wait(&*kernel).await });
+                }
+            }
         }
     }
 }

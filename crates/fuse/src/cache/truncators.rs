@@ -32,7 +32,7 @@ use crate::kernel::Sight;
 /// No truncator is waited for longer than this, which is what a recovery may take.
 const OUTLAST_MAX: Duration = Duration::from_secs(30);
 
-/// How long one is waited for while a truncate holds up write-backs, behind which it may be.
+/// How long one is waited for while it may be behind the call that waits for it, as when a truncate holds up write-backs.
 const HELD_UP_MAX: Duration = Duration::from_millis(250);
 
 /// What a truncator clears.
@@ -50,6 +50,8 @@ pub struct Truncator {
     clears: Clears,
     /// Whether its call holds the inode's `i_rwsem`.
     holds_lock: bool,
+    /// Whether it is the node's own `stat`, which says when it has left, and is behind no call until then.
+    is_own: bool,
     is_watched: Cell<bool>,
     is_overtaken: Cell<bool>,
     /// When the last look began that found it asleep.
@@ -66,11 +68,26 @@ impl Truncator {
         !self.receipt.has_left() && !self.is_overtaken.get()
     }
 
+    fn overtake(&self) {
+        if !self.is_overtaken.replace(true) {
+            reached("a truncator was overtaken");
+            self.change.notify_waiters();
+        }
+    }
+
     /// `locked_since` is for a single page.
-    fn would_spoil(&self, pages: &Range<u64>, data: &[u8], locked_since: Option<Instant>) -> bool {
+    fn would_spoil(
+        &self,
+        file: &File,
+        pages: &Range<u64>,
+        data: &[u8],
+        locked_since: Option<Instant>,
+    ) -> bool {
         let index = |at: u64| at.saturating_sub(pages.start).min(data.len() as u64) as usize;
         match &self.clears {
-            Clears::From(size) => index(*size) < data.len(),
+            // Even zeros could get a store first.
+            Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
+            Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
             Clears::Written(written) => {
                 // If it waits for this very page, it drops that before it raises the size.
@@ -83,9 +100,11 @@ impl Truncator {
 }
 
 impl Inode {
-    /// Whether a thread could be kept waiting for one of its pages.
+    /// Whether a thread could be kept waiting for one of its pages. A fault locks its page before it sends the `READ`.
     fn may_have_pages(&self) -> bool {
-        !self.filled.is_empty() || self.file.pages.get().is_some_and(|pages| pages.has_fills(self))
+        self.file.is_mapped()
+            || !self.filled.is_empty()
+            || self.file.pages.get().is_some_and(|pages| pages.has_fills(self))
     }
 
     /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone.
@@ -108,6 +127,12 @@ impl Inode {
             truncator.receipt.leave();
         }
         self.sift_truncators();
+    }
+
+    /// Lets a call go ahead that keeps the size from being lowered. The truncators for which it waits may be asleep on
+    /// the very page that needs that.
+    pub(super) fn overtake_sleepers(&self) {
+        self.truncators().iter().filter(|it| it.seen_asleep.get().is_some()).for_each(|it| it.overtake());
     }
 
     fn truncators(&self) -> Vec<Rc<Truncator>> {
@@ -138,8 +163,9 @@ impl Cache {
         inode.sift_truncators();
         let (receipt, (is_watched, seen_asleep, change)) = (self.receipts.expect(thread), Default::default());
         let is_overtaken = matches!(clears, Clears::Written(_)).into();
+        let is_own = self.kernel.is_own_stat(thread);
         let truncator =
-            Truncator { receipt, clears, holds_lock, is_watched, is_overtaken, seen_asleep, change };
+            Truncator { receipt, clears, holds_lock, is_own, is_watched, is_overtaken, seen_asleep, change };
         inode.size.truncators.borrow_mut().push(Rc::new(truncator));
     }
 
@@ -159,8 +185,10 @@ impl Cache {
         arrived: Instant,
     ) -> bool {
         let locked_since = (pages.end - pages.start <= self.kernel.page_bytes()).then_some(arrived);
-        let truncators =
-            inode.truncators().into_iter().filter(|it| it.would_spoil(pages, data, locked_since));
+        let truncators = inode
+            .truncators()
+            .into_iter()
+            .filter(|it| it.would_spoil(&inode.file, pages, data, locked_since));
         truncators.map(|truncator| self.watch(inode, &truncator)).count() > 0
     }
 
@@ -261,20 +289,19 @@ impl Cache {
                 Sight::Hidden | Sight::Running { .. } => {}
                 Sight::Blocked if is_held_up() => held_up += pause,
                 Sight::Blocked if inode.file.pages().is_busy(inode) => {}
+                Sight::Blocked if truncator.is_own => {}
                 Sight::Blocked => unexplained += pause,
             }
-            if unexplained >= if inode.may_have_pages() { WAIT_MAX } else { PATIENCE } {
+            if unexplained >= PATIENCE && !inode.may_have_pages() {
                 return;
             }
             // Some kernels raise the size first, and drop other pages after an append than it has written.
-            if truncator.is_writer() && began.elapsed() >= WAIT_MAX {
+            if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
+            {
                 return;
             }
-            let is_hopeless =
-                unexplained >= PATIENCE || held_up >= HELD_UP_MAX || began.elapsed() >= OUTLAST_MAX;
-            if is_hopeless && !truncator.is_overtaken.replace(true) {
-                reached("a truncator was overtaken");
-                truncator.change.notify_waiters();
+            if unexplained.max(held_up) >= HELD_UP_MAX || began.elapsed() >= OUTLAST_MAX {
+                truncator.overtake();
             }
             sleep(pause).await;
         }

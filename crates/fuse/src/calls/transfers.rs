@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_env::{Bug, failpoint, now, planted, sleep};
 use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
@@ -23,6 +24,9 @@ use crate::kernel::{Place, Write};
 /// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries, and
 /// no sooner than a node that was slow by itself would have been fenced.
 const LEASE_MISSES_MAX: u32 = 16;
+
+/// How long a read-ahead waits for a size. A thread that wants one of its pages is by then first in line for it.
+const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
@@ -57,6 +61,8 @@ impl Adapter {
         let mut turn = self.cache.turn_to_fill(inode).await;
         let (mut effort, mut is_retry, mut lease_misses) = (Effort::default(), false, 0);
         let give_up = now() + self.fs.cluster().lagging_max();
+        // No caller sees one fail. That unlocks its pages, and the kernel asks again for one of them.
+        let is_read_ahead = length as u64 > self.cache.kernel.page_bytes();
         loop {
             file.admit_fill().await;
             let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
@@ -84,13 +90,16 @@ impl Adapter {
             } else if is_early || inode.yields_to_alias() {
                 // The next try waits for it.
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
+                if is_read_ahead && effort.spent() >= READ_AHEAD_EFFORT_MAX {
+                    // A thread that keeps the size as it is (`FUSE_I_SIZE_UNSTABLE`) may be asleep on one of its pages.
+                    return Err(Errno::AGAIN);
+                }
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !is_spoilt {
                 fill.finish();
                 return Ok(Reply::Data(data));
-            } else if length as u64 > self.cache.kernel.page_bytes() {
-                // No caller sees a read-ahead fail. That unlocks its pages, and the kernel asks again for one of them.
+            } else if is_read_ahead {
                 return Err(Errno::AGAIN);
             } else {
                 effort.spend(file, size, sleep(PATIENCE / 10)).await?;
@@ -294,6 +303,7 @@ impl Adapter {
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
+        inode.locked_anew();
         let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
         let punches = steps.contains(&Allocate::Punch);

@@ -15,11 +15,16 @@ use crate::kernel::handshake::Features;
 use crate::kernel::reply::Reply;
 use crate::kernel::{Credentials, Kernel, Rights, Sight, Walker};
 
+/// The thread of the node's own `stat`.
+const OWN: u32 = 9;
+
 #[derive(Default)]
 struct Slow {
     size: Cell<u64>,
     notifications: Cell<u32>,
     has_let_all_run: Cell<bool>,
+    /// Whether the threads wait for a processor, and not for a page.
+    is_starved: Cell<bool>,
 }
 
 impl Kernel for Slow {
@@ -32,8 +37,8 @@ impl Kernel for Slow {
         unreachable!()
     }
 
-    fn is_own_stat(&self, _: u32) -> bool {
-        unreachable!()
+    fn is_own_stat(&self, thread: u32) -> bool {
+        thread == OWN
     }
 
     fn size_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
@@ -61,7 +66,11 @@ impl Kernel for Slow {
     }
 
     fn look_at(&self, _: u32) -> LocalBoxFuture<'static, Sight> {
-        Box::pin(ready(if self.has_let_all_run.get() { Sight::Elsewhere } else { Sight::Blocked }))
+        Box::pin(ready(match () {
+            () if self.has_let_all_run.get() => Sight::Elsewhere,
+            () if self.is_starved.get() => Sight::Running { user_ticks: 0 },
+            () => Sight::Blocked,
+        }))
     }
 
     fn stat(&self, _: NodeId) -> LocalBoxFuture<'static, u32> {
@@ -100,6 +109,7 @@ fn no_smaller_size_is_given_while_a_notification_that_a_write_has_overtaken_may_
             sleep(5 * RETRY).await;
             cache.extended_by(inode, 8192, 7);
             kernel.size.set(8192);
+            cache.receipts.heard_from(7);
             cache.begin_fill(inode, 4096..8192, 1)
         };
         let _fill = futures::join!(cache.raise_size(inode, 8192, true), write_and_fault);
@@ -149,5 +159,78 @@ fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_siz
         kernel.has_let_all_run.set(true);
         sleep(PATIENCE).await;
         assert!(spoilt() == [false; 3] && !inode.size.is_up_to(0, true));
+    });
+}
+
+#[test]
+fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        cache.set_by(inode, 0, 7);
+        sleep(5 * WAIT_MAX).await;
+        let mut raise = std::pin::pin!(cache.raise_unless_current(&inode.file, 8192));
+        _ = timeout(60 * WAIT_MAX, &mut raise).await;
+        assert_eq!(kernel.notifications.get(), 0);
+        kernel.has_let_all_run.set(true);
+        _ = timeout(2 * WAIT_MAX, &mut raise).await;
+        assert_eq!(kernel.notifications.get(), 1);
+    });
+}
+
+#[test]
+fn the_receipt_of_a_thread_that_never_calls_again_comes_in_unasked() {
+    play(async |kernel, cache, inode| {
+        kernel.has_let_all_run.set(true);
+        cache.set_by(inode, 0, 7);
+        sleep(3 * WAIT_MAX).await;
+        assert!(inode.file.receipts.are_in());
+    });
+}
+
+#[test]
+fn no_page_is_filled_past_the_end_while_a_writer_waits_for_a_processor() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        cache.written_by(inode, 8192..8200, 7).await;
+        for _ in 0..5 {
+            assert!(cache.would_be_spoilt(inode, &(0..4096), &[], now()));
+            sleep(WAIT_MAX).await;
+        }
+    });
+}
+
+#[test]
+fn a_truncator_may_be_asleep_on_a_page_whose_read_has_yet_to_be_sent() {
+    for thread in [7, OWN] {
+        play(async |_, cache, inode| {
+            let _mapper = cache.add_mapper(&inode.file).await;
+            cache.lowered_by(inode, 0, thread);
+            let is_overtaken = timeout(5 * WAIT_MAX, cache.outlast_truncators(&inode.file)).await.is_ok();
+            assert_eq!(is_overtaken, thread != OWN);
+            sleep(5 * WAIT_MAX).await;
+            assert!(cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "a store would be erased");
+        });
+    }
+}
+
+#[test]
+fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_the_truncate() {
+    play(async |kernel, cache, inode| {
+        // A late writer has raised the size again behind the thread that lowered it.
+        cache.lowered_by(inode, 0, OWN);
+        cache.extended_by(inode, 5632, 7);
+        cache.receipts.heard_from(7);
+        kernel.size.set(5632);
+        let (_fill, _truncating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.truncating());
+        let fill = async {
+            loop {
+                cache.approach(inode, 0, true).await;
+            }
+        };
+        tokio::select! {
+            _ = fill => {}
+            turn = timeout(WAIT_MAX, cache.resizing(inode, true)) => assert!(turn.is_ok()),
+        }
+        assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "it may extend the file");
     });
 }
