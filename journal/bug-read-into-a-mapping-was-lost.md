@@ -26,6 +26,8 @@ An `O_DIRECT` read from another file system sends no request. A node that may no
 - The pages cannot be spared. The only notification that unmaps a page removes it whatever its count of references (`invalidate_inode_pages2_range`). `fadvise` spares a pinned page,
   but a mapped one too (`mapping_evict_folio`), and nothing unmaps a page and leaves it.
 - They cannot be dirtied again. Once removed they belong to no file, so the mark that the read's end puts on them leads to no write-back.
+- A recall was made to wait, for up to 50 ms, until the thread that had last faulted was asleep outside a read. That lost 1 read in 4,000 where 77 had been, and was taken out again. A read can begin between
+  the look and the drop, since to pin a page that is present sends no request. A thread that has not faulted is not known at all, and a long read would hold up every other node.
 - The node could notice afterwards, by keeping every dropped page in a pipe and comparing it later. That has not been built. Nothing says when a read has ended, so it
   would have to keep and compare them all, before every read by any node.
 
