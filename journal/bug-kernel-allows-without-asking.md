@@ -34,4 +34,5 @@ The file at the end costs the same two more when it is opened. In a quiet tree, 
 An `open` and `close` took 8, and take 8 and 15.
 
 A `GETATTR` does not say whether it is for a check or for a `stat`. So a walk through a directory whose owner is another node now asks that node each time, and waits if it is silent.
+If it has died, the walk waits for its replay. That can be the root.
 The first use of a file after another node has changed its mode waits up to 40 ms, and for three calls of the node's own.
