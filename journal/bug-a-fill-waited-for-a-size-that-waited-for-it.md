@@ -22,7 +22,8 @@ A fill that needs a smaller size lets a truncate go ahead of the threads that ar
 ## What was tried
 
 Left: the range ends in the file's last page, and a fault or a `splice` locks that very page first. Nothing can lower the size then: the flag is set before the request is sent, and cleared after the page has been waited for.
-To fill the page would let `splice` hand out zeros from past the end. So that fill still fails after ten seconds.
+To fill the page would let `splice` hand out zeros from past the end. So that fill still fails after ten seconds, and the kernel may try twice.
+The load above now met that once in 21,000 calls, where it had stalled about once in 1,100.
 
 ## Test
 

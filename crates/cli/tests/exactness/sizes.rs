@@ -300,12 +300,14 @@ fn zero_beside_a_sendfile(size: usize) {
     fs::hard_link(node.path("file"), node.path("link")).unwrap();
     let (file, (_outlet, inlet)) = (read_write(&node.path("file")), std::io::pipe().unwrap());
     read_write(&node.path("link")).set_len(size as u64).unwrap();
+    // The kernel then reads just the pages that are asked for.
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).unwrap();
     node.set_failpoints("fuse.allocate.begin hold");
     std::thread::scope(|scope| {
         scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100).unwrap());
         node.wait_for_failpoint("fuse.allocate.begin");
         let reads = node.counter("/fuse/calls/read");
-        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
+        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), size));
         wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
         node.clear_failpoints();
         let sent = sent.join().unwrap();
