@@ -18,7 +18,8 @@ the thread has run. But a receipt counted as in after a second, whatever had bec
 ## Fix
 
 No time makes a receipt come in (`cache/receipts.rs`). It takes a sign from the thread, or a look at it, and a thread that waits for a processor is waited for however long that takes.
-With [the next bug](bug-a-sleeping-truncator-erased-a-store.md) mended too, 4 of 6,500 such seeds failed, where 7 of 1,500 had. Two of them ended in `EIO`, one was about an owner, and one `SIGBUS` was not traced.
+With [the next bug](bug-a-sleeping-truncator-erased-a-store.md) mended too, 4 of 6,500 such seeds failed, where 7 of 1,500 had. Two of them ended in `EIO`, one was about an owner, and one in `SIGBUS`.
+There a notification and the node's look at its effect were both late, and the size was taken for raised. A look that gets no answer now counts only after ten seconds.
 
 ## What was tried
 
@@ -27,7 +28,7 @@ The node cannot wait without limit for a notification or a `stat` of its own, si
 
 ## Test
 
-`no_news_overtakes_a_reply_whose_thread_waits_for_a_processor` and the two after it, in `crates/fuse/src/cache/size/tests.rs`.
+`no_news_overtakes_a_reply_whose_thread_waits_for_a_processor` and the like, in `crates/fuse/src/cache/size/tests.rs`.
 For the rest, `every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds`, in `crates/sim/tests/campaign.rs`, may fail now and then.
 
 ## Cost

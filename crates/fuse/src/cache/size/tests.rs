@@ -42,7 +42,7 @@ impl Kernel for Slow {
     }
 
     fn size_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
-        Box::pin(ready(Some(self.size.get())))
+        if self.is_starved.get() { Box::pin(pending()) } else { Box::pin(ready(Some(self.size.get()))) }
     }
 
     fn expire_attributes(&self, _: NodeId) -> bool {
@@ -232,5 +232,13 @@ fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_t
             turn = timeout(WAIT_MAX, cache.resizing(inode, true)) => assert!(turn.is_ok()),
         }
         assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "it may extend the file");
+    });
+}
+
+#[test]
+fn a_size_is_not_taken_for_raised_while_the_nodes_own_threads_wait_for_a_processor() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        assert!(timeout(5 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
     });
 }
