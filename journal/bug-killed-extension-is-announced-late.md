@@ -26,7 +26,10 @@ The rest only on paper. To wait for a silent node would not help, since its kern
 A dead writer can tell nobody, and its caller's error comes from its own kernel. So the size would have to be announced before the change, and under the lock. A seek that has been answered from
 the kernel's attributes could then give a size that the file does not have yet, and never gets if the write fails. That trades one wrong answer for another, and has every reader wait for a silent node.
 
+Not tried: to answer a killed `chown` with the attributes that it made, without the lock. That would help only its own inode, and could undo a later change.
+
 ## Test
 
 `a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension` and `a_killed_truncate_that_is_held_up_has_its_extension_announced`, in `crates/cli/tests/killing.rs`.
 `a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped` there pauses the reader's node, and is expected to fail.
+So is `a_chown_that_is_killed_in_an_outage_has_reached_its_own_kernel_when_it_is_reaped`.

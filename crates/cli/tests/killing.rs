@@ -534,6 +534,29 @@ fn a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped() {
     assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
 }
 
+/// The other node, when it is told, asks for the file's lock. That can neither go nor be used until the disk is back.
+#[test]
+fn a_chown_that_is_killed_in_an_outage_has_reached_its_own_kernel_when_it_is_reaped() {
+    allmend_env::known_race("bug-killed-extension-is-announced-late", "the new owner was refused", || {
+        let farm = Farm::new(2);
+        let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
+        let successor = start(&farm, "fd = os.open('file', 0); os.setuid(7)", "os.utime(fd, (1, 1))");
+        let _file = fs::File::open(farm.path(1, "file")).unwrap();
+        farm.shell("touch 0/file");
+        let disk = Control::new(farm.dir().join("disk"));
+        disk.stall(OUTAGE).unwrap();
+        job.resume();
+        std::thread::sleep(Duration::from_millis(100));
+        job.signal(Signal::KILL);
+        job.wait();
+        successor.resume();
+        std::thread::sleep(Duration::from_millis(100));
+        disk.stall(Duration::ZERO).unwrap();
+        let is_allowed = successor.wait().success();
+        assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
+    });
+}
+
 /// Looks up a name, and is killed if that takes a second.
 fn lookup(farm: &Farm) -> Command {
     let mut command = Command::new("timeout");
