@@ -10,7 +10,7 @@ use allmend_device::Error as DiskError;
 use allmend_format::inode::Flag;
 use allmend_format::item::Mapping;
 
-use super::{BLOCK, blocks_of, overlay};
+use super::{BLOCK, overlay};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::txn::Edit;
@@ -26,7 +26,8 @@ impl Fs {
     ) -> Result<Option<u64>> {
         let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
         let is_inline = locked.fields().has(Flag::Inline);
-        let edges = match inner.is_empty() || is_inline {
+        // No edge spans two blocks, of which one may be a hole that zeros would have to fill.
+        let edges = match inner.start > inner.end || is_inline {
             true => [bytes.clone(), 0..0],
             false => [bytes.start..inner.start * BLOCK, inner.end * BLOCK..bytes.end],
         };
@@ -73,25 +74,20 @@ impl Fs {
         let space = Reservation::empty(&self.pool);
         let (mut edit, mut copies) = (Edit::new(self, locked, &space), Vec::new());
         for edge in edges {
-            for index in blocks_of(edge.clone()) {
-                let mut bytes =
-                    Vec::from(self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?);
-                if bytes.iter().all(|byte| *byte == 0) {
-                    continue;
-                }
-                if edit.is_full() {
-                    return Ok(false);
-                }
-                overlay(&mut bytes, index * BLOCK, &vec![0; (edge.end - edge.start) as usize], edge.start);
-                let claim = space.claim_block()?;
-                let extent = claim.extent();
-                edit.take(claim);
-                if let Some(old) = edit.unmap_next(index..index + 1).await? {
-                    edit.free(old.extent);
-                }
-                edit.map(Mapping { index, extent, written: true }).await?;
-                copies.push((extent.start.offset(), bytes.into()));
+            let index = edge.start / BLOCK;
+            let mut bytes = Vec::from(self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?);
+            if edit.is_full() {
+                return Ok(false);
             }
+            overlay(&mut bytes, index * BLOCK, &vec![0; (edge.end - edge.start) as usize], edge.start);
+            let claim = space.claim_block()?;
+            let extent = claim.extent();
+            edit.take(claim);
+            if let Some(old) = edit.unmap_next(index..index + 1).await? {
+                edit.free(old.extent);
+            }
+            edit.map(Mapping { index, extent, written: true }).await?;
+            copies.push((extent.start.offset(), bytes.into()));
         }
         if !inner.is_empty() {
             if !edit.free_blocks(inner).await? {

@@ -8,7 +8,7 @@ use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::Host;
 use allmend_env::{sleep, timeout};
 use allmend_format::Slot;
-use allmend_fs::{Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
+use allmend_fs::{Allocate, Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
 
 use crate::rig::*;
 
@@ -218,4 +218,22 @@ fn writes_that_have_returned_outlast_a_leave_on_a_full_disk() {
             nodes[1].run(check).await;
         });
     }
+}
+
+#[test]
+fn a_small_hole_can_be_punched_across_the_end_of_a_larger_one() {
+    on_thin_disk(1, async |rig, nodes| {
+        let make = async |fs: &Fs| {
+            let file = create(fs, fs.root(), "sparse").await.unwrap();
+            fs.write(&file, WriteAt::Offset(8192), &[1; 100]).await.unwrap();
+            fs.flush(&file).await.map(|()| file.file()).unwrap()
+        };
+        let file = nodes[0].run(make).await;
+        fill(rig, &nodes[0]).await;
+        let punch = async move |fs: &Fs| {
+            fs.allocate(&fs.open(file).await.unwrap().0, Allocate::Punch, 8000, 200).await.unwrap();
+            assert!(contents(fs, file).await == [vec![0; 8200], vec![1; 92]].concat());
+        };
+        nodes[0].run(punch).await;
+    });
 }
