@@ -1,8 +1,9 @@
 //! Finding the superblock, in the disk's first block or else in the volume's last.
 
 use allmend_device::Disk;
+use allmend_format::slot::Control;
 use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, GroupId, SECTOR_BYTES, Slot, Superblock, SuperblockError,
+    BLOCK_BYTES, Block, BlockAddr, GroupId, InSector, SECTOR_BYTES, Slot, Superblock, SuperblockError,
 };
 
 use crate::volume::Volume;
@@ -96,7 +97,17 @@ async fn read_first(disk: &Disk, unreadable: &Unreadable) -> Result<Read> {
         return Ok(first);
     }
     let stand_in = read(disk, unreadable, Superblock::STAND_IN_OFFSET).await?;
-    Ok(stand_in.ok().filter(|(it, _)| it.is_moved()).ok_or(SuperblockError::Damaged))
+    match &stand_in {
+        Ok((it, _)) if it.is_moved() && !is_of_a_former_volume(disk, unreadable, it).await? => Ok(stand_in),
+        _ => Ok(Err(SuperblockError::Damaged)),
+    }
+}
+
+/// The `mkfs` of an earlier release leaves a stand-in where it is, but rewrites the control sectors.
+async fn is_of_a_former_volume(disk: &Disk, unreadable: &Unreadable, stand_in: &Superblock) -> Result<bool> {
+    let read = async |at, len| disk.read(at, len).await;
+    let control = unreadable.read(read, stand_in.control_offset(Slot(0)), SECTOR_BYTES, |_| true).await?;
+    Ok(control.bytes.first_chunk().is_some_and(|it| Control::is_of_another_volume(it, stand_in.volume)))
 }
 
 async fn read(disk: &Disk, unreadable: &Unreadable, offset: u64) -> Result<Read> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::{sleep, spawn};
+use allmend_format::{BLOCK_BYTES, Superblock};
 use allmend_fsck::{Error, Sectors};
 
 use crate::*;
@@ -132,6 +133,20 @@ fn a_repair_gets_the_volume_back_though_the_first_sector_stays_unreadable() {
     });
 }
 
+/// The `mkfs` of an earlier release knows of no stand-in, and so leaves it.
+#[test]
+fn a_repair_does_not_go_by_the_stand_in_of_the_volume_that_the_disk_held_before() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let bytes = specimen.superblock().blocks * BLOCK_BYTES as u64;
+        let mut former = Superblock::plan(bytes, Default::default(), allmend_env::random).unwrap();
+        former.set_moved();
+        specimen.disk.poke(Superblock::STAND_IN_OFFSET, &former.encode()[..512]);
+        specimen.fail_sector(0, Failing::Reads);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        assert_unchanged(&contents(specimen).await);
+    });
+}
+
 #[test]
 fn an_unfinished_repair_keeps_mounts_out_though_the_first_sector_is_unreadable() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
@@ -160,7 +175,7 @@ fn an_unfinished_repair_keeps_mounts_out_though_the_first_sector_is_unreadable()
 fn a_repair_owns_up_to_an_unreadable_first_sector_and_loses_nothing() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         let unreadable = |offset| BadRange { offset, bytes: 512, reads: true, writes: false };
-        let bad_ranges = [0, allmend_format::Superblock::STAND_IN_OFFSET].map(unreadable).into();
+        let bad_ranges = [0, Superblock::STAND_IN_OFFSET].map(unreadable).into();
         specimen.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
         assert!(!specimen.repair().await.unwrap().is_sound());
         specimen.disk.set_faults(Faults::default());
