@@ -230,15 +230,15 @@ fn a_change_ends_though_its_owner_has_died_and_cannot_be_recovered() {
                 rig.disk.set_faults(allmend_disk::Faults { bad_ranges, ..Default::default() });
                 let _trap = Trap::set(step, fault);
                 let call = asker.run(async move |fs| create(fs, dir, "c").await.map(drop));
-                assert!(
-                    timeout(Duration::from_secs(60), call).await.is_ok(),
-                    "it still waits after a minute"
-                );
-                // An owner that was only paused goes on meanwhile. The check of the volume judges what it does.
+                let outcome = timeout(Duration::from_secs(60), call).await;
+                assert!(matches!(outcome, Ok(Err(Error::Blocked))), "{outcome:?}");
+                // An owner that was only paused goes on meanwhile. It must not decide for a call that has failed.
                 sleep(Duration::from_secs(60)).await;
                 rig.kill(&owner);
                 rig.disk.set_faults(Default::default());
                 sleep(Duration::from_secs(30)).await;
+                let found = asker.run(async move |fs| find(fs, dir, "c").await).await;
+                assert_eq!(found.is_some(), step == "fs.update.owner_before_answer", "{step}, {fault:?}");
             });
         }
     }
