@@ -149,8 +149,9 @@ impl Pool {
         Some((data.front()?.0, data.back()?.0))
     }
 
-    pub(super) fn quarantined(&self) -> usize {
-        self.quarantined.get()
+    /// [`Pool::fragments`], but for those that wait for a checkpoint.
+    pub(super) fn fragments_at_hand(&self) -> usize {
+        self.fragments() - self.data_quarantine.borrow().len()
     }
 
     /// Lets out the data of the transactions that are `checkpointed`.

@@ -99,10 +99,15 @@ impl Fs {
         let basket = Reservation::empty(&self.pool);
         let wanted = || self.pool.waiters.serve(&basket, |_| true);
         if wanted() > 0 {
-            self.end_quarantine().await?;
+            self.ease_quarantine().await?;
         }
         if wanted() > 0 && searches {
             self.borrow_any(wanted).await?;
+        }
+        // This comes last, since it takes a checkpoint.
+        if wanted() > 0 && self.pool.data_in_quarantine().is_some() {
+            self.end_quarantine().await?;
+            wanted();
         }
         Ok(())
     }

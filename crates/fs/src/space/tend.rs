@@ -41,7 +41,7 @@ impl Fs {
 
     async fn tend_once(&self) -> Result<()> {
         let _tending = self.pool.tending.lock().await;
-        match self.pool.quarantined() > FRAGMENTS_MAX / 2 || self.journal.is_disk_full() {
+        match self.journal.is_disk_full() {
             true => self.end_quarantine().await?,
             false => self.ease_quarantine().await?,
         }
@@ -52,7 +52,7 @@ impl Fs {
         }
         if pool.spare_blocks() < target / 2 {
             let goal = pool.spare_blocks() + target;
-            let is_content = || pool.is_frugal() || pool.fragments() > FRAGMENTS_MAX;
+            let is_content = || pool.is_frugal() || pool.fragments_at_hand() > FRAGMENTS_MAX;
             let wanted = || if is_content() { 0 } else { goal.saturating_sub(pool.spare_blocks()) };
             self.borrow_any(wanted).await?;
             if wanted() > 0 {
@@ -67,7 +67,7 @@ impl Fs {
     async fn shed_surplus(&self) -> Result<()> {
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         let surplus = || {
-            if pool.fragments() > FRAGMENTS_MAX {
+            if pool.fragments_at_hand() > FRAGMENTS_MAX {
                 pool.surplus(u64::MAX, FRAGMENTS_MAX / 2)
             } else if pool.spare_in_runs() > 2 * target {
                 pool.surplus_runs(target)
@@ -95,7 +95,7 @@ impl Fs {
     }
 
     /// The same, but for the data that no checkpoint has passed yet.
-    async fn ease_quarantine(&self) -> Result<()> {
+    pub(super) async fn ease_quarantine(&self) -> Result<()> {
         let _turn = self.pool.quarantine_turn.lock().await;
         self.pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));
         let freed = self.pool.take_quarantine();
