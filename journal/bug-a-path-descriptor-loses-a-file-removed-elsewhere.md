@@ -16,7 +16,7 @@ mode or the times of a FIFO or a directory that is open and has been freed.
 Keeping every file until the kernel forgets it: each that another node had ever looked at then counted as open, and `unlink` said `ENOSPC` (`tests/known-bugs/names/fifo_pins.py`).
 Answering with the last known attributes would show a size that may be out of date, which is worse than the error.
 
-`do_dentry_open` returns for `O_PATH` before it calls the file system, so no request says that such a descriptor exists. The one sign is that the kernel does not forget the inode
+`do_dentry_open` gives a file with `O_PATH` an empty table of operations (`f->f_op = &empty_fops`) and returns, so no request says that such a descriptor exists. The one sign is that the kernel does not forget the inode
 when it is asked to. Every remover would have to ask every node that has ever looked the file up, and keep the file for any that is silent. That was not built.
 
 ## Test

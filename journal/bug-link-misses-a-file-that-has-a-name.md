@@ -1,6 +1,4 @@
-# link says ENOENT of a file that has a name
-
-**Open.**
+# link said ENOENT of a file that has a name
 
 ## How it showed
 
@@ -11,11 +9,17 @@ or a rename of its own. The `link` says `ENOENT`, as it rightly would without th
 
 After the rename `fuse_entry_unlinked` takes one off the count of links that the kernel had looked up, and `vfs_link` refuses a count of zero without sending a request.
 
-## What was tried
+## Fix
 
-A larger count in every lookup is shown by `stat`. No notification sets the count, and the `link` is next in line for the inode's lock ([kernel-races](kernel-races.md#the-count-of-links)).
-Sending the rename back leaves the same race in its second try.
+A rename that has replaced a file learns how many names that has left. If it has any, the node stores one more than that in the kernel's inode, by a `stat` of its own, before it answers. Until the renaming thread has run,
+the kernel is made to discard every other reply about that inode. No program is shown the larger count.
+
+An ordinary user's node can reach only open files in that way. The node gives up after 5 s, or when other replies have crossed its own 20 times.
 
 ## Test
 
-`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`, is expected to fail. The simulator counts the refusal apart only if those three calls overlap.
+`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`. The simulator no longer excuses the refusal.
+
+## Cost
+
+A rename that replaces a file reads that file's attributes once more, and makes a `stat` if it has another name.

@@ -410,22 +410,19 @@ fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_togethe
 /// A descriptor stands in for a call that has just looked its source up.
 #[test]
 fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
-    allmend_env::known_bug("bug-link-misses-a-file-that-has-a-name", "has a name", || {
-        let farm = Farm::new(2);
-        // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
-        farm.shell("touch 0/old 0/new; chmod u+s 0/old");
-        let old = File::open(farm.path(1, "old")).unwrap();
-        farm.node(1).set_failpoints("fuse.rename.begin hold");
-        thread::scope(|scope| {
-            scope.spawn(|| fs::rename(farm.path(1, "new"), farm.path(1, "old")).unwrap());
-            farm.node(1).wait_for_failpoint("fuse.rename.begin");
-            farm.shell("ln 0/old 0/kept");
-            farm.node(1).set_failpoints("");
-        });
-        let linked =
-            rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
-        drop(old);
-        farm.finish();
-        assert_eq!(linked, Ok(()), "the file has a name");
+    let farm = Farm::new(2);
+    // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
+    farm.shell("touch 0/old 0/new; chmod u+s 0/old");
+    let old = File::open(farm.path(1, "old")).unwrap();
+    farm.node(1).set_failpoints("fuse.rename.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(farm.path(1, "new"), farm.path(1, "old")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.rename.begin");
+        farm.shell("ln 0/old 0/kept");
+        farm.node(1).set_failpoints("");
     });
+    let linked = rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
+    drop(old);
+    farm.finish();
+    assert_eq!(linked, Ok(()), "the file has a name");
 }

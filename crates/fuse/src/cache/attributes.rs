@@ -14,9 +14,10 @@
 //! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until};
+use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry};
@@ -37,6 +38,12 @@ pub(super) const ROUNDING_MAX: Duration = Duration::from_millis(20);
 /// a third thread looks within the same few nanoseconds.
 const LATE_MAX: Duration = Duration::from_millis(200);
 
+/// How long the node tries to store a count of links. Its `stat` of an open file may wait for a truncate that waits for the rename.
+const STORE_LINKS_MAX: Duration = Duration::from_secs(5);
+
+/// How often it tries, if other replies keep crossing its own.
+const STORE_LINKS_TRIES: usize = 20;
+
 pub(super) const RETRY: Duration = Duration::from_millis(1);
 
 /// The transfer size that `stat` recommends. Every write is a round trip, so bigger than a page.
@@ -54,6 +61,10 @@ pub struct Attributes {
     needs_expiry: Cell<bool>,
     /// The inode was made from attributes that were made up, so it never gets a timeout.
     pub is_placeholder: bool,
+    /// Whether the kernel is about to take one off the count of links, and so must store one more than is true.
+    pub is_losing_link: Cell<bool>,
+    /// How often they have been expired. That makes the kernel discard the replies that are on their way.
+    expiries: Cell<u64>,
 }
 
 impl Attributes {
@@ -67,6 +78,8 @@ impl Attributes {
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
             is_placeholder: false,
+            is_losing_link: false.into(),
+            expiries: 0.into(),
         }
     }
 
@@ -96,6 +109,7 @@ impl Attributes {
     /// Notes that the kernel has marked them invalid.
     pub(super) fn expired(&self) {
         self.needs_expiry.set(false);
+        count(&self.expiries);
     }
 
     /// Notes that the inode may hold something else than `told`.
@@ -132,6 +146,9 @@ impl Cache {
         let is_regular = attr.kind == FileKind::Regular;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
+        if state.is_losing_link.get() && !state.rights.are_behind.get() {
+            return self.discard(inode, new, thread);
+        }
         if is_settled && !would_resize() {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
@@ -191,6 +208,29 @@ impl Cache {
     pub fn tell_to_store(&self, inode: &Inode, thread: u32) -> (abi::Attr, Timeout) {
         self.offer(inode, inode.attributes.told(), thread);
         (inode.attributes.told(), Timeout::NONE)
+    }
+
+    /// Has `inode` store one more than the `links` that its file has left, and keep that until `thread` has acted on the
+    /// reply that must follow at once. The kernel then takes one off (`fuse_entry_unlinked`), and at zero refuses `link`.
+    pub async fn allow_for_lost_link(&self, inode: Rc<Inode>, links: u32, thread: u32) {
+        let state = &inode.attributes;
+        state.is_losing_link.set(true);
+        state.unsettle();
+        state.outlast_timeout().await;
+        state.told.update(|told| abi::Attr { nlink: links, ..told });
+        let give_up = now() + STORE_LINKS_MAX;
+        for _ in 0..STORE_LINKS_TRIES {
+            let expiries = state.expiries.get();
+            self.stat_ourselves(&inode, give_up.saturating_duration_since(now())).await;
+            if state.expiries.get() == expiries {
+                break;
+            }
+        }
+        let (receipt, kernel) = (self.receipts.expect(thread), self.kernel.clone());
+        spawn(async move {
+            receipt.wait(&*kernel).await;
+            inode.attributes.is_losing_link.set(false);
+        });
     }
 
     /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.

@@ -12,10 +12,16 @@ use rustix::io::Errno;
 use super::xattrs::{last_acl, sized};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::{Opcode, OpenOut, XattrIn, opened};
+use crate::kernel::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
 use crate::kernel::own_calls::inode_named;
-use crate::kernel::reply::{Entry, Reply};
+use crate::kernel::reply::{Entry, Reply, Timeout};
 use crate::kernel::request::Request;
+
+/// No program sees this reply, so it can allow for a link that the kernel is about to take off.
+fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply {
+    attributes.nlink += u32::from(inode.attributes.is_losing_link.get());
+    Reply::Attributes(attributes, [timeout])
+}
 
 impl Adapter {
     pub(super) async fn own_call(&self, opcode: Opcode, inode: &Rc<Inode>, request: &mut Request) -> Answer {
@@ -43,12 +49,14 @@ impl Adapter {
                     true if is_regular && self.cache.is_in_use(inode) => {
                         return self.own_stat(inode, thread).await;
                     }
-                    true if inode.attributes.rights.are_being_stored() => {
+                    true if inode.attributes.rights.are_being_stored()
+                        || inode.attributes.is_losing_link.get() =>
+                    {
                         self.cache.tell_to_store(inode, thread)
                     }
                     _ => self.cache.tell_again(inode),
                 };
-                Ok(Reply::Attributes(attributes, [timeout]))
+                Ok(to_ourselves(inode, attributes, timeout))
             }
             Opcode::Getxattr => {
                 self.cache.keep_no_acl(inode);
@@ -75,7 +83,7 @@ impl Adapter {
                 inode.file.receipts.wait(&*self.cache.kernel).await;
             } else if is_mapped == inode.file.is_mapped() {
                 let (attributes, timeout) = self.cache.tell_ourselves(inode, &attr, thread);
-                return Ok(Reply::Attributes(attributes, [timeout]));
+                return Ok(to_ourselves(inode, attributes, timeout));
             }
         }
     }

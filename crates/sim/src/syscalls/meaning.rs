@@ -53,7 +53,6 @@ impl End {
 const OLD_PLACE: &str =
     "not judged: the kernel took a path from an open directory to lead below the source of a rename";
 const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another node was changing names";
-const MISCOUNTED: &str = "excepted: the kernel refused a link to a file that another node had just named";
 const RACED_CREATE: &str = "not judged: a create was refused while another node was changing names";
 const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
 const OLD_OWNER: &str =
@@ -202,11 +201,6 @@ impl<'a> Meaning<'a> {
     fn link(&mut self, old: End, new: End) -> Result<(), Fault> {
         let file = old.found.expect("the second path is walked only then");
         match self.errno() {
-            Some(Errno::NOENT)
-                if !self.record.sent_change && self.census.rivals.may_have_miscounted(self.record) =>
-            {
-                reached(MISCOUNTED)
-            }
             Some(Errno::NOENT) => self.sees_names(names::Op::CannotLink(old.name(), file, new.directory)),
             Some(Errno::PERM) if file.is_directory() => {}
             _ => self.change_names(names::Op::Link(new.name(), file), new)?,

@@ -1,9 +1,7 @@
-//! The changes of names that ran beside a call. The kernel refuses some calls by itself, going by two lookups or by its
-//! own count of links. Such a refusal is left unjudged only if another node can have got in between.
+//! The changes of names that ran beside a call. The kernel refuses some calls by itself, going by two lookups.
+//! Such a refusal is left unjudged only if another node can have got in between.
 
 use std::ops::Range;
-
-use allmend_format::FileId;
 
 use super::record::{Call, Record};
 use crate::model::search::Tick;
@@ -17,12 +15,6 @@ struct Rival {
     /// A call whose node has stopped may take effect at any time.
     time: Range<Tick>,
     call: Call,
-    /// What its second path has led to.
-    target: Option<FileId>,
-}
-
-fn found_by(record: &Record, path: usize) -> Option<FileId> {
-    record.walks[path].last()?.found?
 }
 
 impl Rivals {
@@ -46,7 +38,6 @@ impl Rivals {
                 plot: record.plot,
                 time: record.began.tick..end,
                 call: record.call.clone(),
-                target: found_by(record, 1),
             }
         };
         Self(records.iter().filter(changes_names).map(rival).collect())
@@ -67,18 +58,5 @@ impl Rivals {
     pub fn may_have_moved(&self, call: &Record) -> bool {
         self.during(call.plot, 0..call.ended.tick)
             .any(|it| it.mount != call.mount && matches!(it.call, Call::Rename(_)))
-    }
-
-    /// Whether a rename on the node of `link` has replaced its source beside it, and another node has named a file beside
-    /// that rename.
-    pub fn may_have_miscounted(&self, link: &Record) -> bool {
-        let is_named_during = |rename: &Rival| {
-            self.during(link.plot, rename.time.clone())
-                .any(|it| it.mount != link.mount && matches!(it.call, Call::Link | Call::Rename(_)))
-        };
-        let replaces_source =
-            |it: &Rival| matches!(it.call, Call::Rename(0)) && it.target == found_by(link, 0);
-        self.during(link.plot, link.began.tick..link.ended.tick)
-            .any(|it| it.mount == link.mount && replaces_source(it) && is_named_during(it))
     }
 }
