@@ -456,16 +456,15 @@ fn a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls() {
 fn a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension() {
     let farm = Farm::new(2);
     let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.write(fd, b'pixels')");
-    let file = fs::File::open(farm.path(1, "file")).unwrap();
+    let files = [1, 0].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
     farm.node(1).set_failpoints("fs.growth.heard sleep:350");
     let ((_outlet, inlet), began) = (std::io::pipe().unwrap(), Instant::now());
     job.resume();
     farm.node(1).wait_for_failpoint("fs.growth.heard");
     kill(&job, Signal::KILL);
     let is_given_up = began.elapsed() >= Duration::from_millis(400);
-    let sent = rustix::fs::sendfile(&inlet, &file, None, 6);
-    assert!(sent == Ok(6) || is_given_up, "sendfile gave {sent:?}");
-    drop(file);
+    let sent = files.map(|file| rustix::fs::sendfile(&inlet, file, None, 6));
+    assert!(sent == [Ok(6); 2] || is_given_up, "sendfile gave {sent:?}");
     farm.finish();
 }
 

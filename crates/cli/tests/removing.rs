@@ -245,3 +245,20 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() 
         assert_eq!(read.as_deref(), Ok("pixels"), "it was freed");
     });
 }
+
+#[test]
+fn an_open_fifo_shows_the_time_that_another_node_set_before_it_removed_it() {
+    known_bug("bug-a-removed-fifo-shows-old-attributes", "an old time", || {
+        let farm = Farm::new(2);
+        farm.shell("mkfifo 0/fifo");
+        let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+        farm.shell("touch -d @1000 1/fifo; rm 1/fifo");
+        await_sweep(&farm, 1);
+        // A sweep works on several files side by side.
+        await_sweep(&farm, 1);
+        let modified = sys::fstat(&fifo).map(|stat| stat.st_mtime);
+        drop(fifo);
+        farm.finish();
+        assert_eq!(modified, Ok(1000), "an old time");
+    });
+}

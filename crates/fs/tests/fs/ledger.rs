@@ -159,6 +159,27 @@ fn a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete
     });
 }
 
+#[test]
+fn files_that_are_opened_just_as_they_lose_their_names_do_not_stop_the_deleting_of_others() {
+    allmend_env::known_bug("bug-late-opens-stop-deleting", "NoSpace", || {
+        on_volume(256 * MIB, async |rig| {
+            let deletions = rig.mount().await.run(async |fs| {
+                let (root, mut open) = (fs.root(), Vec::new());
+                for _ in 0..4 * OPEN_ORPHANS_MAX {
+                    let file = put(fs, root, "late", b"").await.unwrap();
+                    if fs.unlink(root, b"late").await.is_err() {
+                        break;
+                    }
+                    open.extend(fs.open(file).await.ok());
+                }
+                put(fs, root, "closed", b"data").await.unwrap();
+                fs.unlink(root, b"closed").await.unwrap();
+            });
+            deletions.await;
+        });
+    });
+}
+
 /// Each remover stays under its own limit, and the node that adopts from them can take only half a ledger.
 #[test]
 fn a_full_volume_says_so_while_some_open_orphans_cannot_be_adopted_and_frees_those_that_are_closed() {

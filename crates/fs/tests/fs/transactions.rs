@@ -105,3 +105,15 @@ fn a_change_that_is_too_large_for_the_journal_is_refused_whole_and_its_file_can_
         assert!(matches!(fs.getattr(victim).await, Err(Error::Stale)));
     });
 }
+
+/// Any change to the allocator moves the cells, so a pass here does not show that the bug is gone.
+#[test]
+fn an_attribute_that_another_follows_can_be_replaced_in_a_scattered_ledger() {
+    allmend_env::known_race("bug-a-long-attribute-says-enospc", "NoSpace", || {
+        on_large_ledger(async |fs| {
+            let victim = file_with_follower(fs).await;
+            let _held = spread(fs, victim, 28).await;
+            fs.setxattr(victim, NAME, &[2; VALUE_BYTES], SetXattr::Replace).await.unwrap();
+        });
+    });
+}
