@@ -36,7 +36,10 @@ def plan(n):
         names=[(i, 7000, "names") for i in every] + [(0, 7000, "names")], bursts=[(i, 7000, "burster") for i in every], publish=[(i, 7020 + i, "publisher") for i in every],
         frames=[(i, 7030, "framer") for i in every], moves=[(3, 7001, "mover"), (0, 7002, "dweller"), (1, 7003, "dweller")],
         attributes=[(0, 0, "setter"), (1, 7040, "stranger"), (2, 7041, "stranger")], locks=[(i, 7050, "locker") for i in (1, 2, 3)], probes=[(i, 7060, "prober") for i in every],
-        fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)],
+        submitted=[(2, 7003, "submitter", "aio"), (3, 7004, "submitter", "io_uring"), (0, 7005, "submitter", "writev"), (1, 7001, "cell_writer", "pinned", 16, random.choice(["aio", "io_uring"])),
+                   (3, 7002, "cell_writer", "pinned", 0, "pwrite"), (2, 0, "cell_reader", "pinned", "read", "aio", "io_uring"), (4, 0, "follower", "aio", "io_uring")],
+        rights=[(3, 0, "warden")] + [(i, jobs.VISITOR, "visitor") for i in (0, 1, 2)],
+        fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)], thin=[(i, 7070, "filler", i, 0) for i in every],
         whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker") for i in (0, 3)] + [(0, 0, "backdater")]
               + [(i, 0, "cell_reader", "written", *BYTES, "fresh") for i in (1, 2)])
 
@@ -89,7 +92,7 @@ class Run:
         self.event("scene", also=SCENE.also)
 
     def event(self, what, **facts): self.events.write(json.dumps(dict(what=what, at=now(), **facts)) + "\n")
-    def disk(self, verb, *args): return sh(ALLMEND, "disk", verb, "--dir", f"{self.dir}/disk", *args).stdout
+    def disk(self, verb, *args, directory="disk"): return sh(ALLMEND, "disk", verb, "--dir", f"{self.dir}/{directory}", *args).stdout
     def tool(self, verb, *args): return sh(ALLMEND, verb, URL, *args, ok=False)
     def generation(self): return int((now() - self.began) / jobs.PERIOD)
     def slots(self): return json.loads(sh(ALLMEND, "status", URL, "--json", ok=False).stdout or '{"slots": []}')["slots"]
@@ -100,11 +103,18 @@ class Run:
             self.processes.append(process := subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE if piped else out, stderr=subprocess.STDOUT, **kw))
         return process
 
-    def start_disk(self):
-        self.server = self.spawn("disk", ALLMEND, "disk", "serve", "--dir", f"{self.dir}/disk", "--size", SCENE.size, "--preset", opts.preset, "--seed", str(random.randrange(1 << 30)),
+    def start_disk(self, directory="disk"):
+        self.server = self.spawn("disk", ALLMEND, "disk", "serve", "--dir", f"{self.dir}/{directory}", "--size", self.scene.size, *self.scene.disk_options, "--preset", opts.preset, "--seed", str(random.randrange(1 << 30)),
                                  "--listen", "10.9.0.1:3260", "--listen", "10.9.0.1:3261")
-        if not wait_for(30, lambda: sh(ALLMEND, "disk", "stats", "--dir", f"{self.dir}/disk", ok=False).returncode == 0): raise RuntimeError("the disk did not start")
+        if not wait_for(30, lambda: sh(ALLMEND, "disk", "stats", "--dir", f"{self.dir}/{directory}", ok=False).returncode == 0): raise RuntimeError("the disk did not start")
         if self.scene.bad: self.scene.spoil()
+
+    def guest(self, path, *options):
+        """One more node, without clients."""
+        log, mounts = f"guest{len(self.processes)}", lambda: open(f"{self.dir}/{log}.log").read().count("mounted")
+        process = self.spawn(log, ALLMEND, "mount", URL, path, "--name", "guest", *options)
+        if not wait_for(60, mounts): raise judge.Broken("a guest could not mount")
+        return process
 
     def client(self, node, uid, *job):
         prefix = f"{self.dir}/calls/{job[0]}.{node.name}"
@@ -206,7 +216,7 @@ class Run:
             self.event("fault", kind="kill", mounts=[n.name for n in self.nodes], fatal=True, start=now())
             self.server.kill(), [n.send(signal.SIGKILL) for n in self.nodes], [self.ended(n) for n in self.nodes]
         self.loaded = False
-        keeper.join(60)
+        keeper.join(60), self.scene.relent()
         if opts.local: return self.once(first, "audit", 7099)
         self.start_disk(), first.mount(), self.once(first, "audit", 7099), self.leave_and_check([first], self.scene.mend), first.mount()
         removed = sh("find", first.path, "-mindepth", "1", "-delete", ok=False)
@@ -241,7 +251,7 @@ if __name__ == "__main__":
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=scenes.SCENES)
     opts = parser.parse_args()
     SCENE = scenes.SCENES.get(opts.scene, scenes.Scene)
-    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole")]
+    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin")]
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -8,6 +8,7 @@ import ctypes, errno, fcntl, itertools, json, mmap, os, random, signal, stat, st
 from os import O_APPEND, O_CREAT, O_DIRECT, O_EXCL, O_RDONLY, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY
 
 PERIOD, STATIC, PARENTS, CELLS = 10, 60, 4, 17  # a cell has 512 bytes; the last has a page to itself
+VISITOR = 7042  # the user whose rights come and go
 BACKDATED = 5  # the cell whose writer puts the times back
 HOT, GROUPS = 6, 22  # groups of four names. The first few share hot directories; the rest have quiet ones, whose names the kernel caches
 ANSWERS = {errno.ENOENT, errno.EEXIST, errno.EISDIR, errno.ENOTDIR, errno.EINVAL, errno.EPERM}  # in `names`, where a model judges them
@@ -21,12 +22,17 @@ class Failed(Exception):
 
 
 def emit(*line): os.write(record, json.dumps(line, separators=(",", ":")).encode() + b"\n")
-def unique(): return time.monotonic_ns()
 def words(tag, size): return struct.pack("Q", tag) * (size // 8)
 def runs(data): return [[k, 8 * len(list(g))] for k, g in itertools.groupby(memoryview(data + b"\xff" * (-len(data) % 8)).cast("Q"))]
 def cells_of(data): return list(memoryview(data[:len(data) // 8 * 8]).cast("Q")[::64][:CELLS])
 def frame_bytes(tag): return bytes(tag % 3 * 5000) + random.Random(tag).randbytes(1 + tag // 3 % (150000 if tag % 7 == 0 else 9000))
 def group_names(g, k): return [f"{d}/{g}.{k}{x}" for d, x in zip((["hot0", "hot0", "hot1"] if k < HOT else [f"side{k}"] * 3) + [f"side{k}"], "abcd")]
+
+
+def unique():
+    """A tag near the clock's reading. Two clients that wake together can read the same nanosecond, so its low bits are the process's."""
+    unique.last = max(getattr(unique, "last", 0) + 1, time.monotonic_ns() >> 12)
+    return unique.last << 12 | os.getpid() % 4096
 
 
 def raw(result):  # Python's own wrappers would hide EINTR
@@ -90,9 +96,38 @@ def ways(path, *wanted):
     every = dict(read=lambda at, n: pread(fd, at, n), direct=lambda at, n: pread(direct, at, n), splice=splice,
                  fresh=lambda at, n: opened(path, O_RDONLY, lambda f: pread(f, at, n)),
                  sendfile=lambda at, n: via(lambda: os.sendfile(scratch, fd, at, n)),
+                 aio=lambda at, n: bytes(buffer[:aio(0, fd, buffer_at, n, at)]), io_uring=lambda at, n: bytes(buffer[:uring(22, fd, buffer_at, n, at)]),
                  mmap=lambda at, n: via(lambda: os.write(scratch, view[at:at + n])),
                  seek=lambda at, n: os.lseek(fd, 0, os.SEEK_END), fstat=lambda at, n: os.fstat(fd).st_size, stat=lambda at, n: os.stat(path).st_size)
     return [(w, every[w]) for w in wanted]
+
+
+def aio(opcode, fd, address, size, at, flags=0):
+    """One transfer by `io_submit`, waited for."""
+    if not hasattr(aio, "context"): raw(libc.syscall(206, 4, ctypes.byref(context := ctypes.c_long()))); aio.context = context
+    request, event = ctypes.create_string_buffer(struct.pack("QIIHhIQQq16x", 0, 0, flags, opcode, 0, fd, address, size, at)), ctypes.create_string_buffer(32)
+    raw(libc.syscall(209, aio.context, ctypes.c_long(1), ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))))
+    raw(libc.syscall(208, aio.context, ctypes.c_long(1), ctypes.c_long(1), event, None))
+    return completed(struct.unpack_from("q", event, 16)[0])
+
+
+def uring(opcode, fd, address, size, at, flags=0):
+    """One transfer by an io_uring of a single entry, waited for."""
+    if not hasattr(uring, "fd"):
+        uring.fd = raw(libc.syscall(425, 1, layout := ctypes.create_string_buffer(120)))
+        uring.rings, uring.entry, uring.layout = mmap.mmap(uring.fd, 4096), mmap.mmap(uring.fd, 64, offset=0x10000000), memoryview(layout.raw).cast("I")
+    ring, (tail, head, results) = memoryview(uring.rings).cast("I"), (uring.layout[i] // 4 for i in (11, 20, 25))
+    uring.entry[:] = struct.pack("BBHiQQII32x", opcode, 0, 0, fd, at, address, size, flags)
+    ring[tail] += 1
+    raw(libc.syscall(426, uring.fd, 1, 1, 1, None, None))
+    result = ctypes.c_int(ring[results + ring[head] % 2 * 4 + 2]).value
+    ring[head] += 1
+    return completed(result)
+
+
+def completed(result):
+    if result < 0: raise OSError(-result, "")
+    return result
 
 
 def digest(answer): return answer if isinstance(answer, int) else runs(answer)
@@ -130,15 +165,32 @@ def appender(g, name, how):
         if chance(0.2): confirm(path, "fsync", lambda: os.fsync(fd))
 
 
+def submitter(g, how):
+    """Appends in the ways that a node cannot tell from a request alone."""
+    fd, size = hold(path := f"data/flaglog.{g}", O_WRONLY | O_APPEND * (how == "writev")), 2400 if how == "writev" else 64
+    going(200)
+    while going(30):
+        buffer[:size] = words(tag := unique(), size)
+        call("append", path, dict(aio=lambda: aio(1, fd, buffer_at, size, 0, os.RWF_APPEND), io_uring=lambda: uring(23, fd, buffer_at, size, 0, os.RWF_APPEND),
+                                  writev=lambda: os.writev(fd, [buffer[:8]] * (size // 8)))[how], [tag, size, how], True)
+        if chance(0.2): confirm(path, "fsync", lambda: os.fsync(fd))
+
+
 def follower(g, *wanted):
     path, at = f"data/log.{g}", 0
-    every = ways(path, *wanted)
+    *every, (_, read) = ways(path, *wanted, "read")
     def tail(way, fn):
+        """A mapping ends in zeros or in a fault. A fault is also its only way to fail, so a `read` of that place tells which it was."""
         try: seen = digest(fn(at, 32768))
         except OSError as e:
             if way != "mmap" or e.errno != errno.EFAULT: raise
-            return [[0, 0]]  # a mapping ends in a fault, or in zeros
-        return list(itertools.takewhile(lambda r: r[0], seen)) if way == "mmap" else seen
+            seen = []
+        if way != "mmap": return seen
+        data = list(itertools.takewhile(lambda r: r[0], seen))
+        if data == seen and (size := sum(n for _, n in data)) < 32768:
+            read(at + size, 8)
+            return data + [[0, 0]]
+        return data
     while going(6):
         way, fn = pick(every)
         seen = look(way, path, lambda: tail(way, fn), at)
@@ -148,6 +200,7 @@ def follower(g, *wanted):
 def cell_writer(g, name, cell, how):
     path, offset = f"data/{name}.{g}", cell * 512
     fd = hold(path, {"pwrite": O_WRONLY, "O_SYNC": O_WRONLY | O_SYNC}.get(how, O_RDWR))
+    how, submit = ("direct read", dict(aio=(aio, 0), io_uring=(uring, 22))[how]) if how in ("aio", "io_uring") else (how, None)
     if how in ("store", "direct read"): at, view = mapping(fd, 12288, 3)
     if how == "direct read": source = hold(f"data/source.{os.getpid()}", O_RDWR | O_CREAT | O_DIRECT)
     going(200)
@@ -157,7 +210,7 @@ def cell_writer(g, name, cell, how):
         if how == "store": fn = lambda: os.pwrite(scratch, buffer[:size], 0) and os.preadv(scratch, [view[offset:offset + size]], 0)
         elif how == "direct read":
             call("prepare", path, lambda: (os.pwrite(source, buffer[:size], 0), os.fsync(source))[0])
-            fn = lambda: os.preadv(source, [view[offset:offset + size]], 0)
+            fn = lambda: submit[0](submit[1], source, at + offset, size, 0) if submit else os.preadv(source, [view[offset:offset + size]], 0)
         else: fn = lambda: os.pwrite(fd, buffer[:size], offset)
         call(how, path, fn, [tag, cell], True)
         if chance(0.3) and how in ("store", "direct read"): confirm(path, "msync", lambda: raw(libc.msync(ctypes.c_long(at), ctypes.c_long(12288), 4)))
@@ -280,6 +333,35 @@ def stranger(g):
     while going(4): look(*pick(attributes(g)))
 
 
+def acl(rights): return struct.pack("I", 2) + b"".join(struct.pack("HHi", *entry) for entry in [(1, 6, -1), (2, rights, VISITOR), (4, 0, -1), (16, 4, -1), (32, 0, -1)])
+
+
+def warden(g):
+    """Gives the visitor rights, and takes them away, by an ACL, an owner and a FIFO's mode."""
+    top, name = f"attr{g}", "system.posix_acl_access"
+    def set_acl(yes): os.setxattr(f"{top}/acl", name, acl(4 * yes)) if yes or chance(0.5) else (os.setxattr(f"{top}/acl", name, acl(0)), os.removexattr(f"{top}/acl", name))
+    while going(pick([10, 10, 400])):
+        yes = random.randrange(2)
+        op, fn = pick([("acl", lambda: set_acl(yes)), ("owner", lambda: os.chown(f"{top}/owned", VISITOR * yes, 0)), ("fifo", lambda: os.chmod(f"{top}/fifo", 0o600 + 0o44 * yes))])
+        call("set", f"{top} {op}", fn, [yes], True)
+        if chance(0.2): sync_directory(top)
+
+
+def visitor(g):
+    """Tries those rights and the setter's, also by the calls that only the kernel checks."""
+    top, owned = f"attr{g}", hold(f"attr{g}/owned")
+    def allowed(fn):
+        try: return (fn(), 1)[1]
+        except PermissionError: return 0
+    def opens(name, flags=O_RDONLY): return lambda: opened(f"{top}/{name}", flags | os.O_NONBLOCK, lambda fd: None)
+    def access(name, mode=os.R_OK): return lambda: raw(libc.access(f"{top}/{name}".encode(), mode))
+    tries = [("acl", "open", opens("acl")), ("acl", "access", access("acl")), ("owner", "open", opens("owned", O_WRONLY)), ("owner", "access", access("owned", os.W_OK)),
+             ("owner", "fchmod", lambda: os.fchmod(owned, 0o644)), ("fifo", "open", opens("fifo")), ("mode", "access", access("file")), ("gate", "dots", lambda: os.stat(f"{top}/gate/.."))]
+    while going(4):
+        what, op, fn = pick(tries)
+        look(f"try {op}", f"{top} {what}", lambda: allowed(fn))
+
+
 def prober(g):
     """Other clients are stuck in one call for all of a pause. This one starts new calls meanwhile, which must show what has changed since."""
     data, log, save, attr = (hold(p) for p in (f"data/written.{g}", f"data/log.{g}", f"data/save2.{g}", f"attr{g}/times"))
@@ -377,9 +459,10 @@ def setup(_, generations, nodes):
         for g in range(generations):
             for d in [*(f"move{g}/{k}" for k in range(PARENTS)), f"move{g}/0/work", f"attr{g}/gate/inner"]: os.makedirs(d)
             files = {f"data/{n}.{g}": b"" for n in ("save0", "save1", "save2", "log", "flaglog")} | {f"move{g}/{k}/which": b"%d" % k for k in range(PARENTS)}
-            files |= {f"data/{n}.{g}": words(1, 12288) for n in ("written", "mapped", "pinned")} | {f"attr{g}/{n}": b"" for n in ("file", "times", "gate/inner/file")}
+            files |= {f"data/{n}.{g}": words(1, 12288) for n in ("written", "mapped", "pinned")} | {f"attr{g}/{n}": b"" for n in ("file", "times", "gate/inner/file", "acl", "owned")}
             for path, data in (files | {f"pub/latest.{g}": words(1, 6000), f"data/lock.{g}": b"0"}).items(): put(path, data)
             os.utime(f"attr{g}/times", ns=(1, 1)), os.setxattr(f"attr{g}", "user.tag", b"1")
+            os.setxattr(f"attr{g}/acl", "system.posix_acl_access", acl(4)), os.chown(f"attr{g}/owned", VISITOR, 0), os.chmod(f"attr{g}/owned", 0o644), os.mkfifo(f"attr{g}/fifo", 0o644)
     call("setup", "", make), sync_directory(".")
 
 

@@ -10,7 +10,7 @@ import jobs
 LOSS, HANG, UNTOUCHED, NEVER = 2.0, 30, 2.5, math.inf
 DEAD, SURE = {errno.ENOTCONN, errno.ECONNABORTED, errno.EIO}, {"save", "frame", "create", "O_SYNC", "bump"}  # a SURE change includes its close or sync
 CHANGES = SURE | set("truncate append pwrite store symlink noreplace exchange link mkdir rmdir unlink rename publish delete move set".split()) | {"direct read"}
-WAYS = dict(fresh="C1", audit="C1", read="C2", direct="C2", seek="C3", fstat="C3", stat="C3", sendfile="C4", splice="C4", mmap="C5")
+WAYS = dict(fresh="C1", audit="C1", read="C2", direct="C2", seek="C3", fstat="C3", stat="C3", sendfile="C4", splice="C4", aio="C4", io_uring="C4", mmap="C5")
 KINDS = {"cut": "P3", "long-cut": "P1", "pair-cut": "P2", "disk-crash": "P4", "disk-stall": "P4", "disk-cut": "P4", "failover": "P5"}
 seen, kinds, broken, examples, unset = collections.Counter(), collections.Counter(), collections.defaultdict(collections.Counter), {}, []
 SPACE = dict(finish="S1", reread="S2", mine="S2", free="S2", settle="S3")  # calls that a full volume may not refuse
@@ -120,14 +120,14 @@ def logs(calls):
     for a in appends:
         n, need = count[a.arg[0]], last(a.t0)
         note("C13" + " B9" * (a.firm < NEVER) + " B1" * a.confirmed, n or a.firm == NEVER, f"{what}: {'a confirmed' if a.confirmed else 'an'} append is lost", a)
-        if n: note("C13 B2", n == 8 and (not need or end[need.arg[0]] < end[a.arg[0]]), f"{what}: an append is torn, doubled or out of order", a, n * 8, need)
+        if n: note("C13 B2", n == a.arg[1] // 8 and (not need or end[need.arg[0]] < end[a.arg[0]]), f"{what}: an append is torn, doubled or out of order", a, n * 8, need)
     for c in calls:
         if c.op == "offset" and not c.err and c.arg in end: note("C13", c.val == end[c.arg], "log: the offset after an O_APPEND write is not that write's end", c, f"ends at {end[c.arg]}")
     for r in reads:
         need, got = last(r.t0), [tag for tag, n in r.val for _ in range(n // 8)] if isinstance(r.val, list) else None
         size = r.val if got is None else r.arg + 8 * len(got)
         doubtful = r.mount in struck and r.t1 > safe[r.mount]  # it may have seen its own node's appends, which were then lost
-        read_note(r, need, f"B9 {WAYS[r.op]}", not need or size >= end[need.arg[0]] or len(got or []) == 4096 or got and cut_short(r, size), f"log: ends early, by {r.op}" + (" with SIGBUS" + (" as its node ends" if r.t1 > struck.get(r.mount, NEVER) else "")) * (r.val == [[0, 0]]))
+        read_note(r, need, f"B9 {WAYS[r.op]}", not need or size >= end[need.arg[0]] or len(got or []) == 4096 or got and cut_short(r, size), f"log: ends early, by {r.op}" + " with SIGBUS, where a read then worked" * (got is not None and r.val[-1:] == [[0, 0]]))
         if not doubtful: note("C11 D5", size <= 8 * len(layout) and (not got or got == layout[r.arg // 8:size // 8]), f"log: not what it finally holds, by {r.op}", r)
 
 
@@ -202,7 +202,7 @@ def others(obj, calls):
         for r in (c for c in done if c.op == "places"): note("N2 B2", len(r.val) == 1, "moves: the directory is lost or doubled", r)
         reads = [(r, r.val[0] if r.op == "places" else r.val) for r in done if r.op in ("dotdot", "getcwd", "path", "places") and r.val not in (None, [])]
         register(changes, reads, 0, lambda r: "C9" + " N4" * (r.op in ("dotdot", "getcwd")) + " B9" * (r.op != "getcwd"), "a moved directory")
-    elif obj.startswith("attr") and " " in obj: register(changes, [(r, r.val) for r in done], 1, lambda r: "B9 C10" + " X3" * (obj.split()[1] in ("mode", "gate")), obj.split()[1])
+    elif obj.startswith("attr") and " " in obj: register(changes, [(r, r.val) for r in done], 1, lambda r: "B9 C10" + " X3" * (obj.split()[1] not in ("mtime", "xattr")), obj.split()[1])
     elif obj.startswith("data/lock"):
         bumps = [c for c in changes if not c.err]
         for a, b in zip(bumps, bumps[1:]): note("N6", a.arg < b.arg, "locks: a count was taken twice", a, b)
@@ -335,7 +335,7 @@ def report(directories):
     number = {kind: f"#{i + 1}" for i, kind in enumerate(sorted(kinds))}
     for kind in number: print(f"\n{number[kind]} {kinds[kind]} times: {kind}", *examples[kind], sep="\n    ")
     print(f"\n{len(totals)} rounds, {sum(n for n, _ in totals)} calls, faults: {dict(sum((f for _, f in totals), collections.Counter()))}\n\npromise observations violations  kinds, as numbered above")
-    for p in sorted(seen, key=lambda p: ("BCDAFPNSXKO".index(p[0]), int(p[1:]))):
+    for p in sorted(seen, key=lambda p: ("BCDAFPNSXKOT".index(p[0]), int(p[1:]))):
         print(f"{p:7} {seen[p]:12} {sum(broken[p].values()):10} ", *(number[kind] for kind in sorted(broken[p])))
     for why in unset: print(f"a scene was not set: {why}")
     print("FAIL" if examples else "PASS" if seen and not unset else "NOTHING TO JUDGE")

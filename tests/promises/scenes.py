@@ -3,7 +3,8 @@
 The clients, the record and the judge are those of any round, so every other promise is checked too. What a script sees for itself, it adds
 to the record with `observe`. A scene that could not be set raises NotSet, and so never passes for one that held.
 """
-import glob, json, os, random, re, signal, subprocess, time
+import contextlib, glob, json, os, random, re, shutil, signal, socket, subprocess, sys, time
+import trials
 
 BLOCK, SECTOR, HEARTBEATS = 4096, 512, 161 * 4096  # docs/format.md
 ORDINARY_LOADS = "saves,logs,cells,names,publish,frames,attributes,locks"
@@ -23,7 +24,7 @@ def wait_for(seconds, test):
 
 class Scene:
     """The round without a script: faults at random."""
-    size, journal_size, loads = "1T", "16M", None
+    size, journal_size, loads, disk_options = "1T", "16M", None, []
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
 
     def __init__(self, run, kinds):
@@ -36,6 +37,9 @@ class Scene:
         """One fault, under load. The round repeats it until its time is up."""
         if kind := random.choice(self.kinds or [None]):
             self.run.strike_any(kind)
+
+    def relent(self):
+        """After the last crash, before the audit."""
 
     def mend(self):
         """After the audit, with nothing mounted."""
@@ -327,4 +331,197 @@ class LostDisk(Scene):
         run.event("fault", start=start, **facts)
 
 
-SCENES = {"slow": Slow, "lost-disk": LostDisk, "whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}
+class Unseen(Scene):
+    """The usual faults, beside calls that the kernel does not show the node as they are, or at all."""
+    loads = "logs,flag,submitted,attributes,rights"
+
+
+class NoResets(Scene):
+    """The usual faults, on an array that refuses to reset its logical unit."""
+    loads, disk_options = ORDINARY_LOADS, ["--fault", "refuses_resets=true"]
+
+
+class FinePrint(Scene):
+    """Each of `trials.py` is made on two nodes, while a fault strikes a third or the disk."""
+    loads, turn = "frames,cells,names", 0
+
+    def step(self):
+        run, (a, b, c), self.turn = self.run, random.sample(self.run.nodes, 3), self.turn + 1
+        under_way = {name: self.begin(a, f"{sys.executable} -B {trials.__file__} {name} {a.path} {b.path} {name}{self.turn}") for name in trials.PROMISES}
+        kind = random.choice(["kill", "restart", "pause", "long-pause", "disk-crash", "disk-stall", "failover"])
+        run.strike(kind, *[c] * (kind in ("kill", "restart", "pause", "long-pause")))
+        for name, process in under_way.items():
+            said = self.answer(process, 90)
+            self.observe(trials.PROMISES[name], said == "", f"the trial `{name}` fails", said=said and said[-600:], beside=kind)
+
+
+class Refused(Scene):
+    """The disk refuses every write under a file, and no spare can take so many. Whoever asks must be told."""
+    loads, turn = "frames,names", 0
+
+    def step(self):
+        (a, b), self.turn = random.sample(self.run.nodes, 2), self.turn + 1
+        name, trial = f"refused{self.turn}", ["refused_write", "refused_store"][self.turn % 2]
+        self.must(a, f"fallocate -l 2M {name} && dd if=/dev/urandom of={name} bs=1M count=2 conv=notrunc status=none")
+        extents = wait_for(30, lambda: re.findall(r"from its block \d+: blocks? (\d+)", self.run.tool("inspect", "inode", f"/{name}").stdout))
+        if len(extents) != 1:
+            return
+        self.bad = [dict(offset=int(extents[0]) * BLOCK, bytes=2 << 20, reads=False, writes=True)]
+        self.spoil()
+        said = self.ask(a, f"{sys.executable} -B {trials.__file__} {trial} {a.path} {b.path} {name}")
+        self.observe(["D8", "D9"][self.turn % 2], said == "", f"the trial `{trial}` fails", said=said)
+        self.bad = []
+        self.spoil()
+
+
+class Thin(Scene):
+    """The storage behind a thin disk is full, and nodes leave or die."""
+    loads = "thin"
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        os.mkdir(f"{self.run.dir}/disk"), self.give("size=500M")
+
+    def give(self, options): subprocess.run(["mount", "-t", "tmpfs", "-o", options, "host", f"{self.run.dir}/disk"], check=True)
+    def relent(self): self.give("remount,size=2G")
+
+    def prepare(self):
+        self.must(self.run.nodes[0], "mkdir -m 777 full")
+
+    def step(self):
+        if not wait_for(30, lambda: os.statvfs(f"{self.run.dir}/disk").f_bfree < 256):
+            raise NotSet("the storage is not full")
+        self.run.strike_any(random.choice(["restart", "restart", "kill", "pause"]))
+
+
+class Upkeep(Scene):
+    """What an operator does or meets, in turn and under load."""
+    loads, size, turn = "frames,cells,publish", "64G", 0
+
+    def step(self):
+        acts = [self.sync_elsewhere, self.silent_reader, self.strangers, self.one_portal, self.leave_without_disk, self.bare_directory, self.another_disk, self.confined, self.grow,
+                self.give_back, self.lose_reservation]
+        self.turn += 1
+        acts[(self.turn - 1) % len(acts)](*random.sample(self.run.nodes, 2), f"upkeep{self.turn}")
+        self.has_been_set = self.turn >= len(acts)
+
+    def mend(self):
+        if not self.has_been_set:
+            raise NotSet("the time did not last for every act")
+
+    @contextlib.contextmanager
+    def fault(self, kind, *victims, fatal=False):
+        start, facts = now(), dict(kind=kind, mounts=[v.name for v in victims], fatal=fatal)
+        self.run.event("strike", **facts)
+        yield
+        self.run.event("fault", start=start, **facts)
+
+    def stop_disk(self):
+        self.run.server.kill(), self.run.server.wait()
+
+    def sync_elsewhere(self, a, b, name):
+        writer = self.begin(a, f"exec {sys.executable} -c 'import os, time; os.write(os.open(\"{name}\", os.O_WRONLY | os.O_CREAT), b\"frame\"); print(flush=True); time.sleep(60)'")
+        writer.stdout.readline(), self.must(b, f"sync {name}")
+        with self.fault("disk-crash"), self.fault("kill", a, b, fatal=True):
+            self.stop_disk(), a.send(signal.SIGKILL), b.send(signal.SIGKILL), writer.kill()
+            self.run.start_disk(), self.run.ended(a), self.run.ended(b), a.mount(), b.mount()
+        self.observe("D4", (said := self.ask(b, f"cat {name}")) == "frame", "an fsync does not cover what another node wrote", said=said)
+
+    def silent_reader(self, a, b, name):
+        """Its bytes would wait for the fence, as the table in docs/recovery.md says, so the file's mode is changed."""
+        self.must(a, f"echo old > {name}"), self.must(b, f"cat {name} > /dev/null")
+        fd, slot = os.open(f"{a.path}/{name}", os.O_RDONLY), self.slot(b)
+        with self.fault("long-pause", b, fatal=True):
+            b.send(signal.SIGSTOP)
+            start = now()
+            os.fchmod(fd, 0o600)
+            self.observe("F10", (took := now() - start) < 1.5, "a silent reader holds up a chmod for twice as long as it may", seconds=took)
+            os.close(fd)
+            self.observe("O2", wait_for(10, lambda: next(s for s in self.run.slots() if s["slot"] == slot["slot"])["state"] != "active"), "`status` calls a silent node active")
+            wait_for(45, lambda: next(s for s in self.run.slots() if s["slot"] == slot["slot"])["generation"] > slot["generation"])
+            b.send(signal.SIGCONT), self.run.ended(b), b.mount()
+
+    def strangers(self, a, b, name):
+        """Callers that say nothing, or nonsense, at a node's port and at the disk's. Meanwhile another node must join."""
+        (host, port), callers = self.slot(a)["address"].rsplit(":", 1), []
+        for k in range(800):
+            with contextlib.suppress(OSError):
+                callers.append(socket.create_connection((host, int(port)) if k % 20 else ("10.9.0.1", 3260), 1))
+                callers[-1].send(random.randbytes(random.choice([0, 0, 7, 48, 5000]) if k % 20 else 48))
+        self.run.strike("restart", b), self.must(a, f"echo frame > {name}")
+        self.observe("X6 T4", (said := self.ask(b, f"cat {name}")) == "frame" and self.run.server.poll() is None, "strangers keep a node from its peer or its disk", said=said)
+        for caller in callers: caller.close()
+
+    def one_portal(self, a, b, name):
+        with self.fault("failover"):
+            self.run.disk("controller", number := random.randrange(2), "dead"), self.run.strike("kill", a), self.must(a, f"echo frame > {name}")
+            self.run.disk("controller", number, "optimized")
+            self.observe("P7", wait_for(30, lambda: self.slot(a)["paths"] == 2), "a node does not take up a path that was down when it mounted")
+
+    def leave_without_disk(self, a, b, name):
+        with self.fault("disk-crash"), self.fault("restart", a, fatal=True):
+            self.stop_disk(), a.send(signal.SIGTERM), time.sleep(5)
+            has_waited = a.alive()
+            self.run.start_disk(), self.run.ended(a)
+            self.observe("O4", has_waited and a.process.returncode == 0, "a node does not leave once its disk is back", code=a.process.returncode)
+            a.mount()
+
+    def bare_directory(self, a, b, name):
+        job = self.begin(a, "echo; exec sleep 60")
+        job.stdout.readline()
+        with self.fault("restart", a, fatal=True):
+            a.send(signal.SIGTERM), self.run.ended(a)
+            self.observe("B1 D10", (said := self.ask(a, f"echo frame > {name} && echo saved")) != "saved", "a job that outlives a leave saves in the bare directory", said=said)
+            job.kill(), a.mount()
+
+    def another_disk(self, a, b, name):
+        with self.fault("disk-crash"):
+            self.stop_disk(), self.run.start_disk("other"), time.sleep(4)
+            writes = sum(it["counters"]["admitted"] for it in json.loads(self.run.disk("stats", "--json", directory="other"))["initiators"])
+            self.observe("P10", not writes, "another disk at the same address is written to", writes=writes)
+            self.stop_disk(), self.run.start_disk()
+
+    def confined(self, a, b, name):
+        """The load has no node to spare, so this is one more, under another name."""
+        self.must(a, f"mkdir -p {name}/in && echo frame > {name}/in/file")
+        os.mkdir(path := f"{self.run.dir}/mnt-{name}")
+        for is_first in True, False:  # The second replaces a dead one.
+            process = self.run.guest(path, "--read-only", "--subdir", f"/{name}/in")
+            self.observe("N10", (said := self.ask(b, f"cd {path} && cat file; touch new file; rm file; ls")) and said.count("Read-only") == 3 and said.endswith("\nfile"), "a read-only mount takes a change", said=said)
+            if is_first:
+                with self.fault("kill"): process.kill(), process.wait(), time.sleep(2)
+        self.must(a, f"mv {name}/in {name}/moved && echo new > {name}/moved/file")
+        self.observe("N10", (said := self.ask(b, f"cat {path}/file")) == "new", "a mount of a directory does not follow its move", said=said)
+        process.terminate(), process.wait(45)
+
+    def give_back(self, a, b, name):
+        def taken(): return sum(os.stat(path).st_blocks * SECTOR for path in glob.glob(f"{self.run.dir}/disk/**", recursive=True))
+        self.must(a, f"head -c 400M /dev/urandom > {name}")
+        before = taken()
+        self.must(b, f"rm {name} && sync ."), self.run.strike("kill", b)
+        self.observe("S5", wait_for(45, lambda: taken() < before - (300 << 20)), "free space does not go back to a thin disk", returned=before - taken())
+
+    def lose_reservation(self, a, b, name):
+        """The disk comes back with the reservations of the other one, which has none."""
+        run = self.run
+        self.must(a, f"echo frame > {name}")
+        with self.fault("disk-crash"), self.fault("kill", *run.nodes, fatal=True):
+            self.stop_disk(), shutil.copy(f"{run.dir}/other/reservations", f"{run.dir}/disk"), run.start_disk()
+            self.observe("P9", wait_for(30, lambda: not any(node.alive() for node in run.nodes)), "a node goes on without the reservation")
+            [run.ended(node) for node in run.nodes], os.mkdir(path := f"{run.dir}/mnt-{name}")
+            self.observe("P9", run.tool("mount", path).returncode, "a node mounts without the reservation")
+            self.observe("P9", (done := run.tool("fsck")).returncode in (0, 1), "fsck does not take the reservation back", said=done.stdout[-500:] + done.stderr[-300:])
+            [node.mount() for node in run.nodes]
+        self.observe("P9 B1", (said := self.ask(b, f"cat {name}")) == "frame", "a closed file is lost with the reservation", said=said)
+
+    def grow(self, a, b, name):
+        before, slots, self.size = os.statvfs(a.path).f_blocks, len(self.run.slots()), f"{int(self.size[:-1]) + 32}G"
+        self.run.strike("disk-crash")
+        done = self.run.tool("grow", "--slots", slots + 2)
+        has_grown = wait_for(15, lambda: all(os.statvfs(node.path).f_blocks > before for node in self.run.nodes))
+        self.observe("S6", not done.returncode and has_grown and len(self.run.slots()) == slots + 2, "a volume does not grow while in use", said=done.stderr[-300:])
+        self.run.strike("kill", a)
+
+
+SCENES = {"unseen": Unseen, "no-resets": NoResets, "fine-print": FinePrint, "upkeep": Upkeep, "thin": Thin, "refused": Refused,
+          "slow": Slow, "lost-disk": LostDisk, "whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}
