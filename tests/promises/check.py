@@ -262,7 +262,7 @@ if __name__ == "__main__":
             run = Run(f"{opts.dir}/{seed}")
             try: run.play()
             except judge.Broken as why: run.event("broken", why=str(why))
-            except scenes.NotSet as why: run.event("not set", why=str(why))
+            except scenes.NotSet as why: run.event("not set", why=str(why)), run.event("fault", kind="kill", mounts=[n.name for n in run.nodes], fatal=True, start=now())
             finally: run.close()
         sys.exit(judge.report(sorted(map(os.path.dirname, glob.glob(f"{opts.dir}/*/events")))))
     except Exception: traceback.print_exc(), sys.exit(2)

@@ -380,7 +380,7 @@ class Thin(Scene):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        os.mkdir(f"{self.run.dir}/disk"), self.give("size=500M")
+        os.mkdir(f"{self.run.dir}/disk"), self.give("size=250M")
 
     def give(self, options): subprocess.run(["mount", "-t", "tmpfs", "-o", options, "host", f"{self.run.dir}/disk"], check=True)
     def relent(self): self.give("remount,size=2G")
@@ -389,7 +389,7 @@ class Thin(Scene):
         self.must(self.run.nodes[0], "mkdir -m 777 full")
 
     def step(self):
-        if not wait_for(30, lambda: os.statvfs(f"{self.run.dir}/disk").f_bfree < 256):
+        if not wait_for(120, lambda: os.statvfs(f"{self.run.dir}/disk").f_bfree < 256):
             raise NotSet("the storage is not full")
         self.run.strike_any(random.choice(["restart", "restart", "kill", "pause"]))
 
@@ -496,7 +496,7 @@ class Upkeep(Scene):
 
     def give_back(self, a, b, name):
         def taken(): return sum(os.stat(path).st_blocks * SECTOR for path in glob.glob(f"{self.run.dir}/disk/**", recursive=True))
-        self.must(a, f"head -c 400M /dev/urandom > {name}")
+        for _ in range(10): self.must(a, f"dd if=/dev/urandom bs=1M count=40 status=none >> {name}")
         before = taken()
         self.must(b, f"rm {name} && sync ."), self.run.strike("kill", b)
         self.observe("S5", wait_for(45, lambda: taken() < before - (300 << 20)), "free space does not go back to a thin disk", returned=before - taken())

@@ -54,7 +54,8 @@ def locks(a, b):
     fcntl.lockf(held, fcntl.LOCK_EX, 10)
     same(struct.unpack("hhqqi4x", fcntl.fcntl(waiting, fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))), (fcntl.F_WRLCK, 0, 0, 10, 0))
     fcntl.flock(held, fcntl.LOCK_EX), signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.3, 0.3)
-    same((libc.flock(waiting, fcntl.LOCK_EX), ctypes.get_errno()), (-1, errno.EINTR))
+    answer = libc.flock(waiting, fcntl.LOCK_EX), ctypes.get_errno()
+    signal.alarm(0), same(answer, (-1, errno.EINTR))
 
 
 @trial("N8")
