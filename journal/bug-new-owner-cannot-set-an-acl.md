@@ -19,6 +19,7 @@ A lookup whose caller might be refused for an old owner waits up to a second for
 
 No node knows which others have a directory open, or a file with `O_PATH`, since those take no pin. Nothing was built for them.
 A node that is cut off misses the news too. The simulator excuses its kernel's refusals for as long as it has no lease.
+So does a dead one, whose kernel says `EPERM` by the last owner that it knew, where every call should say `ENOTCONN`. The scene `unseen` of `tests/promises` shows both.
 Until the `chown` returns, one node can obey the new owner while another still refuses him, as with a file's new size. The simulator allows that.
 `allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files, just as the disk stalled.
 The `chown` then waited for only a second, and now waits for 30. That run has not been repeated.
