@@ -237,3 +237,26 @@ fn a_small_hole_can_be_punched_across_the_end_of_a_larger_one() {
         nodes[0].run(punch).await;
     });
 }
+
+#[test]
+fn a_node_is_recovered_though_the_full_disk_has_cached_what_it_has_no_room_for() {
+    allmend_env::known_bug(
+        "bug-a-full-disk-that-cannot-flush-stops-recovery",
+        "nothing waits for long",
+        || {
+            on_thin_disk(2, async |rig, nodes| {
+                rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
+                fill(rig, &nodes[0]).await;
+                // They stand for refused data. Whether one stays in the cache is a matter of chance.
+                let refused_writes = async |fs: &Fs| {
+                    for offset in (63 << 30..).step_by(4096).take(32) {
+                        fs.cluster().disk().write(offset, vec![1; 512].into()).await.unwrap_err();
+                    }
+                };
+                nodes[0].run(refused_writes).await;
+                rig.kill(&nodes[0]);
+                delete_and_go_on(&nodes[1]).await;
+            });
+        },
+    );
+}
