@@ -55,10 +55,6 @@ const OLD_PLACE: &str =
 const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another node was changing names";
 const RACED_CREATE: &str = "not judged: a create was refused while another node was changing names";
 const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
-const OLD_OWNER: &str =
-    "excepted: the kernel of a node that had no lease refused a change through a descriptor";
-const KILLED_CHOWN: &str =
-    "excepted: a kernel refused a change through a descriptor while a killed call was being finished";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 
@@ -379,11 +375,9 @@ impl<'a> Meaning<'a> {
                     self.judged(file, WRITE, true);
                 }
             }
-            (_, Some(Errno::PERM)) if !is_by_path && self.record.is_unasked => match self.record.had_lease {
-                true if self.record.follows_kill => reached(KILLED_CHOWN),
-                true => self.sees_rights(file, Act::Disowns { by }),
-                false => reached(OLD_OWNER),
-            },
+            (_, Some(Errno::PERM)) if !is_by_path && self.record.is_unasked => {
+                self.sees_rights(file, Act::Disowns { by })
+            }
             (_, Some(Errno::PERM)) => self.sees_rights(file, Act::Obeys { by, is_obeyed: false }),
             (Change::Mode(mode), _) => self.changes(self.rights(file, Act::Chmod { by, mode }))?,
             (Change::Owner(owner), _) => self.changes(self.rights(file, Act::Chown(owner)))?,

@@ -17,6 +17,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use allmend_format::FileId;
+use rustix::io::Errno;
 
 pub use self::famine::{end_famine, fill_volume, starve};
 pub use self::machine::Machine;
@@ -36,6 +37,9 @@ pub const FIRST_MODE: u32 = 0o777;
 
 const LATE_SIZE: &str =
     "excepted: a mapping or a splice went by the kernel just after a change was abandoned";
+
+/// See `journal/bug-new-owner-cannot-set-an-acl.md`.
+const DEAD_OWNER: &str = "excepted: a dead mount's kernel said EPERM to a change through a descriptor";
 
 const SECTOR: u64 = 512;
 
@@ -157,9 +161,15 @@ impl Syscalls {
                 Call::List => record.result.is_err(),
                 _ => record.is_relative && record.result.is_err(),
             };
-            if needs_no_node
-                && farm.mounts.borrow()[mount].buried.get().is_some_and(|it| it.tick < began.tick)
-            {
+            let is_buried = farm.mounts.borrow()[mount].buried.get().is_some_and(|it| it.tick < began.tick);
+            if needs_no_node && is_buried {
+                continue;
+            }
+            let is_disowned = record.file.is_some()
+                && record.is_unasked
+                && matches!((&record.call, &record.result), (Call::Change(_), Err(Errno::PERM)));
+            if is_disowned && (is_buried || record.has_stopped) {
+                allmend_env::reached(DEAD_OWNER);
                 continue;
             }
             let is_bus_error = matches!(record.result, Ok(Answer::BusError));
@@ -197,6 +207,7 @@ impl Syscalls {
                     released,
                     goes_by_kernel,
                     earliest: Default::default(),
+                    follows_kill: record.follows_kill,
                 });
             }
         }

@@ -2,15 +2,22 @@
 //!
 //! **A change may be missed.** A kernel learns of its own node's change only when the caller runs again, and by then another node may have seen
 //! it. Likewise a kernel's own size rises only just before the call that extended the file returns, and some calls go by
-//! that. The same holds for its owner of an open file. So an observation that begins during such a change may show the
-//! state from before it. It must still show every change that had returned by then.
+//! that. So an observation that begins during such a change may show the state from before it. It must still show
+//! every change that had returned by then.
+//!
+//! One known bug is excepted here too, and counted: see [`old_owner`].
 
 use std::cell::Cell;
+
+use allmend_env::reached;
 
 use crate::history::{Event, Moment, Op};
 use crate::model::rights::{self, Act};
 use crate::model::search::Tick;
-use crate::model::{Role, file, names};
+use crate::model::{Outcome, Role, file, names};
+
+const CHOWN_UNDER_WAY: &str = "excepted: a kernel refused a new owner while his chown had yet to return";
+const CHOWN_KILLED: &str = "excepted: a kernel refused a new owner while his killed chown was being finished";
 
 /// An event, with what matters here of the system call that it is a part of.
 pub struct Part {
@@ -19,6 +26,8 @@ pub struct Part {
     pub released: Tick,
     /// Whether it takes the kernel's size without asking the node: a load, a store, a `splice` or an asynchronous read.
     pub goes_by_kernel: bool,
+    /// Whether a node was still finishing a killed process's change of its file.
+    pub follows_kill: bool,
     /// Its [`allowance`], if it has had one. What follows a store that has missed a change may miss that too.
     pub earliest: Cell<Option<Moment>>,
 }
@@ -37,17 +46,16 @@ pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
     if event.role() != Role::Observation && !matches!(event.op, Op::File(_, file::Op::Store(..))) {
         return (event.began, Vec::new());
     }
+    if let Some(allowance) = old_owner(part, changes) {
+        return allowance;
+    }
     let earlier = || changes.iter().filter(|change| change.event.began.tick < event.began.tick);
     let returned_at =
         |change: &Event| change.ended.map(|ended| ended.tick).filter(|tick| *tick < event.began.tick);
     let takes_old_size = part.goes_by_kernel && matches!(event.op, Op::File(_, file::Op::SeesSize(_)));
-    let takes_old_owner = |change: &Event| {
-        matches!(event.op, Op::Rights(_, rights::Op(Act::Disowns { .. }, _)))
-            && matches!(change.op, Op::Rights(_, rights::Op(Act::Chown(_), _)))
-    };
     let may_be_missed = |change: &&&Part| match change.event.mount == event.mount {
         true => returned_at(&change.event).is_none(),
-        false => (takes_old_size || takes_old_owner(&change.event)) && event.began.tick <= change.released,
+        false => takes_old_size && event.began.tick <= change.released,
     };
     let Some(missed) = earlier().filter(may_be_missed).min_by_key(|it| it.event.began.tick) else {
         return (event.began, Vec::new());
@@ -62,6 +70,28 @@ pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
     let follows = seen().filter_map(|it| returned_at(&it.event)).filter(|tick| *tick >= last.tick);
     part.earliest.set(Some(last));
     (last, follows.collect())
+}
+
+/// The allowance for a kernel that has refused a user a change through a descriptor, without asking, and that may have
+/// missed a `chown` to that very user (`journal/bug-new-owner-cannot-set-an-acl.md`). It must show every other such `chown`.
+fn old_owner(part: &Part, changes: &[&Part]) -> Option<(Moment, Vec<Tick>)> {
+    let Op::Rights(_, rights::Op(Act::Disowns { by }, _)) = part.event.op else { return None };
+    let began = part.event.began.tick;
+    let gifts = changes.iter().filter(|change| {
+        change.event.began.tick < began
+            && matches!(change.event.op, Op::Rights(_, rights::Op(Act::Chown(to), _)) if to == by)
+    });
+    let excuse = |gift: &Part| match gift.event.outcome {
+        _ if began <= gift.released => Some(CHOWN_UNDER_WAY),
+        Outcome::Unanswered if part.follows_kill && gift.event.ended.is_some() => Some(CHOWN_KILLED),
+        _ => None,
+    };
+    let excused = gifts.clone().filter_map(|gift| Some((gift.event.began, excuse(gift)?)));
+    let (missed, why) = excused.min_by_key(|(began, _)| began.tick)?;
+    reached(why);
+    let heard = gifts.filter(|gift| excuse(gift).is_none()).filter_map(|gift| gift.event.ended);
+    let follows = heard.map(|ended| ended.tick).filter(|tick| *tick > missed.tick);
+    Some((Moment { tick: missed.tick + 1, ..missed }, follows.collect()))
 }
 
 /// Whether `observation` could tell that it had come before `change`, which is of the same subject.
