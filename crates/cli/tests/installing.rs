@@ -179,6 +179,43 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
     );
 }
 
+/// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
+/// through another, after `prepare`. Other programs keep reading the directory's ACL there.
+fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
+    let script = format!(
+        r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -qs Ctrl-C log; do kill -0 $! || {{ cat log; exit 1; }}; sleep 0.05; done
+        python3 -c 'import ctypes, os, time
+os.setgid(65534); os.setuid(65534); theirs, ours = "/mnt/farm/mnt/0/dir", "/mnt/farm/mnt/1/dir"
+os.mkdir(theirs); held = os.open(ours, 0)
+for _ in range(3):
+    if not os.fork():
+        while True:
+            try: os.getxattr(held, "system.posix_acl_access")
+            except OSError: pass
+os.close(held); {prepare}; wrong = 0
+for mode in [0, 0o700] * 5:
+    os.chmod(theirs, mode)
+    for _ in range(2): wrong += {check} != bool(mode); time.sleep(0.25)
+print("misjudged", wrong)'"#
+    );
+    with_a_user(&Farm::empty(Setup::default()), &script).expect_success().trim().to_owned()
+}
+
+#[test]
+fn an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set() {
+    assert_eq!(misjudged_on_a_users_mount("pass", "os.access(ours, os.R_OK)"), "misjudged 0");
+    let let_node_trace_us = "os.chdir(ours); ctypes.CDLL(None).prctl(4, 1, 0, 0, 0)";
+    assert_eq!(misjudged_on_a_users_mount(let_node_trace_us, r#"os.path.exists("..")"#), "misjudged 0");
+}
+
+#[test]
+fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace() {
+    allmend_env::known_race("bug-a-users-mount-goes-by-an-old-mode", "misjudged", || {
+        assert_eq!(misjudged_on_a_users_mount("os.chdir(ours)", r#"os.path.exists("..")"#), "misjudged 0");
+    });
+}
+
 /// Runs `script` with a volume, where `start COMMAND...` waits until the node has mounted, `crash` kills it,
 /// and `replaced` expects one mount on `own`, which works.
 fn with_remounts(script: &str) {

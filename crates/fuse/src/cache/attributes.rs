@@ -110,6 +110,7 @@ impl Attributes {
     pub(super) fn expired(&self) {
         self.needs_expiry.set(false);
         count(&self.expiries);
+        self.rights.crossed_for.take();
     }
 
     /// Notes that the inode may hold something else than `told`.
@@ -163,8 +164,12 @@ impl Cache {
             // A notification would make the kernel discard this reply, or be undone by it.
             inode.file.receipts.add(self.receipts.expect(thread));
         }
-        if state.told() == new {
-            state.settled_from.update(|settled| settled.or(Some(now() + LATE_MAX)));
+        let is_unsettled = state.settled_from.get().is_none();
+        if is_unsettled
+            && state.told() == new
+            && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
+        {
+            state.settled_from.set(Some(now() + LATE_MAX));
         }
         self.offer(inode, new, thread);
         (new, Timeout::NONE)

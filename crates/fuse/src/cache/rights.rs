@@ -7,8 +7,9 @@
 //!    `stat` of its own, which it repeats until then. Writes and ACLs, whose replies would cross that, wait meanwhile.
 //! 2. **The kernel keeps no ACL.** It would use one without a timeout (`get_inode_acl`).
 //!
-//! An ordinary user's node can reach only open files in that way. Any other inode is given a reply that it may store.
-//! Little can cross that, and such a mount seldom serves anybody else.
+//! An ordinary user's node can reach only what is open, or is a caller's working directory. Any other inode is given a
+//! reply that it may store, and then a *lull*, in which writes and ACLs wait too. That first reply may have been crossed
+//! already. But a call by path asks again before it checks, and that request begins and ends in the lull.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use allmend_env::{Instant, now, reached, sleep, timeout};
 use allmend_fs::Attr;
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
 use super::Cache;
@@ -48,8 +50,26 @@ pub struct StoredRights {
     pub acl: RefCell<Option<Bytes>>,
     /// Held while the node stores them.
     storing: Mutex<()>,
+    lull: RefCell<Option<Box<Lull>>>,
+    /// The thread whose ACL came with the inode's last notification, which so cannot have crossed its next request.
+    pub crossed_for: Cell<Option<u32>>,
     /// Since when lookups have waited in vain for the file's.
     pub withheld_since: Cell<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Lull {
+    end: Instant,
+    /// Those that have had a reply in it.
+    threads: FxHashSet<u32>,
+    /// The reply that nothing has crossed.
+    stored_by: Option<Rc<Receipt>>,
+}
+
+impl Lull {
+    fn has_passed(&self) -> bool {
+        self.end <= now() || self.stored_by.as_ref().is_some_and(|reply| reply.is_in())
+    }
 }
 
 impl StoredRights {
@@ -61,10 +81,25 @@ impl StoredRights {
         self.storing.try_lock().is_err()
     }
 
-    /// Lets the node finish storing them, if it is doing so.
+    /// Notes a reply with them, where the node cannot store them itself. Whether nothing can cross it.
+    pub(super) fn is_in_lull(&self, reply: Rc<Receipt>) -> bool {
+        let mut lull = self.lull.borrow_mut();
+        lull.take_if(|lull| lull.has_passed());
+        let lull = lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }));
+        let is_safe = !lull.threads.insert(reply.thread()) || self.crossed_for.get() == Some(reply.thread());
+        if is_safe {
+            (lull.end, lull.stored_by) = (now() + WAIT_MAX, Some(reply));
+        }
+        is_safe
+    }
+
+    /// Lets the node finish storing them, if it is doing so, or a lull pass.
     pub async fn outlast_storing(&self) {
         if self.are_being_stored() {
             drop(Box::pin(self.storing.lock()).await);
+        }
+        while self.lull.borrow().as_ref().is_some_and(|lull| !lull.has_passed()) {
+            Box::pin(sleep(LOOK_AFTER)).await;
         }
     }
 }

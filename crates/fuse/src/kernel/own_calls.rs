@@ -242,7 +242,10 @@ impl Shared {
 
     /// An ordinary user may not open what is in `map_files`.
     fn open_in_caller(&self, inode: NodeId) -> Option<OwnedFd> {
-        self.files_of_callers("fd").find(|file| inode_of(file) == Some(inode))
+        let callers = self.state().callers.clone();
+        let entered =
+            callers.into_iter().filter_map(|it| self.root_at(Path::new(&format!("/proc/{it}/cwd"))));
+        self.files_of_callers("fd").chain(entered).find(|file| inode_of(file) == Some(inode))
     }
 
     /// The files of the mount that are in this `list` of theirs in `/proc`.

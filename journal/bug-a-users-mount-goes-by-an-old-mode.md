@@ -1,0 +1,32 @@
+# An ordinary user's mount went by an old mode
+
+**Open for a caller that the node may not trace, and that starts from the file itself.**
+
+## How it showed
+
+On an ordinary user's mount, three programs read a directory's ACL in a loop. After each of 30 `chmod 0` on another node, `access` still allowed it. The kernel itself reads the ACL in most checks for a user who is not the owner.
+
+## Cause
+
+The kernel judges by the mode that it has stored, and discards a reply that a notification has crossed. Each reply with an ACL comes with such a notification, so that the kernel keeps none.
+Root's node stores a new mode by a `stat` of its own. An ordinary user's has no file handles, and could reach only open files. It sent the new mode in its replies, and after 0.2 s took it for stored.
+
+## Fix
+
+A reply with a mode that the node cannot store begins a lull of up to a second, in which ACLs and writes wait (`fuse/src/cache/rights.rs`). A call by path asks again after its lookup, and no ACL crosses that.
+The mode counts as stored only after such a second reply, which ends the lull. The node also reaches a caller's working directory now, through `/proc`.
+
+## What was tried
+
+A call that starts from a working directory or a descriptor sends one request, which may have been crossed before the node has read it. So may a second request that comes just as a lull ends.
+`ESTALE` would make a walk ask again, but the request looks like that of `fstat`, which would fail.
+Only calls that send no further request are let through: the node checks the others again.
+
+## Test
+
+`an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set`, in `crates/cli/tests/installing.rs`.
+`so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace` there is expected to fail.
+
+## Cost
+
+On such a mount, a user who is not a file's owner can wait a second for his first check, or a program for its first ACL, after another node has changed its mode.
