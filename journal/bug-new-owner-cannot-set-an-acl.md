@@ -1,6 +1,6 @@
 # A file's new owner was refused a change through an old descriptor
 
-**Open for directories.**
+**Open for directories, and until the `chown` returns.**
 
 ## How it showed
 
@@ -13,21 +13,24 @@
 ## Fix
 
 A `chown` tells the nodes that have the file open, once it has let go of its locks (`fs/src/given_away.rs`). Each gives its kernel the new owner by a `stat` of its own.
-A lookup whose caller might be refused for an old owner waits up to a second for the file's, and not 30 ms. A file's placeholder, which has its caller for its owner, is given to no other user.
+So does a `chown` that changes nothing, since the one that it repeats may still be telling. An open gives its kernel the owner too: a `chown` between the kernel's check and the open finds no opener to tell.
+A lookup whose caller might be refused for an old owner waits up to a second for the file's, and not 30 ms. If `/proc` shows that the call is to change attributes, it waits for as long as that would. A file's placeholder, which has its caller for its owner, is given to no other user.
 
 ## What was tried
 
 No node knows which others have a directory open, or a file with `O_PATH`, since those take no pin. Nothing was built for them.
-A node that is cut off misses the news too. The simulator excuses its kernel's refusals for as long as it has no lease.
-So does a dead one, whose kernel says `EPERM` by the last owner that it knew, where every call should say `ENOTCONN`. The scene `unseen` of `tests/promises` shows both.
-Until the `chown` returns, one node can obey the new owner while another still refuses him, as with a file's new size. The simulator allows that.
+A node that is dead or cut off misses the news too. Its kernel refuses without sending a request, so it says `EPERM` where it should say `ENOTCONN`. The scene `unseen` of `tests/promises` shows that.
+Until the `chown` returns, one node can obey the new owner while another still refuses him. Holding the lock for longer would not close that: each kernel refuses all but one user, and no two can be given the new one at the same instant.
+The simulator excepts and counts these, and a `chown` whose caller was killed (`DEAD_OWNER` and `old_owner` in `sim/src/syscalls`).
 `allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files, just as the disk stalled.
-The `chown` then waited for only a second, and now waits for 30. That run has not been repeated.
+The `chown` then waited for only a second, and now waits for 30. That run now passes.
 
 ## Test
 
 `a_new_owner_sets_an_acl_through_an_old_descriptor` in `crates/cli/tests/exactness/unasked.rs`, and `a_new_owner_is_obeyed_at_once` in `rights.rs` beside it.
-`a_directorys_new_owner_is_obeyed_through_an_old_descriptor`, in `crates/cli/tests/permissions.rs`, is expected to fail.
+In `crates/cli/tests/permissions.rs`: `a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner`, and the two each that begin `a_chown_waits` and `the_owner_of_a_withheld`.
+Three there are expected to fail: `a_directorys_new_owner_is_obeyed_through_an_old_descriptor`, `a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all`
+and `a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right`.
 
 ## Cost
 

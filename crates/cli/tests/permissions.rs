@@ -6,6 +6,7 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use common::{Farm, in_parallel, wait_until};
 use rustix::process::Uid;
@@ -202,6 +203,112 @@ fn a_directorys_new_owner_is_obeyed_through_an_old_descriptor() {
     });
 }
 
+/// What user 7000 is told when he changes the mode of `file`.
+fn fchmod_as_new_owner(file: &File) -> rustix::io::Result<()> {
+    in_parallel(1, |_| {
+        rustix::thread::set_thread_uid(Uid::from_raw(7000))
+            .and_then(|()| rustix::fs::fchmod(file, 0o600.into()))
+    })[0]
+}
+
+#[test]
+fn a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner() {
+    let farm = Farm::new(2);
+    farm.shell("touch 0/file; chown 7001 0/file");
+    // The kernel has read the owner when it asks for the ACL.
+    farm.node(1).set_failpoints("fuse.acl.begin hold");
+    let file = std::thread::scope(|scope| {
+        let opener = scope.spawn(|| File::open(farm.path(1, "file")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.acl.begin");
+        farm.shell("chown 7000 0/file");
+        farm.node(1).set_failpoints("");
+        opener.join().unwrap()
+    });
+    assert_eq!(fchmod_as_new_owner(&file), Ok(()));
+    drop(file);
+    farm.finish();
+}
+
+/// Opens a file on node 1, and has node 0 give it to user 7000. Node 1 is kept from acting on the news.
+fn with_news_held(farm: &Farm) -> (File, common::Process) {
+    farm.shell("touch 0/file");
+    let file = File::open(farm.path(1, "file")).unwrap();
+    farm.node(1).set_failpoints("fs.given_away.begin hold");
+    let chown = start_chown(farm, 0);
+    farm.node(1).wait_for_failpoint("fs.given_away.begin");
+    (file, chown)
+}
+
+fn start_chown(farm: &Farm, node: usize) -> common::Process {
+    let mut chown = std::process::Command::new("chown");
+    chown.arg("7000").arg(farm.path(node, "file"));
+    farm.start(chown)
+}
+
+#[test]
+fn a_chown_waits_for_a_node_that_is_slow_to_hear_of_it_and_so_does_one_that_repeats_it() {
+    let farm = Farm::new(3);
+    let (file, first) = with_news_held(&farm);
+    let chowns = [first, start_chown(&farm, 2)];
+    wait_until("the second chown", || farm.node(2).counter("/fuse/calls/setattr") > 0);
+    std::thread::sleep(Duration::from_secs(2));
+    let early = chowns.each_ref().map(|chown| chown.exit_status());
+    farm.node(1).set_failpoints("");
+    assert_eq!(early, [None; 2]);
+    assert!(chowns.iter().all(|chown| chown.wait().success()));
+    assert_eq!(fchmod_as_new_owner(&file), Ok(()));
+    drop(file);
+    farm.finish();
+}
+
+#[test]
+fn a_chown_waits_neither_for_a_dead_node_nor_once_it_is_killed() {
+    let farm = Farm::new(2);
+    let began = Instant::now();
+    let (file, killed) = with_news_held(&farm);
+    killed.kill();
+    let changes = || farm.node(0).counter("/fuse/calls/setattr");
+    let (before, chown) = (changes(), start_chown(&farm, 0));
+    wait_until("the second chown", || changes() > before);
+    farm.node(1).kill();
+    assert!(chown.wait().success());
+    assert!(began.elapsed() < Duration::from_secs(30), "a chown has waited for as long as it ever does");
+    drop(file);
+    farm.mount(1);
+    farm.finish();
+}
+
+#[test]
+fn a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all() {
+    let farm = Farm::new(3);
+    let (file, chown) = with_news_held(&farm);
+    assert_eq!(fchmod_as_new_owner(&File::open(farm.path(2, "file")).unwrap()), Ok(()));
+    let outcome = fchmod_as_new_owner(&file);
+    farm.node(1).set_failpoints("");
+    assert!(chown.wait().success());
+    drop(file);
+    farm.finish();
+    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+        assert_eq!(outcome, Ok(()))
+    });
+}
+
+#[test]
+fn a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right() {
+    let farm = Farm::new(2);
+    farm.shell("touch 0/file");
+    let file = File::open(farm.path(1, "file")).unwrap();
+    farm.node(1).kill();
+    farm.shell("chown 7000 0/file");
+    let outcome = fchmod_as_new_owner(&file);
+    drop(file);
+    farm.mount(1);
+    farm.finish();
+    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+        assert_eq!(outcome, Err(rustix::io::Errno::NOTCONN))
+    });
+}
+
 #[test]
 fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up() {
     let farm = Farm::new(2);
@@ -227,6 +334,55 @@ fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up()
     });
     assert_eq!(outcome, Ok(()));
     farm.finish();
+}
+
+#[test]
+fn the_owner_of_a_withheld_directory_is_obeyed_though_another_user_has_looked_it_up() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir; chown 7000 0/dir; sync 0/");
+    let (path, node) = (farm.path(1, "dir"), farm.node(1));
+    let become_user = |uid| rustix::thread::set_thread_uid(Uid::from_raw(uid)).unwrap();
+    farm.node(0).set_failpoints("fs.commit.before hold");
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| rustix::fs::chmod(farm.path(0, "dir"), 0o750.into()).unwrap());
+        farm.node(0).wait_for_failpoint("fs.commit.before");
+        let look_up = || {
+            become_user(7001);
+            rustix::fs::open(&path, rustix::fs::OFlags::PATH, 0.into()).unwrap()
+        };
+        let _place = scope.spawn(look_up).join().unwrap();
+        let lookups = node.counter("/fuse/calls/lookup");
+        let owner = scope.spawn(|| {
+            become_user(7000);
+            rustix::fs::chmod(&path, 0o700.into())
+        });
+        wait_until("the owner's lookup", || node.counter("/fuse/calls/lookup") > lookups);
+        // Longer than a lookup waits for any other call.
+        std::thread::sleep(Duration::from_secs(2));
+        farm.node(0).set_failpoints("");
+        owner.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    farm.finish();
+}
+
+#[test]
+fn a_walk_does_not_wait_for_the_silent_owner_of_a_directory_on_its_way() {
+    allmend_env::known_race("bug-a-walk-waits-for-a-silent-owner", "the read has waited", || {
+        let farm = Farm::new(2);
+        farm.shell(
+            "mkdir -p 1/proj/old; touch 1/proj/old/file
+             for n in $(seq 200); do touch 0/proj/$n; cat 1/proj/old/file; done",
+        );
+        farm.node(0).pause();
+        let began = Instant::now();
+        fs::read(farm.path(1, "proj/old/file")).unwrap();
+        let waited = began.elapsed();
+        farm.node(0).kill();
+        farm.mount(0);
+        farm.finish();
+        assert!(waited < Duration::from_secs(1), "the read has waited for {waited:?}");
+    });
 }
 
 #[test]

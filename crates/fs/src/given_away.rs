@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use allmend_env::{spawn, timeout};
+use allmend_env::{failpoint, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -18,15 +18,13 @@ use crate::{Fs, Result, SetAttr, peers};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Fs {
-    /// Whom to tell if `change` is made to `file`.
+    /// Whom to tell if `change` is made to `file`. It may repeat one that they have yet to hear of.
     pub(crate) async fn to_tell_of_new_owner(
         &self,
         file: &Exclusive,
         change: SetAttr,
     ) -> Result<Vec<NodeId>> {
-        let (uid, gid) = (file.fields().uid.get(), file.fields().gid.get());
-        let stays = change.uid.is_none_or(|it| it == uid) && change.gid.is_none_or(|it| it == gid);
-        if stays || file.id.is_directory() {
+        if change.uid.or(change.gid).is_none() || file.id.is_directory() {
             return Ok(Vec::new());
         }
         self.openers_from(file, Protocols::NEW_OWNERS).await
@@ -43,6 +41,7 @@ impl Fs {
 
     pub(crate) fn serve_new_owners(&self) {
         self.serve(peers::GIVEN_AWAY, async |fs, _, file: FileId| {
+            failpoint("fs.given_away.begin").await;
             if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file))
                 && let Ok(attr) = fs.getattr(file).await
             {

@@ -58,7 +58,7 @@ impl Process {
 
     /// `chmod`, `chown`, `truncate` or `utimensat`.
     pub async fn change(&self, path: Path<'_>, change: Change) -> Result<()> {
-        self.with_dentry(path, async |dentry| {
+        let call = self.with_dentry(path, async |dentry| {
             if let Change::Size(_) = change {
                 if dentry.positive().is_directory() {
                     return Err(Errno::ISDIR);
@@ -66,8 +66,9 @@ impl Process {
                 self.permission(&dentry.positive(), MAY_WRITE).await?;
             }
             self.notify_change(dentry, change, None).await
-        })
-        .await
+        });
+        let shown = if matches!(change, Change::Size(_)) { crate::Call::Other } else { crate::Call::Change };
+        self.shown_as(shown, call).await
     }
 
     /// `fchmod`, `fchown`, `ftruncate` or `futimens`. Only a truncation names the open file.

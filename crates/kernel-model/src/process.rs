@@ -86,6 +86,7 @@ pub enum Call {
     Stat,
     Open,
     Rename,
+    Change,
     #[default]
     Other,
 }

@@ -34,6 +34,10 @@ impl Sender<'_> {
         (self.header.uid, self.header.gid)
     }
 
+    pub fn thread(&self) -> u32 {
+        self.header.thread
+    }
+
     /// Root passes every check, so that shows nothing.
     fn is_unseen_user(&self) -> bool {
         self.header.thread == 0 && self.header.uid != 0

@@ -3,6 +3,7 @@
 //! **No dentry has a timeout.** Every name is looked up at each use, so the kernel never goes by a false one, there
 //! is none to take back when a lock goes, and the right to search each directory is checked every time.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use super::sightings::Sighting;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, placeholder, to_wire};
+use crate::kernel::Purpose;
 use crate::kernel::reply::{Entry, Reply};
 use crate::kernel::request::Request;
 
@@ -198,7 +200,15 @@ impl Adapter {
                 false => self.fs.getattr(file).await.ok(),
             }
         };
-        timeout(give_up.saturating_duration_since(now()), learn).await.ok()?
+        let mut learn = pin!(learn);
+        if let Ok(attr) = timeout(give_up.saturating_duration_since(now()), &mut learn).await {
+            return attr;
+        }
+        // Such a call would wait for the same lock next.
+        match self.cache.kernel.purpose(sender.thread()).await {
+            Purpose::Change { .. } => learn.await,
+            _ => None,
+        }
     }
 
     /// The kernel removes only what it has looked up. So root is given an inode for a damaged file, with which every

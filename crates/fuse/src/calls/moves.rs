@@ -153,7 +153,7 @@ impl Adapter {
             }
             let patience = match (purpose, self.retries.is_retrying(request)) {
                 (Purpose::Rename { .. }, false) => Duration::ZERO,
-                (Purpose::Look { .. } | Purpose::Other { .. }, true) => PATIENTLY,
+                (Purpose::Look { .. } | Purpose::Change { .. } | Purpose::Other { .. }, true) => PATIENTLY,
                 _ => UNSURE,
             };
             if is_home.is_err() {
@@ -165,8 +165,12 @@ impl Adapter {
 
     /// Whether the call of `thread` may walk `..`, by its own paths or by a symbolic link.
     async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
-        use Purpose::{Look, Other, Rename};
-        let (Look { climbs: false } | Rename { climbs: false } | Other { climbs: false }) = purpose else {
+        use Purpose::{Change, Look, Other, Rename};
+        let (Look { climbs: false }
+        | Rename { climbs: false }
+        | Change { climbs: false }
+        | Other { climbs: false }) = purpose
+        else {
             return true;
         };
         for link in self.sightings.links(thread) {

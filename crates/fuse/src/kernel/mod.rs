@@ -236,7 +236,12 @@ pub enum Purpose {
         /// Whether either path may have `..` in it.
         climbs: bool,
     },
-    /// Neither of those.
+    /// It changes the attributes of what one leads to, which may take its owner.
+    Change {
+        /// Whether the path may have `..` in it.
+        climbs: bool,
+    },
+    /// None of those.
     Other {
         /// Whether it may have a path with `..` in it.
         climbs: bool,

@@ -12,11 +12,15 @@ const PIECE_BYTES: u64 = 4096;
 /// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of a 32-bit program's `open`.
 const ADDRESS_MIN: u64 = 4096;
 
+/// From Linux 6.6.
+const SYS_FCHMODAT2: libc::c_long = 452;
+
 /// See [`Kernel::purpose`](super::Kernel::purpose).
 pub fn purpose(thread: u32) -> Purpose {
     let Some((number, arguments)) = registers(thread) else { return Purpose::Unknown };
     let climbs = |paths: &[usize]| paths.iter().any(|index| may_climb(thread, arguments[*index]));
     let look = |path| Purpose::Look { climbs: climbs(&[path]) };
+    let change = |path| Purpose::Change { climbs: climbs(&[path]) };
     let other = |paths| Purpose::Other { climbs: climbs(paths) };
     match number {
         libc::SYS_openat | libc::SYS_openat2 | libc::SYS_newfstatat | libc::SYS_statx => look(1),
@@ -25,17 +29,12 @@ pub fn purpose(thread: u32) -> Purpose {
         // The path of its interpreter is not to be seen.
         libc::SYS_execve => Purpose::Look { climbs: true },
         libc::SYS_renameat | libc::SYS_renameat2 => Purpose::Rename { climbs: climbs(&[1, 3]) },
-        libc::SYS_mkdirat
-        | libc::SYS_mknodat
-        | libc::SYS_unlinkat
-        | libc::SYS_fchmodat
-        | libc::SYS_fchownat
-        | libc::SYS_utimensat => other(&[1]),
-        libc::SYS_truncate
-        | libc::SYS_setxattr
-        | libc::SYS_lsetxattr
-        | libc::SYS_listxattr
-        | libc::SYS_llistxattr => other(&[0]),
+        libc::SYS_fchmodat | SYS_FCHMODAT2 | libc::SYS_fchownat | libc::SYS_utimensat => change(1),
+        libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_removexattr | libc::SYS_lremovexattr => {
+            change(0)
+        }
+        libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_unlinkat => other(&[1]),
+        libc::SYS_truncate | libc::SYS_listxattr | libc::SYS_llistxattr => other(&[0]),
         libc::SYS_linkat => other(&[1, 3]),
         libc::SYS_symlinkat => other(&[2]),
         libc::SYS_fstat | libc::SYS_fchdir if arguments[0] < ADDRESS_MIN => other(&[]),
@@ -44,13 +43,11 @@ pub fn purpose(thread: u32) -> Purpose {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename => Purpose::Rename { climbs: climbs(&[0, 1]) },
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_creat
-        | libc::SYS_mkdir
-        | libc::SYS_rmdir
-        | libc::SYS_unlink
-        | libc::SYS_chmod
-        | libc::SYS_chown
-        | libc::SYS_lchown => other(&[0]),
+        libc::SYS_creat | libc::SYS_mkdir | libc::SYS_rmdir | libc::SYS_unlink => other(&[0]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_chmod | libc::SYS_chown | libc::SYS_lchown | libc::SYS_utime | libc::SYS_utimes => {
+            change(0)
+        }
         #[cfg(target_arch = "x86_64")]
         libc::SYS_link => other(&[0, 1]),
         #[cfg(target_arch = "x86_64")]

@@ -153,7 +153,13 @@ mod tests {
         let parts = calls.map(|(mount, op, began, ended)| {
             let op = Op::File(Ident { serial: 1, kind: Kind::Regular }, op);
             let event = Event { mount, op, began: at(began), ended: Some(at(ended)), outcome: Outcome::Done };
-            Part { event, released: ended, goes_by_kernel: mount == 0, earliest: Cell::default() }
+            Part {
+                event,
+                released: ended,
+                goes_by_kernel: mount == 0,
+                follows_kill: false,
+                earliest: Cell::default(),
+            }
         });
         let changes = Vec::from_iter(parts.iter().filter(|part| part.event.role() == Role::Change));
         let allowances = Vec::from_iter(parts.iter().map(|part| allowance(part, &changes)));
