@@ -117,8 +117,9 @@ impl Following {
         self.was_given(inode, |given, _| given == name)
     }
 
-    pub fn has_fetched(&self, thread: u32, inode: &Inode) -> bool {
-        self.was_given(inode, |_, fetcher| fetcher == thread)
+    /// Whether `thread` has been given any stray. That may have failed, and used up its call's second try.
+    pub fn has_fetched(&self, thread: u32) -> bool {
+        self.strays.borrow().values().flat_map(|stray| &stray.given).any(|(_, fetcher)| *fetcher == thread)
     }
 
     /// Adds to a `round` that is about to make a try what has been asked for since its last.

@@ -319,7 +319,7 @@ impl Adapter {
             return true;
         }
         let is_look = matches!(self.cache.kernel.purpose(thread).await, Purpose::Look { .. });
-        let is_second_try = self.retries.is_retrying(request) || self.following.has_fetched(thread, stray);
+        let is_second_try = self.retries.is_retrying(request) || self.following.has_fetched(thread);
         if is_look && !is_second_try && !self.lies_above(stray, name.0) {
             return true;
         }
