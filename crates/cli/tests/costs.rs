@@ -78,12 +78,17 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     assert_eq!(cost.lock_messages, 0);
 
     let asked = || node.counter("/fuse/calls/lookup") + node.counter("/fuse/calls/getattr");
-    wait_until("a hundred stats that ask once for each name", || {
-        let before = asked();
-        (0..50)
+    let stat = |pairs| {
+        (0..pairs)
             .for_each(|_| assert!(node.path("assets/trees/oak").exists() && !node.path("absent").exists()));
-        asked() == before + 50 * (3 + 1)
-    });
+        pairs * (3 + 1)
+    };
+    let before = node.counter("/fuse/calls/lookup");
+    assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));
+    // The kernel asks for the root's mode once in each lease, and on a busy machine a hundred stats outlast one.
+    for _ in 0..25 {
+        wait_until("four stats that ask once for each name", || asked() + stat(2) == asked());
+    }
     let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {
         oak.metadata().unwrap();

@@ -196,6 +196,32 @@ fn an_append_by_io_uring_goes_behind_another_nodes_append_or_fails_and_a_plain_w
     farm.finish();
 }
 
+#[test]
+fn an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing_other_rings() {
+    const ROUNDS: usize = 200;
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
+    }
+    let farm = Farm::new(2);
+    let (log, null) = (File::create(farm.path(0, "log")).unwrap(), File::create("/dev/null").unwrap());
+    std::thread::scope(|scope| {
+        let appender = scope.spawn(|| {
+            for _ in 0..ROUNDS {
+                append_during(&farm, "fuse.write.begin", b"a", || {
+                    assert_eq!(write_by_io_uring(&log, b"b", 0, libc::RWF_APPEND), Ok(1));
+                });
+            }
+        });
+        while !appender.is_finished() {
+            let pause = || std::thread::sleep(std::time::Duration::from_millis(1));
+            write_by_a_busy_io_uring(&null, b"x", 0, pause).unwrap();
+        }
+    });
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "ab".repeat(ROUNDS));
+    drop(log);
+    farm.finish();
+}
+
 /// Writes at offset 1 on node 0, and does `meanwhile` before the node begins with that. The ring keeps no trace of the write.
 fn overwrite_by_a_busy_ring(farm: &Farm, file: &File, meanwhile: impl FnOnce()) -> Result<usize, Errno> {
     let node = farm.node(0);

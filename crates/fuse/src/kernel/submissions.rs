@@ -3,6 +3,7 @@
 //! They are read from its memory, and nothing there says which of them a request belongs to. A ring also holds those
 //! that have long ended, and may have lost the one that is under way. So these are only candidates.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use super::callers::{Memory, hex, maps};
@@ -54,17 +55,28 @@ pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Vec<Submissio
 
 /// Those in the busy rings of `thread`. `None` if it has no ring, or one cannot be read, as before Linux 6.10.
 pub fn of_rings(thread: u32, memory: &Memory) -> Option<Vec<Submission>> {
-    let maps = maps(thread);
-    let parts_at = |offset| maps.lines().filter_map(move |line| ring_mapped_by(line, offset));
-    let mut all = Vec::new();
-    for (ring, addresses) in parts_at(ENTRIES_OFFSET) {
+    let before = maps(thread);
+    let entries_of = |ring, addresses: &Range<u64>| {
         let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize)?;
-        let counters = parts_at(0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
-        if !counters.is_some_and(|it| is_idle(&it)) {
-            all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
-        }
+        let counters =
+            parts_at(&before, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
+        Some(if counters.is_some_and(|it| is_idle(&it)) { Vec::new() } else { entries })
+    };
+    let mut rings: Vec<_> =
+        parts_at(&before, ENTRIES_OFFSET).map(|it| (entries_of(it.0, &it.1), it)).collect();
+    if rings.is_empty() {
+        return None;
     }
-    parts_at(ENTRIES_OFFSET).next().map(|_| all)
+    // The program's other threads run on. What was read where one has closed a ring says nothing, failed or not.
+    let after = maps(thread);
+    let left: HashSet<_> = parts_at(&after, ENTRIES_OFFSET).collect();
+    rings.retain(|(_, part)| left.contains(part));
+    let rings: Vec<_> = rings.into_iter().map(|(entries, _)| entries).collect::<Option<_>>()?;
+    Some(rings.iter().flat_map(|entries| entries.chunks_exact(ENTRY_BYTES)).filter_map(from_entry).collect())
+}
+
+fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)> {
+    maps.lines().filter_map(move |line| ring_mapped_by(line, offset))
 }
 
 /// Whether a ring has completed as much as was submitted. `struct io_rings` begins with the head and tail of each queue.
