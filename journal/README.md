@@ -85,88 +85,102 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## Bugs
 
 One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs.md).
-The checks of every promise, on [548bb41](promise-check-548bb41.md) and [adf6054](promise-check-adf6054.md), found many of them.
+The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md) and [d7d919c](promise-check-d7d919c.md), found many of them.
 
 ### Open
 
-- [A burst of new files can outrun the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
-- [The rename of a directory waits for nodes that have never touched it](bug-a-directory-rename-waits-for-every-node.md)
+- [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
-- [A leave ends with an error on a full thin disk](bug-a-leave-fails-on-a-full-thin-disk.md)
+- [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
-- [A slow node follows a moved directory late](bug-a-slow-node-follows-a-moved-directory-late.md)
-- [A request for an advisory lock waits for a dead node whose fence cannot be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
-- [A caller from outside the node's container is refused what its groups allow](bug-caller-from-outside-has-no-groups.md)
-- [A change waits for a dead owner that cannot be recovered](bug-change-waits-for-an-unrecoverable-owner.md)
+- [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
+- [A walk waits for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
+- [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A crash can leave a hole half punched](bug-crash-leaves-a-punch-half-done.md)
-- [A user can take a dead stand-in disk's port](bug-disk-does-not-prove-itself.md)
-- [Truncates of a mapped file can stop every call on it for ten seconds](bug-fill-waits-for-a-truncate-that-waits-for-it.md)
+- [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
+- [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
 - [Space set aside past a file's size cannot always be written](bug-keep-size-space-says-enospc.md)
-- [The kernel allows some calls without asking the node](bug-kernel-allows-without-asking.md)
-- [A killed caller waits for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md)
-- [A killed program's extension reaches mappings and `splice` late](bug-killed-extension-is-announced-late.md)
+- [A killed program's extension reached mappings and `splice` late](bug-killed-extension-is-announced-late.md)
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
+- [Files that are opened just as they lose their names stop all deleting on a node](bug-late-opens-stop-deleting.md)
 - [A lease is believed after a pause that the clock did not see](bug-lease-outlives-a-hidden-pause.md)
-- [A node that leaves uncovers its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
-- [link says ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
-- [After a repair that lost a commit, a file can show another's bytes](bug-lost-commit-shows-another-files-bytes.md)
-- [A file's new owner cannot set its ACL through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
-- [A node that loses both controllers holds its locks for 90 s](bug-node-without-a-disk-holds-locks-for-90-s.md)
-- [Pages stay behind a busy one while their node is silent](bug-pages-stay-behind-a-busy-one.md)
-- [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bug-protected-symlinks-do-nothing.md)
-- [Calls that are refused do harm](bug-refused-calls-do-harm.md)
-- [On an array that refuses resets, a failover or a quick remount stops the farm for 3 minutes](bug-refused-reset-stops-the-farm.md)
-- [A removed directory says ESTALE to a caller outside the node's container](bug-removed-directory-is-stale-outside-the-container.md)
-- [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
-- [A running program is kept from writers on its own node only](bug-running-program-is-guarded-on-one-node.md)
-- [A small `writev` of many segments is not atomic](bug-scattered-write-is-torn.md)
-- [A cut that widens during a survey can cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
-- [`sendfile` starves on a file to which other nodes keep appending](bug-sendfile-starves-beside-appenders.md)
+- [A save in a node's own directory waits for seconds](bug-own-saves-wait-for-seconds.md)
 - [`syncfs` returns with nothing durable](bug-syncfs-makes-nothing-durable.md)
-- [Moves of directories starve when all nodes tangle the same few](bug-tangled-moves-starve.md)
 - [The kernel refuses a rename for two files that never existed together](bug-the-kernel-refuses-a-rename-by-two-lookups.md)
-- [The simulator's search for an order gives up on a history that seems right](bug-the-search-gives-up-on-a-right-history.md)
+- [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [The simulated kernel still fails about one seed in 4,000](bug-the-simulated-kernel-still-fails-some-seeds.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
-- [No node can mount while the disk cannot read sector 0](bug-unreadable-superblock-stops-mounts.md)
-- [A write that was on the wire lands after the fence, if the reservation goes too](bug-write-on-the-wire-outlives-the-fence.md)
 
 ### Fixed in part
 
+- [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
+- [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
+- [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
+- [A plain write by a busy io_uring was refused](bug-a-write-by-a-busy-ring-is-refused.md)
 - [`RWF_APPEND` overwrote another node's appends, or left a hole](bug-append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bug-append-went-by-an-old-size.md)
+- [A caller from outside the node's container is refused what its groups allow](bug-caller-from-outside-has-no-groups.md)
+- [A user could take a dead stand-in disk's port](bug-disk-does-not-prove-itself.md)
 - [A call that had failed with its mount took effect afterwards](bug-failed-call-of-a-dead-node-can-land-late.md)
+- [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bug-fill-waits-for-a-truncate-that-waits-for-it.md)
 - [A node that was killed along with its watchdog never ended](bug-killed-node-waited-for-its-own-reply.md)
+- [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
+- [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
+- [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
-- [A slow node showed old bytes through a mapping, after another node's write had returned](bug-page-is-filled-without-a-lease.md)
-- [A `read` straight into a shared mapping was lost](bug-read-into-a-mapping-was-lost.md)
+- [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bug-reads-gave-zeros-past-the-end.md)
+- [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bug-refused-reset-stops-the-farm.md)
+- [A running program was kept from writers on its own node only](bug-running-program-is-guarded-on-one-node.md)
+- [A small `writev` of many segments was not atomic](bug-scattered-write-is-torn.md)
 - [A silent owner froze a directory that it had never seen](bug-silent-owner-freezes-another-directory.md)
 - [A store to a file's last page turned another node's synced write into zeros](bug-stores-zeroed-a-synced-write.md)
+- [A write that was on the wire lands after the fence, if the reservation goes too](bug-write-on-the-wire-outlives-the-fence.md)
 
 ### Fixed
 
+- [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
+- [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
+- [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
+- [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
+- [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
 - [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
+- [A job stood still in a moved directory, or got ESTALE for its own files](bug-a-job-stood-still-in-a-moved-directory.md)
+- [A killed program's change reached its own kernel late](bug-a-killed-change-reaches-its-own-kernel-late.md)
+- [Other nodes never heard of an extension whose call was killed](bug-a-killed-extension-was-never-announced.md)
+- [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
+- [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
+- [Writes that had returned were lost when a thin disk filled](bug-a-leave-fails-on-a-full-thin-disk.md)
 - [A node that left gave up on a slow disk, and lost a file](bug-a-leave-gave-up-on-a-slow-disk.md)
 - [A ledger that could not be adopted hung a full volume](bug-a-ledger-that-could-not-be-adopted-hung-a-full-volume.md)
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
+- [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
+- [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
+- [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
 - [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
+- [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
+- [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
+- [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
+- [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
+- [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
+- [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
+- [A change waited for a dead owner that could not be recovered](bug-change-waits-for-an-unrecoverable-owner.md)
 - [A create and a write waited for each other](bug-create-and-write-deadlocked.md)
 - [open(O_CREAT) said ENOENT in a directory that exists](bug-create-said-enoent.md)
 - [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bug-ctrl-c-left-a-node-without-its-disk.md)
@@ -178,33 +192,50 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md) and [adf6054
 - [After a blackout with a full table of registrations, nothing could mount](bug-full-table-of-registrations-locks-everybody-out.md)
 - [A garbled read made a sound volume count as damaged](bug-garbled-read-counts-as-damage.md)
 - [An interrupted repair did not say what it had removed](bug-interrupted-repair-hides-loss.md)
+- [The kernel allowed some calls without asking the node](bug-kernel-allows-without-asking.md)
 - [A killed call took effect after its process had been reaped](bug-killed-call-took-effect-late.md)
+- [A killed caller waited for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md)
 - [A killed `chmod` of a directory stopped its node](bug-killed-chmod-stopped-its-node.md)
 - [A killed job's `flock` stayed for as long as its call ran on](bug-killed-jobs-flock-stayed.md)
 - [A killed writer hung behind a read-ahead while the disk was away](bug-killed-writer-hangs-behind-a-read-ahead.md)
 - [A node that lost its last registration stopped, and said that it had been fenced](bug-last-registration-is-taken-for-a-fence.md)
 - [A node does not leave while a job follows a log by `sendfile`](bug-leaving-hangs-beside-a-followed-log.md)
 - [A node that left lost stores to mappings, and exited with 0](bug-leaving-lost-stores.md)
+- [link said ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
 - [A wait for `flock` or `fcntl` starved](bug-lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bug-long-append-by-flag-overwrote-itself.md)
+- [After a repair that lost a commit, a file showed another's bytes](bug-lost-commit-shows-another-files-bytes.md)
 - [Many links, or names chosen to collide, stalled a node until it was fenced](bug-many-links-stall-a-node.md)
+- [Without a superblock, `mkfs --force` missed a mounted node, and took a stranger for one](bug-mkfs-misjudged-a-volume-without-a-superblock.md)
 - [`mkfs` accepted a disk that cannot preempt](bug-mkfs-takes-disk-that-cannot-preempt.md)
+- [A new guardian fenced a node that would have answered](bug-new-guardian-fences-without-asking.md)
 - [A node that was short of a path wrote under a repair, and onto a new volume](bug-node-registers-again-under-a-repair.md)
+- [A node that lost both controllers held its locks for 90 s](bug-node-without-a-disk-holds-locks-for-90-s.md)
+- [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
+- [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
+- [A slow node showed old bytes through a mapping, after another node's write had returned](bug-page-is-filled-without-a-lease.md)
 - [A preemption could return while its victim still had a key](bug-preemption-returns-before-the-key-is-gone.md)
+- [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bug-protected-symlinks-do-nothing.md)
 - [Before Linux 6.16, a queued page overwrote another node's write](bug-queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bug-read-error-on-bad-sector-table-stops-all.md)
+- [A `read` straight into a shared mapping was lost](bug-read-into-a-mapping-was-lost.md)
+- [Calls that are refused do harm](bug-refused-calls-do-harm.md)
 - [Removals and renames of directories said ESTALE or EBUSY](bug-removals-and-renames-said-estale-or-ebusy.md)
+- [A removed directory says ESTALE to a caller outside the node's container](bug-removed-directory-is-stale-outside-the-container.md)
 - [An unlinked FIFO, an O_PATH descriptor and a removed directory said ESTALE](bug-removed-files-that-were-in-use-said-estale.md)
 - [A repair removed sound files that it could not read for a moment](bug-repair-discards-unreadable-files.md)
 - [A repair freed the sound files of a group whose header and bitmap were zeroed](bug-repair-frees-files-of-zeroed-group.md)
 - [A failover that held a node several times got it fenced](bug-repeated-holds-are-taken-for-lag.md)
 - [One held write of a dead node froze the healthy nodes one after another](bug-reset-stops-the-heartbeats.md)
+- [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
 - [rmdir said ENOSPC on an empty volume](bug-rmdir-said-enospc.md)
+- [A cut that widened during a survey cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bug-second-repair-discards-an-unreadable-journal.md)
 - [A second SIGTERM left the bare directory](bug-second-sigterm-left-the-bare-directory.md)
+- [`sendfile` starved on a file to which other nodes kept appending](bug-sendfile-starves-beside-appenders.md)
 - [The first `scripts/test` on a machine removed `qemu-img`](bug-setup-removes-qemu-img.md)
 - [One `setxattr` made a node panic](bug-setxattr-panics-a-node.md)
 - [A file's size stayed short after the node that extended it had died](bug-size-stayed-short-after-a-death.md)
@@ -213,14 +244,19 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md) and [adf6054
 - [A slow node kept its locks for ever, and on a slow disk a suspect was never cleared](bug-slow-node-keeps-its-locks.md)
 - [A repair put other users' files into a `lost+found` that a user had made](bug-squatted-lost-found.md)
 - [stat showed mode 0 and owner root](bug-stat-showed-mode-0.md)
+- [The nodes that tests had stopped all died at one instant](bug-stopped-test-nodes-died-together.md)
 - [Stores that found the volume full were lost quietly](bug-stores-on-a-full-volume-were-lost-quietly.md)
 - [Stores to a mapping were not durable within a second](bug-stores-were-not-durable-within-a-second.md)
 - [A disk that stalled for 2.2 s in every 4 prevented all recovery](bug-stuttering-disk-prevents-recovery.md)
+- [Moves of directories starved when all nodes tangled the same few](bug-tangled-moves-starve.md)
+- [The simulator's search for an order gives up on a history that seems right](bug-the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bug-the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bug-the-simulator-logged-in-during-a-failover.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bug-tools-take-a-mounted-volume.md)
+- [A short torture failed by chance, with nothing broken](bug-torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bug-torture-took-a-walk-as-one-step.md)
 - [A journal that could not be replayed held calls for ever](bug-unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bug-unreadable-sector-stops-mounts-and-repair.md)
+- [No node could mount while the disk could not read sector 0](bug-unreadable-superblock-stops-mounts.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bug-write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bug-wrong-mtu-gets-healthy-nodes-fenced.md)

@@ -3,8 +3,10 @@
 mod common;
 
 use std::fs::File;
+use std::io::Write;
+use std::time::{Duration, Instant};
 
-use allmend_env::known_bug;
+use allmend_env::{known_bug, known_race};
 use common::Farm;
 
 #[test]
@@ -42,5 +44,21 @@ fn a_program_that_another_node_has_open_for_writing_does_not_start() {
         farm.shell("cp /bin/true 0/true");
         let _writer = File::options().write(true).open(farm.path(1, "true")).unwrap();
         assert!(std::process::Command::new(farm.path(0, "true")).status().is_err(), "it was started");
+    });
+}
+
+#[test]
+fn a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does() {
+    known_race("bug-a-write-waits-for-a-silent-reader", "the write took", || {
+        let farm = Farm::new(2);
+        let mut file = File::create(farm.path(0, "file")).unwrap();
+        file.write_all(b"old").unwrap();
+        std::fs::read(farm.path(1, "file")).unwrap();
+        farm.node(1).pause();
+        let began = Instant::now();
+        file.write_all(b"new").unwrap();
+        let took = began.elapsed();
+        farm.node(1).resume();
+        assert!(took < Duration::from_millis(1500), "the write took {took:?}");
     });
 }
