@@ -317,6 +317,28 @@ fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
 }
 
 #[test]
+fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new here there; touch here/frame");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.rename.begin hold");
+    let (made, found) = thread::scope(|scope| {
+        // While a rename between two directories is under way, the kernel moves no other dentry to a new parent.
+        scope.spawn(|| fs::rename(farm.path(1, "here/frame"), farm.path(1, "there/frame")).unwrap());
+        node.wait_for_failpoint("fuse.rename.begin");
+        rename(&farm, "old/dir", "new/dir");
+        let made = sys::mkdirat(&dir, "out", Mode::RWXU);
+        let found = sys::stat(farm.path(1, "new/dir/out"));
+        node.set_failpoints("");
+        (made, found.map(|it| it.st_ino))
+    });
+    assert_eq!(made, Ok(()));
+    assert_eq!(found, Ok(fs::metadata(farm.path(0, "new/dir/out")).unwrap().ino()));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn no_symbolic_link_leads_to_the_old_parent() {
     let farm = Farm::new(1);
     farm.shell("cd 0; mkdir -p show/dir; touch show/frame show/dir/{mine,bad}; ln -s .. show/dir/up");
