@@ -171,6 +171,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
 - [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
 - [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
+- [A `stat` through a moved directory and its child said `ESTALE`](bug-a-stat-through-two-moved-directories-said-estale.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)

@@ -12,12 +12,8 @@ that read failed, the caller counted as one whose rings cannot be seen, and its 
 
 ## Fix
 
-The node lists the rings again afterwards, and disregards those that have gone (`fuse/src/kernel/submissions.rs`).
+If a read fails, the node lists the rings again, and disregards one that has gone (`fuse/src/kernel/submissions.rs`).
 
 ## Test
 
 `an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing_other_rings`, in `crates/cli/tests/exactness/appends.rs`.
-
-## Cost
-
-One more read of `/proc/PID/maps` whenever the node looks at a caller's rings.

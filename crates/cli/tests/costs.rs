@@ -85,7 +85,12 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     };
     let before = node.counter("/fuse/calls/lookup");
     assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));
-    // The kernel asks for the root's mode once in each lease, and on a busy machine a hundred stats outlast one.
+    // The kernel asks for the root's mode every 20 ms, and on a busy machine a hundred stats take longer.
+    wait_until("a hundred stats that ask once for each name", || {
+        let (began, expected) = (Instant::now(), asked() + stat(50));
+        let lapses = began.elapsed().as_millis() as u64 / 20;
+        (expected..=expected + lapses).contains(&asked())
+    });
     for _ in 0..25 {
         wait_until("four stats that ask once for each name", || asked() + stat(2) == asked());
     }

@@ -3,7 +3,6 @@
 //! They are read from its memory, and nothing there says which of them a request belongs to. A ring also holds those
 //! that have long ended, and may have lost the one that is under way. So these are only candidates.
 
-use std::collections::HashSet;
 use std::ops::Range;
 
 use super::callers::{Memory, hex, maps};
@@ -62,17 +61,18 @@ pub fn of_rings(thread: u32, memory: &Memory) -> Option<Vec<Submission>> {
             parts_at(&before, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
         Some(if counters.is_some_and(|it| is_idle(&it)) { Vec::new() } else { entries })
     };
-    let mut rings: Vec<_> =
-        parts_at(&before, ENTRIES_OFFSET).map(|it| (entries_of(it.0, &it.1), it)).collect();
-    if rings.is_empty() {
-        return None;
+    let mut all = None;
+    for (ring, addresses) in parts_at(&before, ENTRIES_OFFSET) {
+        // The program's other threads run on, and may close a ring, or make another in its place.
+        let is_there = || parts_at(&maps(thread), ENTRIES_OFFSET).any(|it| it == (ring, addresses.clone()));
+        let entries = match entries_of(ring, &addresses) {
+            Some(entries) => entries,
+            None if is_there() => entries_of(ring, &addresses)?,
+            None => continue,
+        };
+        all.get_or_insert_with(Vec::new).extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
     }
-    // The program's other threads run on. What was read where one has closed a ring says nothing, failed or not.
-    let after = maps(thread);
-    let left: HashSet<_> = parts_at(&after, ENTRIES_OFFSET).collect();
-    rings.retain(|(_, part)| left.contains(part));
-    let rings: Vec<_> = rings.into_iter().map(|(entries, _)| entries).collect::<Option<_>>()?;
-    Some(rings.iter().flat_map(|entries| entries.chunks_exact(ENTRY_BYTES)).filter_map(from_entry).collect())
+    all
 }
 
 fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)> {
