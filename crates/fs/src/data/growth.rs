@@ -150,7 +150,9 @@ impl Fs {
         let (size, openers) = (inode.size(), inode.openers.borrow().clone());
         let growth = Growth(openers.filter(|it| size > it.size.get()).map(|openers| (file, size, openers)));
         let (Some(fs), Some(kernel)) = (self.this.upgrade(), self.kernel_cache()) else { return };
-        spawn(async move { futures::join!(growth.announce(&fs), kernel.extended(file, size)).1 });
+        spawn(
+            async move { futures::future::join(growth.announce(&fs), kernel.extended(file, size)).await.1 },
+        );
     }
 
     /// Whom to tell if `file` is given this `size`.
