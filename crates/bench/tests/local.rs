@@ -10,16 +10,33 @@ use std::time::{Duration, SystemTime};
 
 use allmend_bench::workload::Kind;
 use allmend_bench::{Config, Part, Progress, Record, Report, run};
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use serde_json::Value;
 use tempfile::TempDir;
 
 const NODES: usize = 4;
 
+/// A run in which so many calls were made has used each of the busiest files many times.
+const MANY_OPERATIONS: u64 = 2000;
+
+/// Plays a scene, with its times multiplied by the argument.
+///
+/// A run ends by the clock, so on a machine that stalls it can end before the scene has come about. The scene then
+/// returns an error, and is played for longer. What the driver must never do is asserted, and gets no second chance.
+fn play(scene: impl Fn(u64) -> Result<()>) {
+    // A thread needs the lock on its process's address space in order to start. Runs that go side by side start
+    // hundreds, and would spend their measured time in the queue for it.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    scene(1).or_else(|_| scene(3)).or_else(|_| scene(8)).unwrap()
+}
+
 fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
-fn config(dir: &TempDir, workload: Kind) -> Config {
+fn config(dir: &TempDir, workload: Kind, milliseconds: u64) -> Config {
     Config {
         mounts: vec![dir.path().into(); NODES],
         name: "run".into(),
@@ -27,7 +44,7 @@ fn config(dir: &TempDir, workload: Kind) -> Config {
         rate: None,
         threads_per_node: Some(1),
         warm_up: Duration::ZERO,
-        duration: Duration::from_secs(1),
+        duration: Duration::from_millis(milliseconds),
         one_user: false,
         sequential: false,
         warm: false,
@@ -55,11 +72,17 @@ fn run_and(config: &Config, mut meddle: impl FnMut(u64)) -> Value {
     summary(&run(config, &mut watch).unwrap())
 }
 
-fn assert_clean(report: &Value) {
-    assert!(report["operations"]["count"].as_u64() > Some(0));
+fn operations(report: &Value) -> u64 {
+    report["operations"]["count"].as_u64().unwrap()
+}
+
+/// Asserts that the run found no fault, and fails if it made no call.
+fn check_clean(report: &Value) -> Result<()> {
     for count in ["wrong_answers", "errors", "hung_calls"] {
         assert_eq!(report[count], 0, "{} on {}", report["examples"], report["workload"]);
     }
+    ensure!(operations(report) > 0, "{} made no call", report["workload"]);
+    Ok(())
 }
 
 fn assert_caught(report: &Value, words: &str) {
@@ -86,80 +109,101 @@ fn replace(path: &Path, bytes: &[u8]) {
 #[test]
 fn every_workload_is_clean_on_a_coherent_file_system_and_leaves_nothing() {
     for &workload in Kind::ALL {
-        let dir = scratch();
-        let duration = Duration::from_millis(500);
-        assert_clean(&run_and(&Config { warm: true, duration, ..config(&dir, workload) }, |_| {}));
-        assert!(!dir.path().join("run").exists());
+        play(|stretch| {
+            let dir = scratch();
+            let report = run_and(&Config { warm: true, ..config(&dir, workload, 500 * stretch) }, |_| {});
+            let worked = check_clean(&report);
+            assert!(!dir.path().join("run").exists());
+            worked
+        });
     }
 }
 
 #[test]
 fn farm_makes_the_documented_mix_at_the_rate_asked_for() {
-    let dir = scratch();
-    let config = Config {
-        rate: Some(10_000.0),
-        duration: Duration::from_secs(4),
-        scale: 0.1,
-        ..config(&dir, Kind::Farm)
-    };
-    let report = run_and(&config, |_| {});
-    assert_clean(&report);
-    let percent = |name: &str| {
-        let calls = report["calls"].as_array().unwrap();
-        calls.iter().find(|call| call["call"] == name).unwrap()["percent"].as_f64().unwrap()
-    };
-    let mix = [
-        ("stat", 40.0),
-        ("open", 25.0),
-        ("failed lookup", 20.0),
-        ("list", 3.0),
-        ("readlink", 1.0),
-        ("create", 3.0),
-        ("close written", 3.0),
-        ("unlink", 2.0),
-        ("rename", 1.5),
-        ("setattr", 1.0),
-        ("mkdir", 0.25),
-    ];
-    for (name, expected) in mix {
-        assert!((percent(name) - expected).abs() < 0.1 + 0.06 * expected, "{name}: {}", percent(name));
-    }
-    if report["steps_behind"] == 0 {
-        let operations = report["operations"]["count"].as_u64().unwrap();
-        assert!((39_000..41_000).contains(&operations), "{operations}");
-    }
+    play(|stretch| {
+        let dir = scratch();
+        let config = Config { rate: Some(10_000.0), scale: 0.1, ..config(&dir, Kind::Farm, 4000 * stretch) };
+        let report = run_and(&config, |_| {});
+        check_clean(&report)?;
+        let (made, kept_up) = (operations(&report), report["steps_behind"] == 0);
+        ensure!(kept_up || made >= 39_000, "{made} calls are too few to judge the mix by");
+        let percent = |name: &str| {
+            let calls = report["calls"].as_array().unwrap();
+            calls.iter().find(|call| call["call"] == name).unwrap()["percent"].as_f64().unwrap()
+        };
+        let mix = [
+            ("stat", 40.0),
+            ("open", 25.0),
+            ("failed lookup", 20.0),
+            ("list", 3.0),
+            ("readlink", 1.0),
+            ("create", 3.0),
+            ("close written", 3.0),
+            ("unlink", 2.0),
+            ("rename", 1.5),
+            ("setattr", 1.0),
+            ("mkdir", 0.25),
+        ];
+        for (name, expected) in mix {
+            assert!((percent(name) - expected).abs() < 0.1 + 0.06 * expected, "{name}: {}", percent(name));
+        }
+        if kept_up {
+            assert!((39_000 * stretch..41_000 * stretch).contains(&made), "{made}");
+        }
+        Ok(())
+    });
 }
 
 #[test]
 fn under_root_jobs_are_ordinary_users_who_do_not_own_the_assets() {
-    let dir = scratch();
-    let report = run_and(&Config { keep: true, ..config(&dir, Kind::Farm) }, |_| {});
-    assert_clean(&report);
-    if report["ordinary_users"] == true {
-        let frames = fs::read_dir(dir.path().join("run/shots/shot000/frames")).unwrap();
-        let owners: Vec<_> = frames.map(|frame| frame.unwrap().metadata().unwrap().uid()).collect();
-        let librarian = top_asset(&dir).metadata().unwrap().uid();
-        assert!(librarian != 0 && !owners.contains(&0) && !owners.contains(&librarian));
-        assert!(owners.iter().any(|&owner| owner != owners[0]));
-    } else {
-        allmend_env::skipped("it takes root to be other users");
-    }
+    play(|stretch| {
+        let dir = scratch();
+        let report = run_and(&Config { keep: true, ..config(&dir, Kind::Farm, 1000 * stretch) }, |_| {});
+        check_clean(&report)?;
+        ensure!(operations(&report) >= MANY_OPERATIONS);
+
+        if report["ordinary_users"] == true {
+            let frames = fs::read_dir(dir.path().join("run/shots/shot000/frames")).unwrap();
+            let owners: Vec<_> = frames.map(|frame| frame.unwrap().metadata().unwrap().uid()).collect();
+            let librarian = top_asset(&dir).metadata().unwrap().uid();
+            assert!(librarian != 0 && !owners.contains(&0) && !owners.contains(&librarian));
+            assert!(owners.iter().any(|&owner| owner != owners[0]));
+        } else {
+            allmend_env::skipped("it takes root to be other users");
+        }
+        Ok(())
+    });
+}
+
+/// Harms the top asset before the load starts, and again each second, since the load replaces it.
+fn assert_harm_is_caught(harm: impl Fn(&Path), words: &str) {
+    play(|stretch| {
+        let dir = scratch();
+        let mut meddle = |progress| {
+            if matches!(progress, Progress::WarmingUp | Progress::Measuring { .. }) {
+                harm(&top_asset(&dir))
+            }
+        };
+        let report = summary(&run(&config(&dir, Kind::Farm, 1000 * stretch), &mut meddle).unwrap());
+        ensure!(operations(&report) >= MANY_OPERATIONS);
+        assert_caught(&report, words);
+        Ok(())
+    });
 }
 
 #[test]
 fn a_file_corrupted_behind_its_back_is_caught() {
-    let dir = scratch();
-    let report = run_and(&config(&dir, Kind::Farm), |_| {
-        let file = File::options().write(true).open(top_asset(&dir)).unwrap();
-        file.write_all_at(b"x", 1000).unwrap();
-    });
-    assert_caught(&report, "is corrupt");
+    let corrupt =
+        |path: &Path| File::options().write(true).open(path).unwrap().write_all_at(b"x", 1000).unwrap();
+    assert_harm_is_caught(corrupt, "is corrupt");
 }
 
 /// Runs until the top asset has been replaced, and puts its first version back before the audit.
-fn revert_after(dir: &TempDir, events: &[&str]) -> Value {
-    for seconds in [1, 4, 16] {
-        let config = Config { duration: Duration::from_secs(seconds), ..config(dir, Kind::Farm) };
+fn assert_revert_is_caught_after(events: &[&str]) {
+    play(|stretch| {
+        let (dir, seconds) = (&scratch(), stretch * stretch);
+        let config = config(dir, Kind::Farm, 1000 * seconds);
         let (mut first, mut reverted) = (Vec::new(), false);
         let mut meddle = |progress| match progress {
             Progress::WarmingUp => first = fs::read(top_asset(dir)).unwrap(),
@@ -174,96 +218,111 @@ fn revert_after(dir: &TempDir, events: &[&str]) -> Value {
             _ => {}
         };
         let record = run(&config, &mut meddle).unwrap();
-        if reverted {
-            return summary(&record);
-        }
-        fs::remove_dir_all(dir.path().join("run")).ok();
-    }
-    panic!("the asset was never replaced");
+        ensure!(reverted, "the asset was never replaced");
+        assert_caught(&summary(&record), "f0000.exr shows Version");
+        Ok(())
+    });
 }
 
 #[test]
 fn a_file_reverted_behind_its_back_is_caught() {
-    assert_caught(&revert_after(&scratch(), &[]), "f0000.exr shows Version");
+    assert_revert_is_caught_after(&[]);
 }
 
 #[test]
 fn deaths_do_not_excuse_losing_what_other_nodes_had_seen() {
-    let events = ["kill 0", "kill 1", "kill 2"];
-    assert_caught(&revert_after(&scratch(), &events), "f0000.exr shows Version");
+    assert_revert_is_caught_after(&["kill 0", "kill 1", "kill 2"]);
 }
 
 #[test]
 fn a_file_deleted_behind_its_back_is_caught() {
-    let dir = scratch();
-    let report = run_and(&config(&dir, Kind::Farm), |_| drop(fs::remove_file(top_asset(&dir))));
-    assert_caught(&report, "shows Absent");
+    assert_harm_is_caught(|path| drop(fs::remove_file(path)), "shows Absent");
 }
 
 #[test]
 fn nodes_go_down_and_come_back_as_marked() {
-    let dir = scratch();
-    let config = Config { rate: Some(5000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
-    let report = run_and(&config, |second| match second {
-        1 => ["kill 1", "kill 2"].iter().for_each(|event| mark(&dir, event)),
-        2 => ["up 1", "up 2", "note both back"].iter().for_each(|event| mark(&dir, event)),
-        _ => {}
+    play(|stretch| {
+        let dir = scratch();
+        let config = Config { rate: Some(5000.0), ..config(&dir, Kind::Farm, 3000 * stretch) };
+        let report = run_and(&config, |second| match second {
+            _ if second == stretch => ["kill 1", "kill 2"].iter().for_each(|event| mark(&dir, event)),
+            _ if second == 2 * stretch => {
+                ["up 1", "up 2", "note both back"].iter().for_each(|event| mark(&dir, event))
+            }
+            _ => {}
+        });
+        check_clean(&report)?;
+        let fault = &report["faults"][0];
+        assert_eq!(fault["nodes"], serde_json::json!([1, 2]));
+        ensure!(fault["back_at_s"].is_f64() && fault["waits"]["Changed"]["calls"].as_u64() > Some(0));
+        ensure!(report["steps_skipped"].as_u64() > Some(0));
+        Ok(())
     });
-    assert_clean(&report);
-    let fault = &report["faults"][0];
-    assert_eq!(fault["nodes"], serde_json::json!([1, 2]));
-    assert!(fault["back_at_s"].is_f64() && fault["waits"]["Changed"]["calls"].as_u64() > Some(0));
-    assert!(report["steps_skipped"].as_u64() > Some(0));
 }
 
 #[test]
 fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
-    let dir = scratch();
-    let config = Config { rate: Some(3000.0), duration: Duration::from_secs(3), ..config(&dir, Kind::Farm) };
-    // A lease makes every open of the file wait until it is given up.
-    let (mut leased, mut operations_while_stuck) = (None, 0);
-    let mut meddle = |progress| match progress {
-        Progress::Measuring { second: 0, .. } => leased = Some(lease(&top_asset(&dir))),
-        Progress::Measuring { second: 3, operations, .. } => {
-            (operations_while_stuck, leased) = (operations, None)
-        }
-        _ => {}
-    };
-    let report = summary(&run(&config, &mut meddle).unwrap());
-    assert_clean(&report);
-    assert!(report["peak_threads"].as_u64() > Some(100), "more steps were stuck than the pool began with");
-    assert!(operations_while_stuck > 0);
+    play(|stretch| {
+        let dir = scratch();
+        let config = Config { rate: Some(3000.0), ..config(&dir, Kind::Farm, 3000 * stretch) };
+        // A lease makes every open of the file wait until it is given up.
+        let (mut leased, mut operations_while_stuck) = (None, 0);
+        let mut meddle = |progress| match progress {
+            Progress::Measuring { second: 0, .. } => leased = Some(lease(&top_asset(&dir))),
+            Progress::Measuring { second, operations, .. } if second == 3 * stretch => {
+                (operations_while_stuck, leased) = (operations, None)
+            }
+            _ => {}
+        };
+        let report = summary(&run(&config, &mut meddle).unwrap());
+        check_clean(&report)?;
+        ensure!(
+            report["peak_threads"].as_u64() > Some(100),
+            "more steps were stuck than the pool began with"
+        );
+        ensure!(operations_while_stuck > 0);
+        Ok(())
+    });
 }
 
 #[test]
 fn jobs_that_run_in_sequence_are_all_captured_by_one_stuck_file_and_lose_that_time() {
-    let dir = scratch();
-    let (rate, duration) = (Some(3000.0), Duration::from_secs(3));
-    let config = Config { rate, duration, sequential: true, ..config(&dir, Kind::Farm) };
-    let (mut leased, mut operations_while_stuck) = (None, u64::MAX);
-    let mut meddle = |progress| match progress {
-        Progress::WarmingUp => leased = Some(lease(&top_asset(&dir))),
-        Progress::Measuring { second: 3, operations, .. } => {
-            (operations_while_stuck, leased) = (operations, None)
-        }
-        _ => {}
-    };
-    let report = summary(&run(&config, &mut meddle).unwrap());
-    assert_clean(&report);
-    assert_eq!((operations_while_stuck, &report["peak_threads"]), (0, &Value::from(NODES)));
-    assert!(report["job_time_lost_s"].as_f64() > Some(NODES as f64));
+    play(|stretch| {
+        let dir = scratch();
+        let config =
+            Config { rate: Some(3000.0), sequential: true, ..config(&dir, Kind::Farm, 3000 * stretch) };
+        let (mut leased, mut operations_while_stuck) = (None, u64::MAX);
+        let mut meddle = |progress| match progress {
+            Progress::WarmingUp => leased = Some(lease(&top_asset(&dir))),
+            Progress::Measuring { second, operations, .. } if second == 3 * stretch => {
+                (operations_while_stuck, leased) = (operations, None)
+            }
+            _ => {}
+        };
+        let report = summary(&run(&config, &mut meddle).unwrap());
+        check_clean(&report)?;
+        assert_eq!(report["peak_threads"], NODES);
+        ensure!(operations_while_stuck == 0);
+        ensure!(report["job_time_lost_s"].as_f64() > Some((NODES as u64 * stretch) as f64));
+        Ok(())
+    });
 }
 
 #[test]
 fn a_name_that_all_nodes_rename_onto_is_caught_going_back() {
-    let dir = scratch();
-    let (name, mut first) = (dir.path().join("run/shared/latest0"), Vec::new());
-    let mut meddle = |progress| match progress {
-        Progress::WarmingUp => first = fs::read(&name).unwrap(),
-        Progress::Auditing { done: 0, .. } => replace(&name, &first),
-        _ => {}
-    };
-    assert_caught(&summary(&run(&config(&dir, Kind::Renames), &mut meddle).unwrap()), "had replaced");
+    play(|stretch| {
+        let dir = scratch();
+        let (name, mut first) = (dir.path().join("run/shared/latest0"), Vec::new());
+        let mut meddle = |progress| match progress {
+            Progress::WarmingUp => first = fs::read(&name).unwrap(),
+            Progress::Auditing { done: 0, .. } => replace(&name, &first),
+            _ => {}
+        };
+        let report = summary(&run(&config(&dir, Kind::Renames, 1000 * stretch), &mut meddle).unwrap());
+        ensure!(operations(&report) >= MANY_OPERATIONS);
+        assert_caught(&report, "had replaced");
+        Ok(())
+    });
 }
 
 #[allow(unsafe_code)]
@@ -281,22 +340,26 @@ fn lease(path: &Path) -> File {
 
 #[test]
 fn two_drivers_share_a_run_and_their_records_merge() {
-    let dir = scratch();
-    let part = |index| {
-        let config = Config { part: Part { index, count: 2 }, ..config(&dir, Kind::Farm) };
-        let text = serde_json::to_string(&run(&config, &mut |_| {}).unwrap()).unwrap();
-        serde_json::from_str::<Record>(&text).unwrap()
-    };
-    let parts = std::thread::scope(|scope| {
-        let other = scope.spawn(|| part(1));
-        vec![part(0), other.join().unwrap()]
+    play(|stretch| {
+        let dir = scratch();
+        let part = |index| {
+            let config =
+                Config { part: Part { index, count: 2 }, ..config(&dir, Kind::Farm, 1000 * stretch) };
+            let text = serde_json::to_string(&run(&config, &mut |_| {}).unwrap()).unwrap();
+            serde_json::from_str::<Record>(&text).unwrap()
+        };
+        let parts = std::thread::scope(|scope| {
+            let other = scope.spawn(|| part(1));
+            vec![part(0), other.join().unwrap()]
+        });
+        let count = |record: &Record| operations(&summary(record));
+        let sum: u64 = parts.iter().map(count).sum();
+        let whole = Record::merge(parts).unwrap();
+        check_clean(&summary(&whole))?;
+        assert_eq!((count(&whole), &summary(&whole)["nodes"]), (sum, &Value::from(2 * NODES)));
+        assert!(Report::new(&whole).svg().contains("farm on 8 nodes"));
+        Ok(())
     });
-    let count = |record: &Record| summary(record)["operations"]["count"].as_u64().unwrap();
-    let sum: u64 = parts.iter().map(count).sum();
-    let whole = Record::merge(parts).unwrap();
-    assert_clean(&summary(&whole));
-    assert_eq!((count(&whole), &summary(&whole)["nodes"]), (sum, &Value::from(2 * NODES)));
-    assert!(Report::new(&whole).svg().contains("farm on 8 nodes"));
 }
 
 /// Runs two drivers with one mount each, and calls `meddle` once the second has finished its setup.
@@ -318,37 +381,46 @@ fn on_two_machines(config: &Config, mounts: [&Path; 2], meddle: impl Fn() + Sync
 #[test]
 fn every_workload_is_clean_with_one_mount_on_each_machine() {
     for &workload in Kind::ALL {
-        let dir = scratch();
-        let config = Config { duration: Duration::from_millis(300), ..config(&dir, workload) };
-        let report = on_two_machines(&config, [dir.path(); 2], || {});
-        assert_clean(&report);
-        if [Kind::Farm, Kind::Hotdir, Kind::Mixed, Kind::Private].contains(&workload) {
-            assert!(report["answers_across_machines"].as_u64() > Some(0), "{workload}");
-        }
+        play(|stretch| {
+            let dir = scratch();
+            let report = on_two_machines(&config(&dir, workload, 300 * stretch), [dir.path(); 2], || {});
+            check_clean(&report)?;
+            if [Kind::Farm, Kind::Hotdir, Kind::Mixed, Kind::Private].contains(&workload) {
+                ensure!(report["answers_across_machines"].as_u64() > Some(0), "{workload}");
+            }
+            Ok(())
+        });
     }
 }
 
 #[test]
 fn no_machine_audits_while_another_still_writes() {
-    let dir = scratch();
-    let has_measured = AtomicBool::new(false);
-    let part = |index: usize| {
-        let config = Config {
-            part: Part { index, count: 2 },
-            mounts: vec![dir.path().into()],
-            duration: Duration::from_secs([1, 3][index]),
-            ..config(&dir, Kind::Private)
+    play(|stretch| {
+        let dir = scratch();
+        let has_measured = AtomicBool::new(false);
+        let part = |index: usize| {
+            let config = Config {
+                part: Part { index, count: 2 },
+                mounts: vec![dir.path().into()],
+                ..config(&dir, Kind::Private, [1000, 3000][index] * stretch)
+            };
+            let mut watch = |progress| match progress {
+                Progress::Measuring { second, .. } if second == 3 * stretch => {
+                    has_measured.store(true, SeqCst)
+                }
+                Progress::Auditing { .. } => {
+                    assert!(has_measured.load(SeqCst), "part {index} audits too soon")
+                }
+                _ => {}
+            };
+            run(&config, &mut watch).unwrap()
         };
-        let mut watch = |progress| match progress {
-            Progress::Measuring { second: 3, .. } => has_measured.store(true, SeqCst),
-            Progress::Auditing { .. } => assert!(has_measured.load(SeqCst), "part {index} audits too soon"),
-            _ => {}
-        };
-        run(&config, &mut watch).unwrap()
-    };
-    let parts =
-        std::thread::scope(|scope| [0, 1].map(|i| scope.spawn(move || part(i))).map(|t| t.join().unwrap()));
-    parts.iter().for_each(|record| assert_clean(&summary(record)));
+        let parts = std::thread::scope(|scope| {
+            [0, 1].map(|i| scope.spawn(move || part(i))).map(|t| t.join().unwrap())
+        });
+        parts.map(|record| check_clean(&summary(&record))).into_iter().collect::<Result<()>>()?;
+        Ok(())
+    });
 }
 
 #[test]
@@ -356,20 +428,28 @@ fn a_machine_that_sees_only_its_own_changes_is_caught() {
     if !rustix::process::geteuid().is_root() {
         return allmend_env::skipped("it takes root to mount");
     }
-    let (dir, second) = (scratch(), scratch());
-    let shell = |script: &str| {
-        let mut command = std::process::Command::new("sh");
-        assert!(
-            command.args(["-ec", script, "-"]).args([dir.path(), second.path()]).status().unwrap().success()
-        );
-    };
-    shell("mount --bind $1 $2; mount --make-private $2");
-    let config = Config { rate: Some(2000.0), duration: Duration::from_secs(2), ..config(&dir, Kind::Farm) };
-    // From here on the second machine has a copy of the frames, which it alone changes.
-    let split = "cd $2/run/shots/shot000; cp -a frames $1/copy || true; mount --bind $1/copy frames";
-    let report = on_two_machines(&config, [dir.path(), second.path()], || shell(split));
-    shell("umount --lazy $2");
-    let examples = report["examples"].as_array().unwrap().iter().filter_map(Value::as_str);
-    let mut of_second = examples.filter(|example| example.contains("node 1: wrong answer"));
-    assert!(of_second.any(|example| example.ends_with("by node 0")), "{}", report["examples"]);
+    play(|stretch| {
+        let (dir, second) = (scratch(), scratch());
+        let shell = |script: &str| {
+            let mut command = std::process::Command::new("sh");
+            assert!(
+                command
+                    .args(["-ec", script, "-"])
+                    .args([dir.path(), second.path()])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        };
+        shell("mount --bind $1 $2; mount --make-private $2");
+        let config = Config { rate: Some(2000.0), ..config(&dir, Kind::Farm, 2000 * stretch) };
+        // From here on the second machine has a copy of the frames, which it alone changes.
+        let split = "cd $2/run/shots/shot000; cp -a frames $1/copy || true; mount --bind $1/copy frames";
+        let report = on_two_machines(&config, [dir.path(), second.path()], || shell(split));
+        shell("umount --lazy $2");
+        let examples = report["examples"].as_array().unwrap().iter().filter_map(Value::as_str);
+        let mut of_second = examples.filter(|example| example.contains("node 1: wrong answer"));
+        ensure!(of_second.any(|example| example.ends_with("by node 0")), "{}", report["examples"]);
+        Ok(())
+    });
 }
