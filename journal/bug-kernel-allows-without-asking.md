@@ -33,6 +33,5 @@ Each directory on a path took one request, and now takes up to three: the `LOOKU
 The file at the end costs the same two more when it is opened. In a quiet tree, a `stat` five names down takes 5 requests for the owner, as before, and 11 for anybody else.
 An `open` and `close` took 8, and take 8 and 15.
 
-A `GETATTR` does not say whether it is for a check or for a `stat`. So a walk through a directory whose owner is another node now asks that node each time, and waits if it is silent.
-If it has died, the walk waits for its replay. That can be the root.
+A `GETATTR` does not say whether it is for a check or for a `stat`. So a walk through a directory whose owner is another node now asks that node each time, and [looks at the caller](bug-a-walk-waits-for-a-silent-owner.md) if it is silent.
 The first use of a file after another node has changed its mode waits up to 40 ms, and for three calls of the node's own.

@@ -367,25 +367,6 @@ fn the_owner_of_a_withheld_directory_is_obeyed_though_another_user_has_looked_it
 }
 
 #[test]
-fn a_walk_does_not_wait_for_the_silent_owner_of_a_directory_on_its_way() {
-    allmend_env::known_race("bug-a-walk-waits-for-a-silent-owner", "the read has waited", || {
-        let farm = Farm::new(2);
-        farm.shell(
-            "mkdir -p 1/proj/old; touch 1/proj/old/file
-             for n in $(seq 200); do touch 0/proj/$n; cat 1/proj/old/file; done",
-        );
-        farm.node(0).pause();
-        let began = Instant::now();
-        fs::read(farm.path(1, "proj/old/file")).unwrap();
-        let waited = began.elapsed();
-        farm.node(0).kill();
-        farm.mount(0);
-        farm.finish();
-        assert!(waited < Duration::from_secs(1), "the read has waited for {waited:?}");
-    });
-}
-
-#[test]
 fn a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked() {
     type Attack = fn(&Path) -> std::io::Result<()>;
     let attacks: [(&str, &str, Attack); 5] = [

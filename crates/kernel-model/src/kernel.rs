@@ -162,6 +162,11 @@ impl Kernel {
         self.threads.borrow().get(&pid).map(|thread| thread.call.get()).unwrap_or_default()
     }
 
+    /// Whether a process is fetching attributes for `fuse_permission`, as its stack would show.
+    pub fn is_checking(&self, pid: u32) -> bool {
+        self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_checking.get())
+    }
+
     /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].
     pub fn is_runnable(&self, pid: u32) -> bool {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())

@@ -54,7 +54,10 @@ impl Process {
                 verdict => return verdict,
             }
         }
-        self.getattr(inode, None).await?;
+        self.thread.is_checking.set(true);
+        let fetched = self.getattr(inode, None).await;
+        self.thread.is_checking.set(false);
+        fetched?;
         self.judge(inode, mask).await
     }
 

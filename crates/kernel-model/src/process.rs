@@ -65,7 +65,7 @@ pub struct Process {
     pub(crate) kernel: Rc<Kernel>,
     pub(crate) trail: RefCell<Trail>,
     pid: u32,
-    thread: Rc<Thread>,
+    pub(crate) thread: Rc<Thread>,
 }
 
 /// What the rest of the kernel knows of a process.
@@ -77,6 +77,7 @@ pub(crate) struct Thread {
     pub is_in_call: Cell<bool>,
     pub is_asleep: Cell<bool>,
     pub call: Cell<Call>,
+    pub is_checking: Cell<bool>,
 }
 
 /// The system calls that a server tells apart by `/proc`.

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -99,9 +99,7 @@ fn frames(life: &Life) -> impl Iterator<Item = (String, u64)> {
 fn the_starving_wait_for_the_space_of_the_dead() {
     let famine = Famine::new();
     let call_ins = || famine.survivors.iter().map(|life| life.counter("/fs/call_ins")).sum::<u64>();
-    // The directories that the writers need must not be among what the dead held. A victim may own the root, and
-    // would go on owning it if it were only read.
-    File::open(famine.survivors[0].root()).unwrap().set_modified(SystemTime::now()).unwrap();
+    // The directories that the writers need must not be among what the dead held.
     famine
         .survivors
         .iter()

@@ -20,7 +20,7 @@ use std::time::Duration;
 use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Entry};
+use allmend_fs::{Attr, Entry, Permissions};
 
 use super::inodes::{File, Inode};
 use super::receipts::WAIT_MAX;
@@ -133,7 +133,29 @@ impl Attributes {
 impl Cache {
     /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`. The reply must follow at once.
     pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        let (state, new) = (&inode.attributes, to_wire(attr));
+        self.tell_until(inode, to_wire(attr), attr.valid_until, thread).await
+    }
+
+    /// The same for a check of permissions, which needs only these `rights`. The rest is as it was last told.
+    pub async fn tell_rights(
+        &self,
+        inode: &Inode,
+        rights: &Permissions,
+        thread: u32,
+    ) -> (abi::Attr, Timeout) {
+        let Permissions { mode, uid, gid, .. } = *rights;
+        self.tell_until(inode, abi::Attr { mode, uid, gid, ..inode.attributes.told() }, Instant::ZERO, thread)
+            .await
+    }
+
+    async fn tell_until(
+        &self,
+        inode: &Inode,
+        new: abi::Attr,
+        valid_until: Instant,
+        thread: u32,
+    ) -> (abi::Attr, Timeout) {
+        let state = &inode.attributes;
         if state.replace(new) && !planted(Bug::TornAttributes) {
             state.unsettle();
         }
@@ -144,7 +166,7 @@ impl Cache {
                 return self.discard(inode, new, thread);
             }
         }
-        let is_regular = attr.kind == FileKind::Regular;
+        let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
         if state.is_losing_link.get() && !state.rights.are_behind.get() {
@@ -154,7 +176,7 @@ impl Cache {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(state, attr.valid_until));
+            return (new, self.grant(state, valid_until));
         }
         let must_be_stored = state.rights.are_behind.get();
         if would_resize() || !must_be_stored && state.timeout_may_be_running() {

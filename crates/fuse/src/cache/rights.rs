@@ -55,6 +55,8 @@ pub struct StoredRights {
     pub crossed_for: Cell<Option<u32>>,
     /// Since when lookups have waited in vain for the file's.
     pub withheld_since: Cell<Option<Instant>>,
+    /// Until when a check does not wait for the directory's owner.
+    pub hurry_until: Cell<Instant>,
 }
 
 #[derive(Default)]

@@ -164,7 +164,7 @@ impl Adapter {
     }
 
     /// Whether the call of `thread` may walk `..`, by its own paths or by a symbolic link.
-    async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
+    pub(super) async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
         use Purpose::{Change, Look, Other, Rename};
         let (Look { climbs: false }
         | Rename { climbs: false }

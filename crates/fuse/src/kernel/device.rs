@@ -152,6 +152,11 @@ impl Kernel for Device {
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 
+    fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || purposes::is_checking(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
         let look = tokio::task::spawn_blocking(move || callers::buffer_of(thread, connection, ino, bytes));

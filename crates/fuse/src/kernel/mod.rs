@@ -88,6 +88,11 @@ pub trait Kernel {
         Box::pin(async { Purpose::Unknown })
     }
 
+    /// Whether `thread` surely waits for attributes only in order to check permissions, and will show them to nobody.
+    fn is_checking(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
     fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
         Box::pin(async { Buffer::Elsewhere })

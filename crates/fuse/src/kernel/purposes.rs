@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use super::Purpose;
 use super::callers::registers;
+use super::procfs::read;
 
 /// No page is smaller.
 const PIECE_BYTES: u64 = 4096;
@@ -54,6 +55,32 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_symlink => other(&[1]),
         libc::SYS_io_uring_enter => Purpose::Unknown,
         _ => Purpose::Other { climbs: true },
+    }
+}
+
+/// See [`Kernel::is_checking`](super::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and
+/// to read that takes `CAP_SYS_ADMIN` on the host.
+pub fn is_checking(thread: u32) -> bool {
+    // This waits until it sleeps, and so has a stack that stands still.
+    let call = registers(thread);
+    match read(thread, "stack") {
+        Some(stack) => stack.split(|byte| b" +.".contains(byte)).any(|name| name == b"fuse_permission"),
+        None => call.is_some_and(|(number, arguments)| never_stats(number, arguments)),
+    }
+}
+
+/// Whether a call has no use for a directory's times. Any change may have: an overlay copies them (`ovl_copy_up_one`).
+fn never_stats(number: libc::c_long, arguments: [u64; 6]) -> bool {
+    let only_reads = |flags| flags as libc::c_int & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0;
+    match number {
+        libc::SYS_openat => only_reads(arguments[2]),
+        libc::SYS_readlinkat | libc::SYS_faccessat | libc::SYS_faccessat2 => true,
+        libc::SYS_chdir | libc::SYS_execve => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => only_reads(arguments[1]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_access | libc::SYS_readlink => true,
+        _ => false,
     }
 }
 

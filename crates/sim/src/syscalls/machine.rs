@@ -245,6 +245,10 @@ impl allmend_fuse::Kernel for Machine {
         Box::pin(async move { purpose })
     }
 
+    fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        std::future::ready(self.kernel.is_checking(thread)).boxed_local()
+    }
+
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {
         let sight = match () {
             () if !self.kernel.is_in_call(thread) => Sight::Elsewhere,

@@ -118,7 +118,7 @@ impl Fs {
                     return Ok(None);
                 }
                 None => {
-                    self.directories.routes.forget(dir);
+                    self.directories.routes.doubt(dir);
                     let receipt = lane.receipt().await?;
                     receipt.inspect(|_| env::reached("a dead owner had left a receipt"));
                     return Ok(receipt);

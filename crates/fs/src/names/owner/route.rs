@@ -49,6 +49,8 @@ pub(super) struct Route {
     uses: u64,
     /// When it last answered a question.
     heard_at: Instant,
+    /// Whether it has died or left.
+    has_gone: bool,
     /// When it was last asked only in order to see that it is the owner still.
     checked_at: Instant,
     /// Whether no change has been sent to it since.
@@ -86,6 +88,12 @@ impl Routes {
         self.0.borrow_mut().remove(&dir);
     }
 
+    /// For an owner that has gone. The lock manager is asked from now on, but until the lock has come, what is known of
+    /// the directory without its owner is still used.
+    pub(super) fn doubt(&self, dir: FileId) {
+        self.with(dir, |route| route.has_gone = true);
+    }
+
     fn note(&self, dir: FileId, owner: NodeId) {
         self.0.borrow_mut().insert(
             dir,
@@ -93,6 +101,7 @@ impl Routes {
                 owner,
                 uses: 0,
                 heard_at: env::now(),
+                has_gone: false,
                 checked_at: Instant::ZERO,
                 is_fresh: false,
                 last_absent: None,
@@ -177,7 +186,7 @@ impl Fs {
             route.uses += 1;
             // An owner that has not been heard from for so long may have given the directory up, and died.
             let is_blocked = self.cluster.is_blocked(Blockage::Recovery(route.owner));
-            (route.heard_at.elapsed() <= LULL && !is_blocked).then_some(route.owner)
+            (route.heard_at.elapsed() <= LULL && !route.has_gone && !is_blocked).then_some(route.owner)
         };
         self.is_owned_elsewhere(dir).then(|| self.directories.routes.with(dir, follow)?)?
     }
@@ -319,16 +328,17 @@ impl Fs {
         let question = (dir, question);
         let answer = tokio::select! {
             biased;
-            answer = self.ask_and_read_clock::<Option<_>>(owner, Q::CHANNEL, &question) => answer.flatten(),
+            answer = self.ask_and_read_clock::<Option<_>>(owner, Q::CHANNEL, &question) => answer,
             () = self.cluster.until_blocked(|| self.cluster.is_blocked(Blockage::Recovery(owner))) => None,
         };
         match answer {
-            Some(_) => {
+            Some(Some(_)) => {
                 _ = self.directories.routes.with(dir, |it| (it.heard_at, it.is_fresh) = (env::now(), true))
             }
-            None => self.directories.routes.forget(dir),
+            Some(None) => self.directories.routes.forget(dir),
+            None => self.directories.routes.doubt(dir),
         }
-        answer
+        answer.flatten()
     }
 
     /// The answer to `question`. The inode comes with it if the answer was read here, and may be cached.

@@ -73,7 +73,10 @@ impl Fs {
         if let Some(verdict @ (Verdict::Done | Verdict::Found(_))) = verdict {
             return Ok(verdict);
         }
-        self.directories.routes.forget(dir);
+        match verdict {
+            Some(_) => self.directories.routes.forget(dir),
+            None => self.directories.routes.doubt(dir),
+        }
         let Step { name, expected, .. } = &steps[0];
         let key = *DirEntry::keys(name, &self.superblock).start();
         if verdict.is_none() && self.is_named(dir, key, witness).await? == expected.is_none() {
