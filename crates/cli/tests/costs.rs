@@ -87,9 +87,10 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));
     // The kernel asks for the root's mode every 20 ms, and on a busy machine a hundred stats take longer.
     wait_until("a hundred stats that ask once for each name", || {
-        let (began, expected) = (Instant::now(), asked() + stat(50));
-        let lapses = began.elapsed().as_millis() as u64 / 20;
-        (expected..=expected + lapses).contains(&asked())
+        let for_root = || node.counter("/fuse/root_getattrs");
+        let (began, root_before, expected) = (Instant::now(), for_root(), asked() + stat(50));
+        let (root, lapses) = (for_root() - root_before, began.elapsed().as_millis() as u64 / 20);
+        asked() - root == expected && root <= lapses
     });
     for _ in 0..25 {
         wait_until("four stats that ask once for each name", || asked() + stat(2) == asked());
