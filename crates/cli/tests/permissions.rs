@@ -367,6 +367,35 @@ fn the_owner_of_a_withheld_directory_is_obeyed_though_another_user_has_looked_it
 }
 
 #[test]
+fn the_new_owner_of_a_withheld_file_may_take_it_out_of_a_sticky_directory() {
+    type Removal = fn(&Path) -> std::io::Result<()>;
+    let removals: [Removal; 2] =
+        [|path| fs::remove_file(path), |path| fs::rename(path, path.with_extension("old"))];
+    for removal in removals {
+        let farm = Farm::new(2);
+        farm.shell("mkdir -m 1777 0/tmp; touch 0/tmp/file; stat 1/tmp/file; chown 7000 0/tmp/file");
+        let (path, node) = (farm.path(1, "tmp/file"), farm.node(1));
+        farm.node(0).set_failpoints("fs.commit.before hold");
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| rustix::fs::chmod(farm.path(0, "tmp/file"), 0o640.into()).unwrap());
+            farm.node(0).wait_for_failpoint("fs.commit.before");
+            let lookups = node.counter("/fuse/calls/lookup");
+            let owner = scope.spawn(|| {
+                rustix::thread::set_thread_uid(Uid::from_raw(7000)).unwrap();
+                removal(&path).map_err(|error| error.kind())
+            });
+            wait_until("the owner's lookup", || node.counter("/fuse/calls/lookup") > lookups);
+            // Longer than a lookup waits for any other call.
+            std::thread::sleep(Duration::from_secs(2));
+            farm.node(0).set_failpoints("");
+            owner.join().unwrap()
+        });
+        assert_eq!(outcome, Ok(()));
+        farm.finish();
+    }
+}
+
+#[test]
 fn a_sticky_directory_protects_a_file_that_took_a_name_after_the_kernel_had_looked() {
     type Attack = fn(&Path) -> std::io::Result<()>;
     let attacks: [(&str, &str, Attack); 5] = [

@@ -113,12 +113,12 @@ impl Process {
     }
 
     async fn remove(&self, path: Path<'_>, opcode: Opcode) -> Result<()> {
-        with_one_late_retry(async |again| {
+        let call = with_one_late_retry(async |again| {
             let place = self.find_parent(path, Intent::first(again)).await?;
             let _exclusive = place.directory.lock.write().await;
             Ok(self.remove_locked(&place, opcode, Intent::first(again)).await)
-        })
-        .await
+        });
+        self.shown_as(crate::Call::Remove, call).await
     }
 
     async fn remove_locked(&self, place: &Place<'_>, opcode: Opcode, intent: Intent) -> Result<()> {

@@ -87,6 +87,7 @@ pub enum Call {
     Stat,
     Open,
     Rename,
+    Remove,
     Change,
     #[default]
     Other,

@@ -204,9 +204,11 @@ impl Adapter {
         if let Ok(attr) = timeout(give_up.saturating_duration_since(now()), &mut learn).await {
             return attr;
         }
+        let is_sticky = self.inode(name.0).is_ok_and(|dir| dir.attributes.told().mode & libc::S_ISVTX != 0);
         // Such a call would wait for the same lock next.
         match self.cache.kernel.purpose(sender.thread()).await {
             Purpose::Change { .. } => learn.await,
+            Purpose::Remove { .. } | Purpose::Rename { .. } if is_sticky => learn.await,
             _ => None,
         }
     }

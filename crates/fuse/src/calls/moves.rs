@@ -153,8 +153,8 @@ impl Adapter {
             }
             let patience = match (purpose, self.retries.is_retrying(request)) {
                 (Purpose::Rename { .. }, false) => Duration::ZERO,
-                (Purpose::Look { .. } | Purpose::Change { .. } | Purpose::Other { .. }, true) => PATIENTLY,
-                _ => UNSURE,
+                (Purpose::Rename { .. } | Purpose::Unknown, _) | (_, false) => UNSURE,
+                (_, true) => PATIENTLY,
             };
             if is_home.is_err() {
                 is_home = timeout(patience, following).await;
@@ -165,9 +165,10 @@ impl Adapter {
 
     /// Whether the call of `thread` may walk `..`, by its own paths or by a symbolic link.
     pub(super) async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
-        use Purpose::{Change, Look, Other, Rename};
+        use Purpose::{Change, Look, Other, Remove, Rename};
         let (Look { climbs: false }
         | Rename { climbs: false }
+        | Remove { climbs: false }
         | Change { climbs: false }
         | Other { climbs: false }) = purpose
         else {

@@ -241,6 +241,11 @@ pub enum Purpose {
         /// Whether either path may have `..` in it.
         climbs: bool,
     },
+    /// It removes a name.
+    Remove {
+        /// Whether the path may have `..` in it.
+        climbs: bool,
+    },
     /// It changes the attributes of what one leads to, which may take its owner.
     Change {
         /// Whether the path may have `..` in it.

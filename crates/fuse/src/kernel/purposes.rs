@@ -22,6 +22,7 @@ pub fn purpose(thread: u32) -> Purpose {
     let climbs = |paths: &[usize]| paths.iter().any(|index| may_climb(thread, arguments[*index]));
     let look = |path| Purpose::Look { climbs: climbs(&[path]) };
     let change = |path| Purpose::Change { climbs: climbs(&[path]) };
+    let remove = |path| Purpose::Remove { climbs: climbs(&[path]) };
     let other = |paths| Purpose::Other { climbs: climbs(paths) };
     match number {
         libc::SYS_openat | libc::SYS_openat2 | libc::SYS_newfstatat | libc::SYS_statx => look(1),
@@ -34,7 +35,8 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_removexattr | libc::SYS_lremovexattr => {
             change(0)
         }
-        libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_unlinkat => other(&[1]),
+        libc::SYS_mkdirat | libc::SYS_mknodat => other(&[1]),
+        libc::SYS_unlinkat => remove(1),
         libc::SYS_truncate | libc::SYS_listxattr | libc::SYS_llistxattr => other(&[0]),
         libc::SYS_linkat => other(&[1, 3]),
         libc::SYS_symlinkat => other(&[2]),
@@ -44,7 +46,9 @@ pub fn purpose(thread: u32) -> Purpose {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename => Purpose::Rename { climbs: climbs(&[0, 1]) },
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_creat | libc::SYS_mkdir | libc::SYS_rmdir | libc::SYS_unlink => other(&[0]),
+        libc::SYS_creat | libc::SYS_mkdir => other(&[0]),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rmdir | libc::SYS_unlink => remove(0),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_chmod | libc::SYS_chown | libc::SYS_lchown | libc::SYS_utime | libc::SYS_utimes => {
             change(0)

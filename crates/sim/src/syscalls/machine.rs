@@ -239,6 +239,7 @@ impl allmend_fuse::Kernel for Machine {
         let purpose = match self.kernel.call_of(thread) {
             Call::Stat | Call::Open => Purpose::Look { climbs: false },
             Call::Rename => Purpose::Rename { climbs: false },
+            Call::Remove => Purpose::Remove { climbs: false },
             Call::Change => Purpose::Change { climbs: false },
             Call::Other => Purpose::Other { climbs: false },
         };
