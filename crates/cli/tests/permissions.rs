@@ -196,11 +196,9 @@ fn a_directorys_new_owner_is_obeyed_through_an_old_descriptor() {
         rustix::thread::set_thread_uid(Uid::from_raw(7000))
             .and_then(|()| rustix::fs::fchmod(&dir, 0o700.into()))
     })[0];
+    assert_eq!(outcome, Ok(()));
     drop(dir);
     farm.finish();
-    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
-        assert_eq!(outcome, Ok(()))
-    });
 }
 
 /// What user 7000 is told when he changes the mode of `file`.

@@ -102,7 +102,9 @@ impl Fs {
             Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner))
         });
         let (attr, growth, to_tell, to_tell_of_owner) = set.await?;
-        if growth.is_empty() && to_tell.is_empty() && to_tell_of_owner.is_empty() {
+        if file.is_directory() && change.uid.or(change.gid).is_some() {
+            Box::pin(self.tell_of_directorys_new_owner(file)).await;
+        } else if growth.is_empty() && to_tell.is_empty() && to_tell_of_owner.is_empty() {
             return Ok(attr);
         }
         Box::pin(self.tell_of_new_owner(to_tell_of_owner, file)).await;

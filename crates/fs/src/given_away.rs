@@ -3,16 +3,21 @@
 //! Before a change through a descriptor, a kernel checks who owns the file, and never asks (`setattr_prepare`,
 //! `set_posix_acl`). It would refuse the new owner. Only that depends on the news, so it is not waited for without end: the
 //! former owner is refused under the lock.
+//!
+//! Nobody is known to have a directory open. So all nodes are told, as of a move, and those are waited for whose kernels
+//! have it, unless they have lost their leases.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_cluster::{Standing, View};
 use allmend_env::{failpoint, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::inode::Exclusive;
-use crate::{Fs, Result, SetAttr, peers};
+use crate::{Fs, Lock, Result, SetAttr, peers};
 
 /// Long enough for a disk that stalls, and for a silent node to be fenced.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,10 +44,34 @@ impl Fs {
         _ = self.await_telling(file, timeout(PATIENCE, tell).map(|_| Ok(()))).await;
     }
 
+    /// The same for a directory.
+    pub(crate) async fn tell_of_directorys_new_owner(&self, dir: FileId) {
+        let Some(fs) = self.this.upgrade().filter(|_| !self.locks.is_unheard_of(Lock::File(dir).key()))
+        else {
+            return;
+        };
+        let telling = spawn(async move {
+            let tell = async |node| {
+                let mut views = fs.cluster.views();
+                let has_no_lease = |view: &Rc<View>| {
+                    matches!(view.standing(node), None | Some(Standing::Void | Standing::Expired))
+                };
+                tokio::select! {
+                    biased;
+                    answer = fs.ask::<()>(node, peers::GIVEN_AWAY, &dir) => answer.is_some(),
+                    _ = views.wait_for(has_no_lease) => false,
+                }
+            };
+            fs.tell_those_present(dir, Protocols::NEW_OWNERS, tell).await
+        });
+        _ = self.await_telling(dir, timeout(PATIENCE, telling).map(|_| Ok(()))).await;
+    }
+
     pub(crate) fn serve_new_owners(&self) {
         self.serve(peers::GIVEN_AWAY, async |fs, _, file: FileId| {
             failpoint("fs.given_away.begin").await;
-            if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file))
+            if let Some(kernel) = fs.kernel_cache()
+                && (fs.is_open(file) || file.is_directory() && kernel.knows(file))
                 && let Ok(attr) = fs.getattr(file).await
             {
                 kernel.given_away(attr).await;

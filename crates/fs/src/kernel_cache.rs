@@ -33,7 +33,12 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
-    /// Another node has given a file, which is open here, another owner or group.
+    /// Whether it has an inode for `file`.
+    fn knows(&self, _file: FileId) -> bool {
+        false
+    }
+
+    /// Another node has given a file that is open here, or a directory that it knows, another owner or group.
     fn given_away(&self, _attr: crate::Attr) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }

@@ -107,6 +107,16 @@ impl Fs {
 
     /// Sends `news` to every node that speaks its `version`, and says whether those present in `dir` have taken it in.
     async fn tell_all(&self, dir: FileId, (channel, version): (Channel, u16), news: Bytes) -> bool {
+        self.tell_those_present(dir, version, async |node| self.tell(node, channel, &news).await).await
+    }
+
+    /// Starts to `tell` every node that speaks this `version`, and waits for those present in `dir`. Whether all agreed.
+    pub(crate) async fn tell_those_present(
+        &self,
+        dir: FileId,
+        version: u16,
+        tell: impl AsyncFn(NodeId) -> bool,
+    ) -> bool {
         let (view, is_unheard_of) = (self.cluster.view(), self.locks.is_unheard_of(Lock::File(dir).key()));
         let speaks = |node, version| self.cluster.protocol_with(node).is_none_or(|it| it >= version);
         let listed = async {
@@ -123,7 +133,7 @@ impl Fs {
         let tell = async |node| {
             tokio::select! {
                 biased;
-                has_heard = self.tell(node, channel, &news) => has_heard,
+                has_heard = tell(node) => has_heard,
                 false = is_present(node) => true,
             }
         };

@@ -159,13 +159,13 @@ impl Cache {
         on_their_way.borrow_mut().take_if(|last| Rc::ptr_eq(last, &receipt));
     }
 
-    /// Gives the owner in `attr` to the `chosen` among a file's open inodes. The kernel asks for none before a change
+    /// Gives the owner in `attr` to the `chosen` among a file's open inodes, or all of a directory's. The kernel asks for none before a change
     /// through a descriptor.
     pub async fn bring_owner(&self, file: &File, attr: &Attr, is_chosen: impl Fn(&Inode) -> bool) {
         let is_behind = |inode: &Inode| {
             let (told, state) = (inode.attributes.told(), &inode.attributes.rights);
             is_chosen(inode)
-                && inode.opens.get() > 0
+                && (inode.opens.get() > 0 || file.id.is_directory())
                 && ((told.uid, told.gid) != (attr.uid, attr.gid) || state.may_differ())
         };
         if !file.any_inode(is_behind) {
