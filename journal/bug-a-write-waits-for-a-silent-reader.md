@@ -11,7 +11,14 @@ A lease ends the kernel's names and attributes, but not its pages. So a change o
 
 ## What was tried
 
-Nothing yet. The watchdog now drops a silent node's pages, but others cannot know that it has. Going ahead would trade this wait for stale bytes.
+Nothing was built, since each way that was found gives stale answers or slows every `open`.
+
+The writer may go ahead only if the silent node does not have the file open. If it has, `sendfile` there finds the old end without a request (`filemap_splice_read`), even when it has no page.
+But a node opens and closes a file that it holds shared without a word to anybody, so the two cases look the same from outside.
+
+- *Telling the keepers of each open and each last close* would add lock messages to an `open` that now sends none. And `close` does not wait for the kernel's `RELEASE`, so a node that is paused just then would still count.
+- *A lock that only a fill of pages takes* would let an overwrite go ahead, but no change of size.
+- *The watchdog* knows which files are open, and drops their pages. But it has no connection to other nodes, and stands still with its machine.
 
 ## Test
 
