@@ -74,7 +74,7 @@ pub enum Flag {
     /// Its links count a name that another node was asked to make or to remove, and that may or may
     /// not exist. A ledger lists it, and the directory has the answer.
     PreparedLink = 8,
-    /// It has no name, nobody had it open, and part of it has been freed. It cannot be opened again.
+    /// It has no name, nobody had it open, and part of it may have been freed. It cannot be opened again.
     Deleting = 16,
     /// The file has a prepared link and a second name, its *fallback*, which stays only if the prepared name does
     /// not exist. Its links count both. The directory of the fallback has this flag too.

@@ -122,6 +122,9 @@ impl<'a> Edit<'a> {
         (fields.links, fields.changed) = (links.into(), time);
         if links == 0 {
             self.fate = Fate::Listed;
+            if self.locked.is_some_and(|locked| locked.ends_with_name.get()) {
+                self.fields().set(Flag::Deleting, true);
+            }
         }
         Ok(())
     }

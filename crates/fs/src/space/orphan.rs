@@ -26,7 +26,8 @@ use crate::inode::Exclusive;
 use crate::txn::{Edit, Fate};
 use crate::{Error, Fs, Interrupt, Lock, Result};
 
-/// How long an unlinked file stays. A program that has just looked its name up can still open it.
+/// How long an unlinked file stays. A program that has just looked its name up can still open it, unless
+/// its remover is at his limit (see `room`).
 const GRACE: Duration = Duration::from_secs(1);
 
 /// The longest pause between two tries at a file that is open somewhere.

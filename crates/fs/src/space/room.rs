@@ -82,10 +82,15 @@ impl Fs {
     }
 
     /// Turns back a call of user `uid` that would take the last name of `file`, if that is open and he may have
-    /// too many such orphans.
+    /// too many such orphans. If it is not open, it gets no grace: an open during that would take him past his limit.
     pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive, uid: u32) -> Result<()> {
-        let room = self.expect_room_for_open_orphan(uid);
-        if room.is_err() && Box::pin(self.is_open_anywhere(file)).await? { room } else { Ok(()) }
+        let Err(crowded) = self.expect_room_for_open_orphan(uid) else { return Ok(()) };
+        if Box::pin(self.is_open_anywhere(file)).await? {
+            return Err(crowded);
+        }
+        // No program keeps a directory, and one that had an owner may still have to show its receipts.
+        file.ends_with_name.set(!file.id.is_directory());
+        Ok(())
     }
 
     /// The same for a call that would make a file that is open and has no name.

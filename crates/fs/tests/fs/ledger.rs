@@ -159,24 +159,38 @@ fn a_node_that_has_adopted_more_open_orphans_than_it_would_list_can_still_delete
     });
 }
 
+/// Has `remover` delete files in `dir` and `opener` open each just afterwards, more often than the ledger has cells.
+async fn open_late(remover: &Node, opener: &Node, dir: FileId) {
+    let mut open = Vec::new();
+    for _ in 0..4 * OPEN_ORPHANS_MAX {
+        let remove = remover.run(async move |fs| {
+            put(fs, dir, "late", b"").await.unwrap();
+            fs.unlink(dir, b"late").await.unwrap()
+        });
+        let file = remove.await;
+        match opener.run(async move |fs| fs.open(file).await).await {
+            Ok((handle, _)) => open.push(handle),
+            Err(error) => assert!(matches!(error, Error::Stale), "{error}"),
+        }
+    }
+    assert_eq!(open.len(), OPEN_ORPHANS_MAX);
+    remover.run(async |fs| delete_in_every_way(fs).await).await;
+    opener.run(async move |_| drop(open)).await;
+}
+
 #[test]
 fn files_that_are_opened_just_as_they_lose_their_names_do_not_stop_the_deleting_of_others() {
-    allmend_env::known_bug("bug-late-opens-stop-deleting", "NoSpace", || {
-        on_volume(256 * MIB, async |rig| {
-            let deletions = rig.mount().await.run(async |fs| {
-                let (root, mut open) = (fs.root(), Vec::new());
-                for _ in 0..4 * OPEN_ORPHANS_MAX {
-                    let file = put(fs, root, "late", b"").await.unwrap();
-                    if fs.unlink(root, b"late").await.is_err() {
-                        break;
-                    }
-                    open.extend(fs.open(file).await.ok());
-                }
-                put(fs, root, "closed", b"data").await.unwrap();
-                fs.unlink(root, b"closed").await.unwrap();
-            });
-            deletions.await;
-        });
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        open_late(&node, &node, node.fs().root()).await;
+    });
+}
+
+#[test]
+fn files_that_another_node_opens_just_as_they_lose_their_names_do_not_stop_deleting() {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, opener) = (rig.mount().await, rig.mount().await);
+        open_late(&remover, &opener, remover.fs().root()).await;
     });
 }
 
