@@ -22,4 +22,4 @@ before it changes anything, on a copy of the ledger if a quick bound is not enou
 
 ## Cost
 
-A commit is sent once it holds about 130 blocks, where it could hold 154. The format is the same. A very long attribute can be refused on a node whose ledger is scattered in the worst way.
+A commit is sent once it holds about 130 blocks, where it could hold 154. The format is the same. A very long attribute [could be refused](bug-a-long-attribute-says-enospc.md) on a node whose ledger was scattered in the worst way.

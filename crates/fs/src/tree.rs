@@ -6,6 +6,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use allmend_env::Pace;
+use allmend_format::item::{CHUNK_BYTES, XATTRS};
 use allmend_format::node::{Child, Node, item_bytes};
 use allmend_format::{Block, Damage};
 use futures::future::join_all;
@@ -296,6 +297,13 @@ fn split_point(full: Node<'_>, items: &[(u64, &[u8])], index: usize) -> usize {
     // A file that grows at its end then leaves full nodes behind.
     if index == full.len() {
         return index;
+    }
+    // So does a long attribute, though others follow it.
+    let (key, value) = items[index];
+    if XATTRS.contains(&key) && value.len() == CHUNK_BYTES && index > 0 && items[index - 1].0 == key - 1 {
+        let following: usize = items[index + 1..].iter().map(|(_, value)| item_bytes(value.len())).sum();
+        let fits_left = item_bytes(value.len()) <= full.free_bytes() + following;
+        return index + usize::from(fits_left);
     }
     let half = (full.used_bytes() + item_bytes(items[index].1.len())) / 2;
     let mut bytes = 0;

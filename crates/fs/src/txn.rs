@@ -141,14 +141,23 @@ impl<'a> Edit<'a> {
         self.freed.push(extent);
     }
 
-    /// A new, empty tree node.
+    /// A new, empty tree node. It takes the block of one that this edit has freed, if there is any, which needs no space
+    /// and changes no page of the ledger.
     pub fn new_node(&mut self, level: u8) -> Result<Block> {
-        let claim = self.space.claim_block()?;
-        let (addr, root) = (claim.extent().start, &self.tree.root);
-        let mut node = Block::new(BlockKind::Node, self.tree.fs.superblock.volume, addr, root.owner());
+        let addr = if let Some(addr) = self.freed_nodes.pop() {
+            self.freed.retain(|extent| extent.start != addr);
+            self.add_blocks(1);
+            addr
+        } else {
+            let claim = self.space.claim_block()?;
+            let addr = claim.extent().start;
+            self.created_nodes.push(addr);
+            self.take(claim);
+            addr
+        };
+        let (volume, owner) = (self.tree.fs.superblock.volume, self.tree.root.owner());
+        let mut node = Block::new(BlockKind::Node, volume, addr, owner);
         node.node_mut().reset(level);
-        self.created_nodes.push(addr);
-        self.take(claim);
         Ok(node)
     }
 

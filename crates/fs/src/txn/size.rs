@@ -6,8 +6,8 @@
 //! - Long work asks [`Edit::is_full`] before each *step*, which is one data extent and at most three changes to the
 //!   tree. That leaves room for the worst step, so such work is never too large in a tree of up to four levels below
 //!   its root. A fifth takes hundreds of millions of splits.
-//! - Every transaction is measured before it changes anything, and refused if it is too large. That can befall
-//!   the replacement of a very long extended attribute, which cannot be done in steps.
+//! - Every transaction is measured before it changes anything, and refused if it is too large. The largest that cannot
+//!   take steps sets the longest extended attribute. That fills about 20 nodes, and takes over those of the old value.
 
 use allmend_format::ledger::PAGE_CELLS;
 use allmend_journal::{MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS};

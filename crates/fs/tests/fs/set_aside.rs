@@ -7,7 +7,7 @@ use crate::rig::*;
 const BLOCK: u64 = 4096;
 const KEEP_SIZE: Allocate = Allocate::Reserve { keep_size: true };
 
-async fn fill(fs: &Fs) {
+pub async fn fill(fs: &Fs) {
     let (rest, mut count) = (create(fs, fs.root(), "rest").await.unwrap(), 0);
     for bytes in [MIB, 5000, 0] {
         while put(fs, fs.root(), &count.to_string(), &noise(0, bytes)).await.is_ok() {

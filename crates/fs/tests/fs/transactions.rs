@@ -8,6 +8,7 @@ use allmend_format::ledger::PAGE_CELLS;
 use allmend_fs::{Error, FileId, FileKind, Fs, Handle, NewFile, Plan, Root, SetXattr};
 
 use crate::rig::*;
+use crate::set_aside::fill as fill_volume;
 
 const NAME: &[u8] = b"user.big";
 const VALUE_BYTES: usize = 65536;
@@ -64,7 +65,7 @@ fn on_large_ledger(test: impl AsyncFnOnce(&Fs) + 'static) {
     on_planned_volume(1, plan, 16 << 30, async |rig| rig.mount().await.run(test).await);
 }
 
-/// A file in which the long attribute will take half as many nodes again, since each split moves another along.
+/// A file in which another attribute follows the long one, and so is in the way of each split.
 async fn file_with_follower(fs: &Fs) -> FileId {
     let file = put(fs, fs.root(), "victim", b"").await.unwrap();
     for follower in (0..).map(|number| format!("user.{number}")) {
@@ -106,14 +107,28 @@ fn a_change_that_is_too_large_for_the_journal_is_refused_whole_and_its_file_can_
     });
 }
 
-/// Any change to the allocator moves the cells, so a pass here does not show that the bug is gone.
 #[test]
 fn an_attribute_that_another_follows_can_be_replaced_in_a_scattered_ledger() {
-    allmend_env::known_race("bug-a-long-attribute-says-enospc", "NoSpace", || {
-        on_large_ledger(async |fs| {
+    on_large_ledger(async |fs| {
+        let victim = file_with_follower(fs).await;
+        let _held = spread(fs, victim, 28).await;
+        fs.setxattr(victim, NAME, &[2; VALUE_BYTES], SetXattr::Replace).await.unwrap();
+    });
+}
+
+/// The two reasons why no way of scattering the ledger makes the longest attribute too large for a transaction.
+#[test]
+fn a_long_attribute_fills_its_nodes_and_its_next_value_takes_the_same_blocks() {
+    on_volume(256 * MIB, async |rig| {
+        let replace = rig.mount().await.run(async |fs| {
             let victim = file_with_follower(fs).await;
-            let _held = spread(fs, victim, 28).await;
+            fs.setxattr(victim, NAME, &[1; VALUE_BYTES], SetXattr::Create).await.unwrap();
+            let nodes = fs.getattr(victim).await.unwrap().blocks;
+            assert!(nodes <= 21, "it takes {nodes} nodes");
+            fill_volume(fs).await;
             fs.setxattr(victim, NAME, &[2; VALUE_BYTES], SetXattr::Replace).await.unwrap();
+            assert_eq!(fs.getxattr(victim, NAME).await.unwrap(), [2; VALUE_BYTES]);
         });
+        replace.await;
     });
 }
