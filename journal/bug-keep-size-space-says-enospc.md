@@ -1,6 +1,4 @@
-# Space set aside past a file's size cannot always be written
-
-**Mostly fixed.** One case is open.
+# Space set aside past a file's size could not always be written
 
 ## How it showed
 
@@ -10,12 +8,18 @@
 
 Each write cuts an unwritten mapping in pieces, and the file's map then needs a block. Below the size, `fs/src/data/set_aside.rs` fills the whole mapping with zeros instead. It leaves out a mapping that reaches past the size.
 
-## What was tried
+## Fix
 
-The write now makes room in the map: it fills the pieces that earlier writes have left with zeros, and joins them. And `fallocate` leaves room for one cut in every leaf. So scattered writes succeed.
+The write makes room in the map: it fills the pieces that earlier writes have left with zeros, and joins them. That needs room for one cut to begin with.
 
-That frees nothing in a leaf whose room has since gone to other items. The write must cut its mapping, since no written block may lie past the size, and there is no block for a new leaf.
+At first only `fallocate` left that room, and attributes, holes and other writes could take it. Now every insertion into such a leaf leaves it, but for a write-back that finds no block for another leaf.
+A hole between two pieces would keep them from being joined, so a punch first gets the room back.
 
 ## Test
 
-`space_set_aside_past_the_size_can_be_written_in_any_order_on_a_full_volume`, in `crates/fs/tests/fs/set_aside.rs`, passes, as does the next. The last one there is expected to fail.
+`crates/fs/tests/fs/set_aside.rs`.
+
+## Cost
+
+On a full volume, a file with such space can be refused an attribute or a punch a hundred bytes of its map sooner. A punch there may first have to write zeros.
+Files of earlier releases may lack the room until their leaf is next split.

@@ -57,6 +57,9 @@ struct RawMapping {
 }
 
 impl Mapping {
+    /// The length of the item's value.
+    pub const BYTES: usize = size_of::<RawMapping>();
+
     /// The number within the file of the first block past the mapping.
     pub fn end(self) -> u64 {
         self.index + self.extent.blocks
@@ -77,7 +80,7 @@ impl Mapping {
     }
 
     /// The item's value.
-    pub fn encode(self) -> [u8; size_of::<RawMapping>()] {
+    pub fn encode(self) -> [u8; Self::BYTES] {
         let blocks = u32::try_from(self.extent.blocks).expect("no extent is larger than a group");
         let (start, written) = (self.extent.start.0.into(), self.written.into());
         zerocopy::transmute!(RawMapping { start, blocks: blocks.into(), written })

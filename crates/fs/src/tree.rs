@@ -87,6 +87,11 @@ impl<'a> Tree<'a> {
         self.scan(keys, |key, _| Ok(ControlFlow::Break(key))).await
     }
 
+    /// What more the leaf of `key` could take.
+    pub async fn free_bytes_at(&self, key: u64) -> Result<usize> {
+        Ok(self.path(key).await?.leaf.node().free_bytes())
+    }
+
     /// Brings the leaves from `key` on into the cache, side by side, for a scan that will be long.
     pub async fn read_ahead(&self, key: u64) -> Result<()> {
         let mut branch = self.root.clone();
@@ -134,15 +139,11 @@ impl<'a> Tree<'a> {
 }
 
 impl Edit<'_> {
-    /// Sets the value of `key`.
+    /// Sets the value of `key`. It splits a leaf rather than use up the room that is kept for space set aside.
     pub async fn insert(&mut self, key: u64, value: &[u8]) -> Result<()> {
-        self.insert_leaving(key, value, 0).await
-    }
-
-    /// The same, but it splits the leaf rather than leave it less than `spare_bytes`.
-    pub async fn insert_leaving(&mut self, key: u64, value: &[u8], spare_bytes: usize) -> Result<()> {
         let Path { mut branches, leaf: mut block } = self.tree.path(key).await?;
         let index = block.node().search(key).inspect(|found| block.node_mut().remove(*found));
+        let spare_bytes = self.spare_bytes(block.node(), key, value);
         let mut split =
             self.put(&mut block, index.unwrap_or_else(|higher| higher), key, value, spare_bytes)?;
         while let Some((mut parent, index)) = branches.pop() {
@@ -228,7 +229,7 @@ impl Edit<'_> {
         let level = full.node().level();
         let mut items: Vec<_> = full.node().items(0).collect();
         items.insert(index, (key, value));
-        let (low, high) = items.split_at(split_point(full.node(), &items, index));
+        let (low, high) = items.split_at(split_point(full.node(), &items, index, spare_bytes));
         let mut right = self.new_node(level)?;
         refill(&mut right, level, high.iter().copied());
         if block.addr() != self.tree.root.addr() {
@@ -293,7 +294,7 @@ impl Edit<'_> {
 }
 
 /// How many of `items`, which are those of `full` and a new one at `index`, go to the left half.
-fn split_point(full: Node<'_>, items: &[(u64, &[u8])], index: usize) -> usize {
+fn split_point(full: Node<'_>, items: &[(u64, &[u8])], index: usize, spare_bytes: usize) -> usize {
     // A file that grows at its end then leaves full nodes behind.
     if index == full.len() {
         return index;
@@ -302,7 +303,7 @@ fn split_point(full: Node<'_>, items: &[(u64, &[u8])], index: usize) -> usize {
     let (key, value) = items[index];
     if XATTRS.contains(&key) && value.len() == CHUNK_BYTES && index > 0 && items[index - 1].0 == key - 1 {
         let following: usize = items[index + 1..].iter().map(|(_, value)| item_bytes(value.len())).sum();
-        let fits_left = item_bytes(value.len()) <= full.free_bytes() + following;
+        let fits_left = item_bytes(value.len()) + spare_bytes <= full.free_bytes() + following;
         return index + usize::from(fits_left);
     }
     let half = (full.used_bytes() + item_bytes(items[index].1.len())) / 2;

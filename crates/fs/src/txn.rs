@@ -44,7 +44,7 @@ pub(crate) struct Edit<'a> {
     pub remover: Option<u32>,
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
-    is_owed: bool,
+    pub is_owed: bool,
     /// How many pages the ledger had when this began.
     ledger_pages: usize,
     /// `None` for a file that this edit creates.

@@ -4,16 +4,12 @@ use std::ops::{ControlFlow, Range};
 
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::{CONTENT, Mapping, RECEIPTS, XATTR_PLACE_KEYS, XATTRS};
-use allmend_format::node::item_bytes;
 use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
 use crate::Result;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
-
-/// Two for cutting a mapping in three, and two for the pieces of the last cut, which cannot be joined while one reaches past the size.
-const SPARE_MAPPINGS: usize = 4;
 
 impl Tree<'_> {
     /// Shows `visit` the whole of each mapping that ends past block `from`, in order, until it breaks.
@@ -70,10 +66,7 @@ impl Edit<'_> {
             mapping =
                 Mapping { extent: Extent::between(before.extent.start, mapping.extent.end()), ..before };
         }
-        // A write into space set aside cuts it in three, and may come when no block is left for another leaf.
-        let value = mapping.encode();
-        let spare_bytes = if mapping.written { 0 } else { SPARE_MAPPINGS * item_bytes(value.len()) };
-        self.insert_leaving(mapping.key(), &value, spare_bytes).await
+        self.insert(mapping.key(), &mapping.encode()).await
     }
 
     /// Makes a hole of the first mapped stretch within `blocks`, and returns it. The caller frees it

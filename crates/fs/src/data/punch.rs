@@ -24,6 +24,7 @@ impl Fs {
         bytes: Range<u64>,
         space: &Reservation,
     ) -> Result<Option<u64>> {
+        self.regain_spare(locked, space).await?;
         let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
         let is_inline = locked.fields().has(Flag::Inline);
         // No edge spans two blocks, of which one may be a hole that zeros would have to fill.

@@ -5,14 +5,20 @@
 //! straight to the disk instead. If the tree then really has no room, the mapping is filled with zeros and
 //! counts as written, so that it need not be cut. One that reaches past the size cannot count as written. Room for its
 //! pieces is made by joining those that earlier writes have left.
+//!
+//! That takes some room to begin with. So a leaf that has such a mapping keeps [`SPARE_BYTES`], which only a write-back
+//! that finds no block for another leaf may use.
 
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
 use allmend_format::Extent;
-use allmend_format::item::Mapping;
+use allmend_format::inode::{FileKind, Flag};
+use allmend_format::item::{CONTENT, Mapping};
+use allmend_format::node::{Node, item_bytes};
 use bytes::Bytes;
 
+use super::write::split_blocks;
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -26,7 +32,47 @@ const ZEROS_BLOCKS: u64 = 1024;
 /// More mappings than a leaf holds. To join any that lie further off would make no room.
 const NEIGHBOURS_MAX: usize = 256;
 
+const MAPPING_BYTES: usize = item_bytes(Mapping::BYTES);
+
+/// Two mappings for cutting one in three. One for the last cut, which cannot be undone while its second piece reaches
+/// past the size. And one for an earlier cut that a hole has made last.
+const SPARE_BYTES: usize = 4 * MAPPING_BYTES;
+
+impl Edit<'_> {
+    /// How much `leaf` must have left when it has taken an item.
+    pub fn spare_bytes(&self, leaf: Node<'_>, key: u64, value: &[u8]) -> usize {
+        let (fields, superblock) = (self.tree.root.inode(), &self.tree.fs.superblock);
+        let past_size = blocks_of(0..fields.size.get()).end..=*CONTENT.end();
+        let is_set_aside = |(key, value): (u64, &[u8])| {
+            past_size.contains(&key) && Mapping::decode(key, value, superblock).is_ok_and(|it| !it.written)
+        };
+        let is_at_stake = leaf.free_bytes() < item_bytes(value.len()) + SPARE_BYTES
+            && fields.kind() == FileKind::Regular
+            && !fields.has(Flag::Inline)
+            && leaf.items(0).chain([(key, value)]).any(is_set_aside);
+        let may_use_it = || self.is_owed && self.space.ensure(split_blocks(&self.tree)).is_err();
+        if is_at_stake && !may_use_it() { SPARE_BYTES } else { 0 }
+    }
+}
+
 impl Fs {
+    /// Gets back the spare room that writes on a full volume have used, before a hole keeps their pieces from being
+    /// joined. `NoSpace` if holes have done so already, and there is still no block for another leaf.
+    pub(super) async fn regain_spare(&self, locked: &Exclusive, space: &Reservation) -> Result<()> {
+        let (end, tree) = (blocks_of(0..locked.size()).end, || Tree::of(self, locked));
+        while let Some(next) = tree().next_mapping(end).await?
+            && tree().free_bytes_at(next.key()).await? < SPARE_BYTES - MAPPING_BYTES
+        {
+            let mut edit = Edit::new(self, locked, space);
+            match edit.insert(next.key(), &next.encode()).await {
+                Ok(()) => return self.commit([edit]).await.map(drop),
+                Err(Error::NoSpace) if self.join_last_pieces(locked, end, space).await? => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Writes `data` with no reservation. `NoSpace` unless the file has blocks for all of it.
     pub(super) async fn write_set_aside(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
         let blocks = blocks_of(offset..offset + data.len() as u64);

@@ -276,6 +276,6 @@ impl Fs {
 }
 
 /// The nodes that one insertion can add: one on each level, and two if the root splits.
-fn split_blocks(tree: &Tree<'_>) -> u64 {
+pub(super) fn split_blocks(tree: &Tree<'_>) -> u64 {
     u64::from(tree.root.node().level()) + 2
 }

@@ -1,6 +1,6 @@
 //! Space that was set aside past a file's size can be written on a full volume.
 
-use allmend_fs::{Allocate, Fs, SetXattr, WriteAt};
+use allmend_fs::{Allocate, Error, Fs, Handle, SetXattr, WriteAt};
 
 use crate::rig::*;
 
@@ -58,22 +58,70 @@ fn space_set_aside_in_more_extents_than_a_leaf_holds_can_be_written_on_a_full_vo
     });
 }
 
+/// Gives `file` empty attributes until one is refused.
+async fn label(fs: &Fs, file: &Handle) {
+    for name in (0..400).map(|number| format!("user.{number}")) {
+        if fs.setxattr(file.file(), name.as_bytes(), b"", SetXattr::Create).await.is_err() {
+            break;
+        }
+    }
+}
+
 #[test]
 fn space_set_aside_can_be_written_on_a_full_volume_though_attributes_have_filled_the_inode() {
-    allmend_env::known_bug("bug-keep-size-space-says-enospc", "NoSpace", || {
-        on_volume(256 * MIB, async |rig| {
-            let write = rig.mount().await.run(async |fs| {
-                let file = create(fs, fs.root(), "labelled").await.unwrap();
-                fs.allocate(&file, KEEP_SIZE, 0, 3 * BLOCK).await.unwrap();
-                fill(fs).await;
-                for name in (0..400).map(|number| format!("user.{number}")) {
-                    if fs.setxattr(file.file(), name.as_bytes(), b"", SetXattr::Create).await.is_err() {
-                        break;
-                    }
+    on_volume(256 * MIB, async |rig| {
+        let write = rig.mount().await.run(async |fs| {
+            let file = create(fs, fs.root(), "labelled").await.unwrap();
+            fs.allocate(&file, KEEP_SIZE, 0, 3 * BLOCK).await.unwrap();
+            fill(fs).await;
+            label(fs, &file).await;
+            fs.write(&file, WriteAt::Offset(BLOCK), b"pixels").await
+        });
+        write.await.unwrap();
+    });
+}
+
+/// Each hole keeps two pieces from being joined, and another file takes the block that it frees.
+#[test]
+fn space_set_aside_can_be_written_on_a_full_volume_though_holes_are_punched_between_the_writes() {
+    on_volume(256 * MIB, async |rig| {
+        let write = rig.mount().await.run(async |fs| {
+            let file = create(fs, fs.root(), "punched").await.unwrap();
+            let (rival, mut taken) = (create(fs, fs.root(), "rival").await.unwrap(), 0);
+            fs.allocate(&rival, KEEP_SIZE, 0, BLOCK).await.unwrap();
+            fs.allocate(&file, KEEP_SIZE, 0, 2000 * BLOCK).await.unwrap();
+            fill(fs).await;
+            label(fs, &file).await;
+            for block in (1..100).step_by(4) {
+                fs.write(&file, WriteAt::Offset(block * BLOCK), b"pixels").await.unwrap();
+                match fs.allocate(&file, Allocate::Punch, (block + 1) * BLOCK, BLOCK).await {
+                    Err(Error::NoSpace) if block > 1 => {}
+                    punched => punched.unwrap(),
                 }
-                fs.write(&file, WriteAt::Offset(BLOCK), b"pixels").await
+                while fs.allocate(&rival, KEEP_SIZE, taken * BLOCK, BLOCK).await.is_ok() {
+                    taken += 1;
+                }
+            }
+        });
+        write.await;
+    });
+}
+
+#[test]
+fn space_set_aside_can_be_written_on_a_full_volume_however_many_extents_were_written_before_it() {
+    for extents in 148..=152 {
+        on_volume(256 * MIB, async |rig| {
+            let write = rig.mount().await.run(async move |fs| {
+                let file = create(fs, fs.root(), "sparse").await.unwrap();
+                fs.allocate(&file, KEEP_SIZE, 1000 * BLOCK, 3 * BLOCK).await.unwrap();
+                for number in 0..extents {
+                    fs.write(&file, WriteAt::Offset(2 * number * BLOCK), b"pixels").await.unwrap();
+                    fs.flush(&file).await.unwrap();
+                }
+                fill(fs).await;
+                fs.write(&file, WriteAt::Offset(1001 * BLOCK), b"pixels").await
             });
             write.await.unwrap();
         });
-    });
+    }
 }
