@@ -62,7 +62,12 @@ pub trait Device: Fencing {
 
     /// Makes durable all that could be read when it began, whoever wrote it. Under a reservation it counts
     /// as a write, and so needs a registration.
+    ///
+    /// A thin disk may have cached more than it has room for. The flush is then repeated for a few seconds.
     async fn flush(&self) -> Result<()>;
+
+    /// Returns when a flush through any clone waits for room. It is for one task, which is to make some.
+    async fn flush_lacks_room(&self);
 
     /// A number that rises whenever the disk may have lost its cache. If it is the same before a read and
     /// after the flush that follows, what was read is durable.

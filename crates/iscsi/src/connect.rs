@@ -116,6 +116,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             local_ip,
             key: Cell::new(None),
             complaints: Default::default(),
+            flush_lacks_room: Default::default(),
         }),
         urgent: false,
     }))

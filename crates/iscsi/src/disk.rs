@@ -14,6 +14,7 @@ use allmend_env::Instant;
 use allmend_env::critical_path::{Step, Waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::sync::Notify;
 
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
@@ -27,6 +28,10 @@ const SECTOR: u64 = SECTOR_BYTES as u64;
 /// A read that keeps failing is logged once in this time, and so many different ones at most.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(60);
 const COMPLAINTS_MAX: usize = 100;
+
+/// For how long a flush that finds a thin disk full is repeated, and how often.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(3);
+const FLUSH_PAUSE: Duration = Duration::from_millis(50);
 
 /// A handle on a session. Clones share it, and the last one closes it.
 #[derive(Clone)]
@@ -43,6 +48,8 @@ pub(crate) struct Shared {
     pub key: Cell<Option<u64>>,
     /// The reads that have lately failed and been logged, by offset and length.
     pub complaints: RefCell<BTreeMap<(u64, usize), Instant>>,
+    /// Signalled each time that a flush waits for room.
+    pub flush_lacks_room: Notify,
 }
 
 /// Closes the session when dropped, which ends its tasks.
@@ -150,12 +157,19 @@ impl Device for Initiator {
     }
 
     async fn flush(&self) -> Result<()> {
-        self.count(|stats| stats.flushes += 1);
-        let _step = Waiting::on(Step::DiskWrite);
-        // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
-        let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
-        let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
-        all(copies.into_iter()).await.map(drop)
+        let began = allmend_env::now();
+        loop {
+            match self.flush_once().await {
+                Err(Error::NoSpace) if began.elapsed() < FLUSH_PATIENCE => {}
+                flushed => return flushed,
+            }
+            self.shared.flush_lacks_room.notify_one();
+            allmend_env::sleep(FLUSH_PAUSE).await;
+        }
+    }
+
+    async fn flush_lacks_room(&self) {
+        self.shared.flush_lacks_room.notified().await;
     }
 
     async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
@@ -195,7 +209,7 @@ impl Device for Initiator {
                 Err(_) if reply.sense.key == sense_key::MISCOMPARE => {
                     // An earlier attempt may be readable and not durable, and the caller is about to trust it.
                     if reply.reissued || repeated {
-                        self.flush().await?;
+                        self.flush_once().await?;
                     }
                     return Ok(Swap::Miscompare);
                 }
@@ -232,13 +246,22 @@ impl Initiator {
         if self.shared.unit.durability == Durability::Fua { FUA } else { 0 }
     }
 
+    async fn flush_once(&self) -> Result<()> {
+        self.count(|stats| stats.flushes += 1);
+        let _step = Waiting::on(Step::DiskWrite);
+        // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
+        let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
+        let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
+        all(copies.into_iter()).await.map(drop)
+    }
+
     /// Flushes, if the disk needs that to make an acknowledged change durable. False if the change may have
     /// been lost first, because the disk has left the `session` in which it was sent.
     async fn settle(&self, session: u64) -> Result<bool> {
         if self.shared.unit.durability != Durability::Flush {
             return Ok(true);
         }
-        self.flush().await?;
+        self.flush_once().await?;
         Ok(self.session() == session)
     }
 

@@ -251,6 +251,11 @@ impl Journal {
         self.shared().starved.notified().await;
     }
 
+    /// Whether the reserve would still do for deletions after [`Journal::share_reserve`].
+    pub fn has_reserve_to_spare(&self) -> bool {
+        self.shared().has_reserve_to_spare(&self.state())
+    }
+
     /// Unmaps a part of the reserve, for another node that has none left.
     pub fn share_reserve(&self) {
         let shared = self.shared().clone();

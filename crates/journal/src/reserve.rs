@@ -262,12 +262,21 @@ impl Shared {
         self.unmap_up_to(end.min(free.end.saturating_sub(keep_bytes))).await
     }
 
+    /// What [`Shared::share_reserve`] gives at a time.
+    fn share_bytes(&self) -> u64 {
+        self.least_reserve_bytes() / 8
+    }
+
+    pub(crate) fn has_reserve_to_spare(&self, state: &State) -> bool {
+        self.next_piece(state, self.needed_reserve_bytes(state) + self.share_bytes()).is_none()
+    }
+
     /// Gives another node, or a replay, a part of the reserve that this one does not owe.
     pub(crate) async fn share_reserve(&self) -> Result<()> {
         self.note_disk_full();
         let share = async {
             let owed_bytes = self.owed_bytes(&self.state.borrow());
-            self.use_reserve(self.least_reserve_bytes() / 8, owed_bytes).await
+            self.use_reserve(self.share_bytes(), owed_bytes).await
         };
         self.tend(share).await
     }
@@ -312,6 +321,10 @@ impl Shared {
         let Some((start, end)) = self.next_piece(&self.state.borrow(), bytes) else { return Ok(()) };
         self.state.borrow_mut().spent.busy_from = Some(start);
         let outcome = self.ring.map(start..end).await;
+        if outcome == Err(Error::Disk(DiskError::NoSpace)) {
+            // The disk may have cached it, and could then flush nothing.
+            _ = self.ring.unmap_all(start..end).await;
+        }
         let state = &mut *self.state.borrow_mut();
         (state.spent.busy_from, state.spent.mapped_from) = (None, state.spent.mapped_from.min(start));
         outcome.inspect(|()| state.reserve.from = Some(start))

@@ -143,7 +143,10 @@ impl Fs {
             interrupt::check()?;
             let len = ZEROS_BLOCKS.min(extent.blocks - done) * BLOCK;
             let piece = ((extent.start + done).offset(), zeros.slice(..len as usize));
-            self.write_data(locked, &[piece], None).await?;
+            if let Err(error) = self.write_data(locked, &[piece], None).await {
+                self.withdraw_if_refused(&error, extent).await;
+                return Err(error);
+            }
         }
         Ok(())
     }

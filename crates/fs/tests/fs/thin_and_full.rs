@@ -9,6 +9,7 @@ use allmend_env::sim::Host;
 use allmend_env::{sleep, timeout};
 use allmend_format::Slot;
 use allmend_fs::{Allocate, Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
+use futures::future::join_all;
 
 use crate::rig::*;
 
@@ -238,25 +239,59 @@ fn a_small_hole_can_be_punched_across_the_end_of_a_larger_one() {
     });
 }
 
+/// A node dies while the full disk's cache holds about half of so many `writes` that it has refused.
+fn recover_behind_refused_writes(writes: usize) {
+    on_thin_disk(2, async |rig, nodes| {
+        rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
+        fill(rig, &nodes[0]).await;
+        nodes[0].run(async |fs| fs.sync().await.unwrap()).await;
+        // They stand for refused data. Whether one stays in the cache is a matter of chance.
+        let refused_writes = async move |fs: &Fs| {
+            for offset in (63 << 30..).step_by(4096).take(writes) {
+                fs.cluster().disk().write(offset, vec![1; 512].into()).await.unwrap_err();
+            }
+        };
+        nodes[0].run(refused_writes).await;
+        rig.kill(&nodes[0]);
+        delete_and_go_on(&nodes[1]).await;
+    });
+}
+
 #[test]
 fn a_node_is_recovered_though_the_full_disk_has_cached_what_it_has_no_room_for() {
+    recover_behind_refused_writes(32);
+}
+
+#[test]
+fn a_node_is_recovered_though_the_full_disk_has_cached_more_than_the_survivors_reserves() {
     allmend_env::known_bug(
         "bug-a-full-disk-that-cannot-flush-stops-recovery",
         "nothing waits for long",
-        || {
-            on_thin_disk(2, async |rig, nodes| {
-                rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
-                fill(rig, &nodes[0]).await;
-                // They stand for refused data. Whether one stays in the cache is a matter of chance.
-                let refused_writes = async |fs: &Fs| {
-                    for offset in (63 << 30..).step_by(4096).take(32) {
-                        fs.cluster().disk().write(offset, vec![1; 512].into()).await.unwrap_err();
-                    }
-                };
-                nodes[0].run(refused_writes).await;
-                rig.kill(&nodes[0]);
-                delete_and_go_on(&nodes[1]).await;
-            });
-        },
+        || recover_behind_refused_writes(256),
     );
+}
+
+#[test]
+fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
+    for seed in 0..8 {
+        let plan = Plan { slots: Some(12), journal_bytes: Some(4 * MIB) };
+        on_planned_volume(seed, plan, 64 << 30, async |rig| {
+            let mut nodes = Vec::new();
+            for _ in 0..10 {
+                nodes.push(rig.mount().await);
+            }
+            sleep(SECOND).await;
+            rig.disk.set_faults(Faults { write_cache_us: 500, torn_writes: true, ..Faults::default() });
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+            let fill = |(number, node): (usize, &Node)| {
+                node.run(async move |fs| expect_full(save(fs, &number.to_string(), 32 * MIB).await))
+            };
+            join_all(nodes.iter().enumerate().map(fill)).await;
+            for node in &nodes {
+                timeout(30 * SECOND, rig.unmount(node)).await.expect("a leave ends");
+            }
+            let remove = rig.mount().await.run(async |fs| fs.unlink(fs.root(), b"0").await.unwrap());
+            timeout(30 * SECOND, remove).await.expect("a deletion ends");
+        });
+    }
 }
