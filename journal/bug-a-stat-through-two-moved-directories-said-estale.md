@@ -13,8 +13,8 @@ The node knew that second try only by a lookup of the same directory. So the fir
 ## Fix
 
 A thread that has been given any directory that is still being followed is given no other (`has_fetched`, in `fuse/src/calls/following.rs`).
-[What is left](bug-the-parent-of-a-moved-directory-is-out-of-reach.md): the node forgets that once the directory has been followed.
+The node forgets that once the directory has been followed, which can be between the two walks. So a thread whose next request is not about the directory that it was given now counts as being on its second try (`retries.rs`).
 
 ## Test
 
-`a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place`, in `crates/cli/tests/moving.rs`.
+`a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place` and `a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks`, in `crates/cli/tests/moving.rs`.

@@ -12,9 +12,6 @@ A call that walks `..` from a directory that another node has moved says `ESTALE
 
 `execve`, a call that the node does not know, and any call of a program that it may not trace all count as walking `..`. The last gives up after about two seconds.
 
-The simulator has twice shown a relative of this, which no test holds yet: a `stat` or an `open` without `..` said `ESTALE` beside moves of the directories on its path. The node had sent no such reply.
-Probably each of the two walks was given a moved directory's inode (`may_fetch`), and the kernel could move neither dentry. The node cannot see that a walk has failed so, and remembers a fetch only while that directory is being followed. It used to remember it only for that one inode, so that a directory inside it made the second walk fail too.
-
 ## Cause
 
 Only a lookup moves a dentry behind the kernel's back, and it merely tries the old parent's lock and the mount's lock for renames (`__d_unalias`). Until then `..` would lead to the wrong directory.

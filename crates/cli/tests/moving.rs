@@ -339,6 +339,58 @@ fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both
 }
 
 #[test]
+fn a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p first/outer second/inner first/spare new");
+    let (node, [outer, inner]) = (farm.node(1), ["first/outer", "second/inner"].map(|it| enter(&farm, it)));
+    // A `mkdir` and an `rmdir` keep the two old parents locked.
+    let holds =
+        |more: &str| node.set_failpoints(&format!("fs.moved.begin hold\nfuse.make.begin hold\n{more}"));
+    holds("fuse.remove.begin hold");
+    let found = thread::scope(|scope| {
+        scope.spawn(|| fs::remove_dir(farm.path(1, "first/spare")).unwrap());
+        scope.spawn(|| fs::create_dir(farm.path(1, "second/spare")).unwrap());
+        node.wait_for_failpoint("fuse.remove.begin");
+        node.wait_for_failpoint("fuse.make.begin");
+        rename(&farm, "first/outer", "new/outer");
+        rename(&farm, "second/inner", "new/outer/inner");
+        holds("fuse.remove.begin hold\nfuse.lookup.begin hold 2");
+        let stat = scope.spawn(|| sys::stat(farm.path(1, "new/outer/inner")));
+        node.wait_for_failpoint("fuse.lookup.begin");
+        holds("fuse.lookup.begin hold 2");
+        wait_until("the kernel to follow", || node.counter("/fuse/directories_followed") > 0);
+        holds("");
+        let found = stat.join().unwrap();
+        node.set_failpoints("");
+        found
+    });
+    assert_eq!(found.map(|it| it.st_ino), Ok(inner.metadata().unwrap().ino()));
+    drop((outer, inner));
+    farm.finish();
+}
+
+#[test]
+fn a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_left() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new last");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fs.moved.begin hold\nfuse.lookup.fetched hold");
+    rename(&farm, "old/dir", "new/dir");
+    thread::scope(|scope| {
+        scope.spawn(|| sys::open(farm.path(1, "new/dir"), OFlags::PATH, Mode::empty()));
+        node.wait_for_failpoint("fuse.lookup.fetched");
+        rename(&farm, "new/dir", "last/dir");
+        node.set_failpoints("fuse.lookup.fetched hold");
+        wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "last/dir"));
+        node.set_failpoints("");
+    });
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "last")).unwrap().ino());
+    wait_until("the path to come back", || path_of(&dir) == farm.path(1, "last/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn no_symbolic_link_leads_to_the_old_parent() {
     let farm = Farm::new(1);
     farm.shell("cd 0; mkdir -p show/dir; touch show/frame show/dir/{mine,bad}; ln -s .. show/dir/up");

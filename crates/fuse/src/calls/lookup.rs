@@ -108,9 +108,12 @@ impl Adapter {
                 _ => reached("a directory was moved while it was being looked up"),
             }
         };
-        let fetched = self.following.offer(thread, name, entry.file).or_else(|| {
-            may_fetch.filter(|may| *may && !is_private).and_then(|_| self.fetch(name, entry.file, thread))
+        let offered = self.following.offer(thread, name, entry.file);
+        let is_offered = offered.is_some();
+        let fetched = offered.or_else(|| {
+            may_fetch.filter(|may| *may && !is_private).and_then(|_| self.stray_for(name, entry.file))
         });
+        let is_fetched = fetched.is_some() && !is_offered;
         // While the kernel trusts a directory's attributes it walks `..` unasked.
         if let Some(attr) = entry.attr.as_mut().filter(|attr| attr.kind == FileKind::Directory)
             && (fetched.is_some() || attr.parent != parent.file.id)
@@ -128,10 +131,22 @@ impl Adapter {
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
         }
+        if is_fetched {
+            failpoint("fuse.lookup.fetched").await;
+        }
         let attributes = match &entry.attr {
             None => self.cache.tell_nothing(&inode, request.header.thread),
             Some(attr) => self.cache.tell(&inode, attr, request.header.thread).await,
         };
+        // That may have waited, and any directory may have been followed to another name meanwhile.
+        if is_fetched
+            || entry.kind == FileKind::Directory
+                && !is_offered
+                && !is_private
+                && inode.name().as_ref() != Some(name)
+        {
+            self.note_fetch(&inode, name, parent.file.id, thread);
+        }
         let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };
         Ok((Entry::new(inode.id, attributes), sighting, entry.kind))
     }

@@ -332,14 +332,16 @@ impl Adapter {
         false
     }
 
-    /// The stray of `dir`, for a reply that gives it to `thread` under `name`.
-    pub(super) fn fetch(&self, name: &Name, dir: FileId, thread: u32) -> Option<Rc<Inode>> {
-        let stray = self.stray_for(name, dir)?;
-        let place = Place { dir, parent: self.file_of(name.0)?, name: name.1.to_vec() };
+    /// Notes a reply that gives `stray` to `thread` under `name`, in `parent`. The reply must follow at once: a walk of
+    /// ours that came before it would be undone.
+    pub(super) fn note_fetch(&self, stray: &Rc<Inode>, name: &Name, parent: FileId, thread: u32) {
+        let place = Place { dir: stray.file.id, parent, name: name.1.to_vec() };
         reached("a lookup fetched a directory from its old place");
         stray.file.receipts.add(self.cache.receipts.expect(thread));
-        drop(self.follow(&stray, Cause::Fetched(thread, name.clone(), place)));
-        Some(stray)
+        drop(self.follow(stray, Cause::Fetched(thread, name.clone(), place)));
+        if !self.following.is_walking(thread) {
+            self.retries.note_fetch(thread, stray.id);
+        }
     }
 
     /// Whether the kernel may have `inode` on its way to `below`. It would then refuse the move with `ELOOP`.

@@ -9,6 +9,9 @@
 //! `stat` or a check of permissions, so it ends none. But no walk goes on from a file that is no directory. If a thread
 //! counts for too long, that costs only a hold.
 //!
+//! The kernel also says `ESTALE` by itself, if it cannot move the dentry of a directory that a lookup has fetched (see
+//! `moves`). A walk that has got past that asks about that directory next, so any other request is a second try's.
+//!
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
 //!
@@ -47,6 +50,8 @@ const HELD_MAX: usize = 4;
 #[derive(Default)]
 pub struct Retries {
     threads: RefCell<FxHashMap<u32, Retry>>,
+    /// The directory that each thread's last request has fetched, and when.
+    fetched: RefCell<FxHashMap<u32, (NodeId, Instant)>>,
     pub sent_back: Cell<u64>,
 }
 
@@ -95,12 +100,26 @@ impl Retries {
             && self.threads.borrow()[&request.header.thread].target.as_ref().is_some_and(is_for)
     }
 
-    /// A lookup has come. If its thread's second try had arrived, it belongs to the next call.
-    pub fn walks_on(&self, request: &Request) {
+    /// A request has come. If its thread's second try had arrived, a lookup belongs to the next call.
+    pub fn walks_on(&self, opcode: Opcode, request: &Request) {
         let (mut threads, thread) = (self.threads.borrow_mut(), request.header.thread);
-        if thread != 0 && threads.get(&thread).is_some_and(|retry| retry.has_arrived) {
+        if thread == 0 {
+            return;
+        }
+        if opcode == Opcode::Lookup && threads.get(&thread).is_some_and(|retry| retry.has_arrived) {
             threads.remove(&thread);
         }
+        if self.fetched.borrow_mut().remove(&thread).is_some_and(|(dir, _)| dir != request.inode()) {
+            make_room(&mut threads, |retry| retry.since);
+            threads.entry(thread).or_insert(Retry::new(None, None));
+        }
+    }
+
+    /// Notes that `thread` is being given a directory whose dentry may be elsewhere.
+    pub fn note_fetch(&self, thread: u32, dir: NodeId) {
+        let mut fetched = self.fetched.borrow_mut();
+        make_room(&mut fetched, |(_, when)| *when);
+        fetched.insert(thread, (dir, now()));
     }
 
     /// Notes a lookup. A second try that meets a dead end sends no request that would end it. But then the kernel
