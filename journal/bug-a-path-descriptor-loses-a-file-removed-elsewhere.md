@@ -1,6 +1,6 @@
 # An O_PATH descriptor does not keep a file that another node removes
 
-**Open.**
+**Open,** though `fstat` [now answers](bug-a-removed-fifo-shows-old-attributes.md).
 
 ## How it showed
 

@@ -7,7 +7,7 @@
 A call that walks `..` from a directory that another node has moved says `ESTALE`, and changes nothing, when the kernel cannot be made to follow:
 
 - Programs on its node keep the old parent locked for 30 s without a gap. Sixteen that made and removed files there did. A `rename` gives up after a second or so.
-- The directory is moved again during the second try of a `rename`.
+- The directory is moved again during the second try of a `rename`, or [is removed](bug-calls-went-by-a-removed-directorys-dentry.md) before it has been followed.
 - The mount is no longer at the path where the node put it, or an ordinary user's node may not search the new path or meets a mount on it.
 
 `execve`, a call that the node does not know, and any call of a program that it may not trace all count as walking `..`. The last gives up after about two seconds.

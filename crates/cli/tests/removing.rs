@@ -193,7 +193,11 @@ fn await_sweep(farm: &Farm, node: usize) {
     farm.shell(&format!("touch {node}/decoy"));
     let decoy = sys::open(farm.path(1 - node, "decoy"), OFlags::PATH, 0.into()).unwrap();
     fs::remove_file(farm.path(node, "decoy")).unwrap();
-    wait_until("a sweep", || sys::fstat(&decoy).is_err());
+    wait_until("a sweep", || is_freed(&decoy));
+}
+
+fn is_freed(place: &impl AsRawFd) -> bool {
+    sys::listxattr(format!("/proc/self/fd/{}", place.as_raw_fd()), &mut [0; 64][..]) == Err(Errno::STALE)
 }
 
 fn reopen(place: &impl AsRawFd) -> Result<String, Option<i32>> {
@@ -224,7 +228,7 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_un
         await_sweep(&farm, 0);
         assert_eq!(reopen(&place).as_deref(), Ok("pixels"));
         drop(place);
-        wait_until("the file to be freed", || sys::fstat(&witness).is_err());
+        wait_until("the file to be freed", || is_freed(&witness));
     }
     farm.finish();
 }
@@ -247,18 +251,65 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() 
 }
 
 #[test]
-fn an_open_fifo_shows_the_time_that_another_node_set_before_it_removed_it() {
+fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_before_it_removed_it() {
+    let farm = Farm::new(3);
+    farm.shell("cd 0; mkfifo fifo; mkdir dir; touch file; ln -s nowhere link");
+    let path = OFlags::PATH | OFlags::NOFOLLOW;
+    let held =
+        [("fifo", OFlags::RDWR), ("dir", OFlags::RDONLY), ("link", path), ("dir", path), ("file", path)];
+    let held = held.map(|(name, flags)| sys::open(farm.path(0, name), flags, 0.into()).unwrap());
+    farm.shell("cd 1; printf pixels > file; chown -h 7000 *; touch -hd @1000 *; rm -r *");
+    held.iter().for_each(|place| wait_until("it to be freed", || is_freed(place)));
+    let seen = held.each_ref().map(|place| sys::fstat(place).map(|it| (it.st_nlink, it.st_uid, it.st_mtime)));
+    assert_eq!(seen, [Ok((0, 7000, 1000)); 5]);
+    assert_eq!(sys::fstat(&held[4]).map(|it| it.st_size), Ok(6));
+    drop(held);
+    farm.finish();
+}
+
+#[test]
+fn an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died() {
     known_bug("bug-a-removed-fifo-shows-old-attributes", "an old time", || {
         let farm = Farm::new(2);
         farm.shell("mkfifo 0/fifo");
         let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
         farm.shell("touch -d @1000 1/fifo; rm 1/fifo");
-        await_sweep(&farm, 1);
-        // A sweep works on several files side by side.
-        await_sweep(&farm, 1);
+        wait_until("it to be freed", || is_freed(&fifo));
+        farm.node(1).kill();
         let modified = sys::fstat(&fifo).map(|stat| stat.st_mtime);
         drop(fifo);
         farm.finish();
         assert_eq!(modified, Ok(1000), "an old time");
     });
+}
+
+#[test]
+fn a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/outer/inner");
+    let inner = File::open(farm.path(1, "outer/inner")).unwrap();
+    farm.shell("rmdir 0/outer/inner");
+    let rename = || sys::renameat(CWD, farm.path(1, "outer"), &inner, "below");
+    assert_eq!(rename(), Err(Errno::NOENT));
+    wait_until("it to be freed", || is_freed(&inner));
+    assert_eq!(rename(), Err(Errno::NOENT));
+    drop(inner);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_lead_to_its_old_parent() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/moved old/stayed new; touch old/frame");
+    let [moved, stayed] = ["old/moved", "old/stayed"].map(|dir| File::open(farm.path(1, dir)).unwrap());
+    farm.node(1).set_failpoints("fs.moved.begin hold");
+    farm.shell("cd 0; mv old/moved new; rmdir new/moved old/stayed");
+    let look = || [&moved, &stayed].map(|dir| sys::statat(dir, "../frame", sys::AtFlags::empty()).map(drop));
+    assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
+    farm.node(1).set_failpoints("");
+    wait_until("them to be freed", || is_freed(&moved) && is_freed(&stayed));
+    assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
+    assert_eq!(sys::fstat(&moved).map(|it| it.st_nlink), Ok(0));
+    drop((moved, stayed));
+    farm.finish();
 }

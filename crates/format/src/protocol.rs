@@ -21,7 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 6 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 7 };
 
     /// The first version in which a directory's owner can be told not to make a change.
     pub const WITHDRAWALS: u16 = 5;
@@ -43,6 +43,9 @@ impl Protocols {
 
     /// The first version in which a node registers the directories that its kernel has, and hears of a move beforehand.
     pub const PRESENCE: u16 = 6;
+
+    /// The first version in which a node says how a file was when it freed it.
+    pub const FREED_FILES: u16 = 7;
 
     /// The first version in which a node hears that a file has shrunk.
     pub const SHRINKING: u16 = 5;

@@ -102,6 +102,7 @@ pub struct Fs {
     ledger: RefCell<space::Ledger>,
     pool: Rc<space::Pool>,
     orphans: space::Orphans,
+    freed: space::Freed,
     lock_waits: space::LockWaits,
     census: space::Census,
 

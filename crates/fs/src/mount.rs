@@ -154,6 +154,7 @@ impl Fs {
             ledger: RefCell::new(Ledger::unread(&superblock, slot)),
             pool: Pool::new(pool_blocks, home_group),
             orphans: Default::default(),
+            freed: Default::default(),
             lock_waits: Default::default(),
             census: Default::default(),
             counters: Default::default(),
@@ -174,6 +175,7 @@ impl Fs {
         self.serve_new_owners();
         self.serve_writers_of_programs();
         self.serve_moves();
+        self.serve_freed_files();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;

@@ -65,6 +65,9 @@ pub const SHRUNK: Channel = Channel(56);
 /// This file has another owner or group.
 pub const GIVEN_AWAY: Channel = Channel(62);
 
+/// How was this file when it was freed?
+pub const FREED: Channel = Channel(54);
+
 /// Is one of your programs running from this file?
 pub const RUNS: Channel = Channel(59);
 

@@ -154,7 +154,9 @@ impl Process {
     pub async fn rename(&self, old: Path<'_>, new: Path<'_>, flags: u32) -> Result<()> {
         let call = with_one_late_retry(async |again| {
             let from = self.find_parent(old, Intent::first(again)).await?;
-            let to = self.find_parent(new, Intent::second(again)).await?;
+            // If this fails, the source's last name has not been looked up.
+            let to = self.find_parent(new, Intent::second(again)).await;
+            let to = to.inspect_err(|_| _ = self.trail.borrow_mut().paths[0].pop())?;
             // `lock_rename`.
             let is_move = !Rc::ptr_eq(&from.parent, &to.parent);
             let _only_move = if is_move { Some(self.kernel.rename_lock.lock().await) } else { None };

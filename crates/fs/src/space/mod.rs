@@ -10,6 +10,7 @@
 mod adopt;
 mod call_in;
 mod extent_set;
+mod freed;
 mod groups;
 mod ledger;
 mod lock_waits;
@@ -27,6 +28,7 @@ mod unmap;
 mod usage;
 mod waiters;
 
+pub(crate) use freed::Freed;
 pub(crate) use ledger::Ledger;
 pub(crate) use lock_waits::{LockWaits, Prize};
 pub(crate) use orphan::Orphans;

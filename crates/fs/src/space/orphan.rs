@@ -239,7 +239,7 @@ impl Fs {
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);
-        let mut access = None;
+        let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
             edit.trim().await?;
         } else if fields.links != 0 {
@@ -253,6 +253,7 @@ impl Fs {
                 let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
                 access = Some(guard);
             }
+            last = (!fields.has(Flag::Deleting)).then(|| self.last_fields(locked));
             edit.fields().set(Flag::Deleting, true);
             if edit.empty().await? {
                 edit.fate = Fate::Deleted;
@@ -261,6 +262,7 @@ impl Fs {
         let (fate, is_deleting) = (edit.fate, edit.fields().has(Flag::Deleting));
         failpoint("fs.orphan.before_commit").await;
         self.commit([edit]).await?;
+        last.inspect(|last| self.freed.remember(file, last));
         if is_deleting {
             self.take_buffer(locked);
         }

@@ -243,7 +243,7 @@ impl Adapter {
             // It has been removed, or else it or a directory above it has moved meanwhile.
             Err(Error::NotFound | Error::Stale) => {
                 let exists = self.fs.getattr(dir).await.is_ok_and(|attr| attr.links > 0);
-                return if exists { Walk::Thwarted } else { Walk::Arrived };
+                return if exists { Walk::Thwarted } else { Walk::Impossible };
             }
             _ => return Walk::Impossible,
         };

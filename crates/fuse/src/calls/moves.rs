@@ -126,8 +126,12 @@ impl Adapter {
     pub(super) fn may_be_astray(&self, inode: &Inode, attr: &Attr) -> bool {
         attr.kind == FileKind::Directory
             && attr.links > 0
-            && can_move(inode)
-            && (self.file_of(inode.last_parent()) != Some(attr.parent) || self.following.is_adrift(inode))
+            && (self.is_in_another(inode, attr.parent) || can_move(inode) && self.following.is_adrift(inode))
+    }
+
+    /// Whether the dentry of the directory `inode` was last known to be in another than `parent`.
+    pub(super) fn is_in_another(&self, inode: &Inode, parent: FileId) -> bool {
+        can_move(inode) && self.file_of(inode.last_parent()) != Some(parent)
     }
 
     /// Returns `attr` once the kernel has followed its directory, or after a moment if the call walks no `..`. Any call

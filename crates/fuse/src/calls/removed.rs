@@ -3,19 +3,21 @@
 //! The kernel sends no request when a program enters a directory, opens a FIFO, or opens anything with `O_PATH`. Nor
 //! does it follow from an inode's being there that it is in use, so to keep every such file would keep most that other
 //! nodes remove. But when this kernel removes a name itself, it forgets the inode at once unless it is in use.
+//!
+//! Any other such file is freed, and only its last attributes can still be had.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{sleep, spawn};
+use allmend_env::{Instant, sleep, spawn};
 use allmend_format::inode::FileKind;
-use allmend_fs::Error;
+use allmend_fs::{Attr, Error, FileId};
 use rustix::io::Errno;
 
 use super::Adapter;
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::Attr;
 use crate::kernel::request::Request;
+use crate::kernel::{Purpose, abi};
 
 /// Time for the kernel to forget an inode, and well within that for which a removed file stays.
 const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
@@ -38,9 +40,52 @@ impl Adapter {
         });
     }
 
-    /// What this node last knew of a file that has been freed, with no links. `ESTALE` for a call that can walk its path
-    /// again, and for a file that has contents, whose size may have changed since.
-    pub(super) fn last_known(&self, inode: &Inode, request: &Request) -> Result<Attr, Errno> {
+    /// The attributes that the file system has `found` for a `GETATTR`, or the last ones of a file that it has freed.
+    pub(super) async fn even_if_removed(
+        &self,
+        inode: &Inode,
+        found: Result<Attr, Error>,
+        request: &Request,
+    ) -> Result<Result<Attr, Error>, Errno> {
+        let attr = match found {
+            Err(Error::Stale) => Box::pin(self.fs.last_attr(inode.file.id)).await,
+            Ok(attr) if attr.links == 0 && attr.kind == FileKind::Directory => Some(attr),
+            _ => return Ok(found),
+        };
+        if inode.file.id.is_directory() {
+            Box::pin(self.pass_through_removed(inode, attr.map(|attr| attr.parent), request)).await?;
+        }
+        Ok(attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr }).ok_or(Error::Stale))
+    }
+
+    /// Fails a call that would go by the dentry of a removed directory, whose last `parent` may be known.
+    async fn pass_through_removed(
+        &self,
+        dir: &Inode,
+        parent: Option<FileId>,
+        request: &Request,
+    ) -> Result<(), Errno> {
+        let thread = request.header.thread;
+        let purpose = self.cache.kernel.purpose(thread).await;
+        if self.may_climb(thread, purpose).await {
+            // It has no name left to which the kernel could follow it.
+            return if parent.is_some_and(|parent| self.is_in_another(dir, parent)) {
+                Err(Errno::STALE)
+            } else {
+                Ok(())
+            };
+        }
+        // The kernel has not marked it dead, and would say `EINVAL` if its dentry is below the source (`lock_rename`).
+        // One that is itself the source may have a successor.
+        match matches!(purpose, Purpose::Rename { .. }) && !self.sightings.has_found(thread, dir.id) {
+            true => Err(Errno::NOENT),
+            false => Ok(()),
+        }
+    }
+
+    /// What this node last knew of a file that has been freed and that no node remembers, with no links. `ESTALE` for a call
+    /// that can walk its path again, and for a file that has contents, whose size may have changed since.
+    pub(super) fn last_known(&self, inode: &Inode, request: &Request) -> Result<abi::Attr, Errno> {
         let (told, thread) = (inode.attributes.told(), request.header.thread);
         let is_by_path = self.sightings.has_just_found(thread, inode.id)
             && !self.retries.is_retrying(request)
@@ -48,7 +93,7 @@ impl Adapter {
         match FileKind::from_mode(told.mode) {
             Some(FileKind::Regular | FileKind::Symlink) | None => Err(Errno::STALE),
             Some(FileKind::Directory) if is_by_path => Err(Errno::STALE),
-            Some(_) => Ok(Attr { nlink: 0, ..told }),
+            Some(_) => Ok(abi::Attr { nlink: 0, ..told }),
         }
     }
 

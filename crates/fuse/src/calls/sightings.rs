@@ -79,6 +79,12 @@ impl Sightings {
         thread == 0 || self.threads.borrow().get(&thread).is_some_and(is_last)
     }
 
+    /// Whether either of the last two names that `thread` has looked up was that of `inode`.
+    pub fn has_found(&self, thread: u32, inode: NodeId) -> bool {
+        let has = |seen: &Thread| seen.names.iter().flatten().any(|(_, it)| *it == Sighting::Shared(inode));
+        self.threads.borrow().get(&thread).is_some_and(has)
+    }
+
     /// `thread` has done with what it has looked up.
     pub fn clear(&self, thread: u32) {
         self.threads.borrow_mut().remove(&thread);

@@ -1,0 +1,97 @@
+//! The last attributes of the files that have been freed.
+//!
+//! A program can hold a file without its node's knowing: by `O_PATH`, as a FIFO, or as its working directory. So the file
+//! is freed, and the program may still `fstat` it. Whoever frees a file remembers how it was for a while, and a node
+//! that needs to know asks all the others. That is rare, so deleting costs no message.
+
+use std::cell::{RefCell, RefMut};
+use std::time::Duration;
+
+use allmend_env::timeout;
+use allmend_format::inode::Inode;
+use allmend_format::{FileId, Protocols};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hashlink::LruCache;
+use rustc_hash::FxBuildHasher;
+use zerocopy::IntoBytes;
+
+use crate::inode::{Exclusive, told_attr};
+use crate::{Attr, Fs, peers};
+
+/// How many directories are remembered, and how many other files.
+const REMEMBERED_MAX: usize = 16 << 10;
+
+/// How long a silent node is waited for, if no other knows.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The fields of each inode, or `None` if this node has asked for them in vain.
+type Remembered = LruCache<FileId, Option<Bytes>, FxBuildHasher>;
+
+/// Directories have a table of their own, so that no flood of files pushes them out.
+pub(crate) struct Freed([RefCell<Remembered>; 2]);
+
+impl Default for Freed {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| LruCache::with_hasher(REMEMBERED_MAX, FxBuildHasher).into()))
+    }
+}
+
+impl Freed {
+    fn table(&self, file: FileId) -> RefMut<'_, Remembered> {
+        self.0[usize::from(file.is_directory())].borrow_mut()
+    }
+
+    /// Notes the [`Fs::last_fields`] of `file`, whose deletion has begun. Its lock must still be held.
+    pub(super) fn remember(&self, file: FileId, fields: &Inode) {
+        self.table(file).insert(file, Some(Bytes::copy_from_slice(fields.as_bytes())));
+    }
+}
+
+impl Fs {
+    /// The fields of a file that is about to be deleted, with the writes that will now never be written back.
+    pub(super) fn last_fields(&self, file: &Exclusive) -> Inode {
+        let (attr, mut fields) = (self.attr(file), file.fields());
+        if !file.id.is_directory() {
+            (fields.size, fields.blocks) = (attr.size.into(), attr.blocks.into());
+            (fields.modified, fields.changed) = (attr.modified, attr.changed);
+        }
+        fields
+    }
+
+    /// How `file`, which has been freed, was at its end. `None` if no node remembers.
+    pub async fn last_attr(&self, file: FileId) -> Option<Attr> {
+        let known = self.freed.table(file).get(&file).cloned();
+        let fields = match known {
+            Some(fields) => fields,
+            None => {
+                let told = timeout(PATIENCE, self.ask_how_it_ended(file)).await.ok().flatten();
+                self.freed.table(file).insert(file, told.clone());
+                told
+            }
+        };
+        told_attr(file, &fields?)
+    }
+
+    async fn ask_how_it_ended(&self, file: FileId) -> Option<Bytes> {
+        let view = self.cluster.view();
+        let others = view.members.iter().map(|member| member.node).filter(|node| {
+            *node != self.cluster.me()
+                && self.cluster.protocol_with(*node).is_none_or(|version| version >= Protocols::FREED_FILES)
+        });
+        let mut answers = FuturesUnordered::from_iter(others.map(|node| self.ask(node, peers::FREED, &file)));
+        while let Some(answer) = answers.next().await {
+            if let Some(Some(fields)) = answer {
+                return Some(fields);
+            }
+        }
+        None
+    }
+
+    pub(crate) fn serve_freed_files(&self) {
+        self.serve(peers::FREED, async |fs, _, file: FileId| {
+            fs.freed.table(file).get(&file).cloned().flatten()
+        });
+    }
+}
