@@ -1,27 +1,38 @@
 # The kernel refuses a rename for two files that never existed together
 
-**Open.**
+**Fixed for a first try. The rest is open.**
 
 ## How it showed
 
-A rename says `EISDIR` or `ENOTDIR`, or `EEXIST` with `RENAME_NOREPLACE`, where a local file system would say `ENOENT` or succeed. Another node has changed the source and then
-the target while it ran. Nothing is changed.
-
-Once in some 20,000 seeds, the simulator also saw `EINVAL` for `ENOENT`: a directory was to move into an open one that had been below it, and that was gone. `lock_rename` went by the old dentry.
+A rename said `EISDIR` or `ENOTDIR`, or `EEXIST` with `RENAME_NOREPLACE`, where a local file system would say `ENOENT` or succeed. Another node had changed the source and then
+the target while it ran. Nothing was changed.
 
 ## Cause
 
 `do_renameat2` looks up one name and then the other, and `may_delete` compares their kinds before any request is sent.
 
+## Fix
+
+A lookup that follows another of its thread, with no request between, and that finds a name which is new to the kernel, reads its caller's system call from `/proc`. If that is a rename which the kernel would refuse,
+the source is looked at again. If it has changed, the lookup says `ESTALE`, and the kernel starts the call again (`fuse/src/calls/refusals.rs`).
+
 ## What was tried
 
-A lookup does not say that it is a rename's. Reading the caller's stack told that, and was [given up](kernel-boundary.md) for the bugs that it bred. Checking the thread's previous name again
-at every lookup could only answer `ESTALE`, which uses up the one retry of every path walk, and which the kernel swallows when it revalidates a dentry.
+The kernel starts a call again only once, and takes `ESTALE` for a dentry that it already has as a reason to ask again (`fuse_dentry_revalidate`). A request does not say which kind of lookup it is. So the refusal stays if:
 
-A further attempt was built and is not in use. A lookup that had waited read its caller's system call from `/proc`, and told a rename whose source had changed that its target was absent, so that the kernel
-sent it. That cannot tell the two lookups apart if the new name occurs twice in the paths. And the simulator holds every lookup to the truth, so it failed 16 seeds of 3,000. It was not tried on a real mount.
+- the second try meets the same race;
+- the kernel already has an inode under the target's name, and that is either the same file, which has left and come back, or has lost its dentry;
+- the source has left and come back;
+- the caller may not be traced, or uses io_uring.
+
+To answer that the target is absent has the kernel send the rename, and needs no second try. That was built, and given up: to any other lookup the answer is false, the paths do not always tell which one it is,
+and the simulator, which holds every lookup to the truth, failed 16 seeds of 3,000.
 
 ## Test
 
-`a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together`, in `crates/cli/tests/renaming.rs`, is expected to fail. The simulator counts such a refusal
-apart only if another node has changed a name during the call.
+In `crates/cli/tests/renaming.rs`, `a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together` and `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went` pass.
+`nor_is_a_rename_whose_second_try_meets_the_same` is expected to fail. The simulator counts such a refusal apart only if another node has changed a name during the call.
+
+## Cost
+
+Such a lookup reads `/proc` on another thread and is made twice, even if it is no rename's. A directory that is the target of the second try loses its dentry until it is looked up again.

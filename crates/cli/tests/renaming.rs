@@ -79,9 +79,8 @@ fn an_exchange_that_is_overtaken_at_any_of_its_lookups_loses() {
     overtake_at_each_lookup(RenameFlags::EXCHANGE);
 }
 
-/// `do_renameat2` decides this between its two lookups. Both errors are true by then, and POSIX allows either.
 #[test]
-fn a_rename_that_must_not_replace_is_refused_for_a_name_that_came_after_its_source_went() {
+fn a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went() {
     for make in ["touch", "ln -s nowhere", "mkfifo", "mkdir"] {
         let farm = Farm::new(2);
         farm.shell(&format!("{make} 0/source"));
@@ -94,7 +93,7 @@ fn a_rename_that_must_not_replace_is_refused_for_a_name_that_came_after_its_sour
             farm.node(1).set_failpoints("");
             rename.join().unwrap()
         });
-        assert_eq!(outcome, Err(Errno::EXIST), "{make}");
+        assert_eq!(outcome, Err(Errno::NOENT), "{make}");
         farm.finish();
     }
 }
@@ -232,7 +231,7 @@ fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_t
             farm.node(1).set_failpoints("");
             [quick, slow.join().unwrap()]
         });
-        assert_eq!(outcomes, [Ok(()), Err(Errno::EXIST)], "{make}");
+        assert!(outcomes[0].is_ok() && is_lost(outcomes[1]), "{make}: {outcomes:?}");
         drop(pin);
         farm.finish();
     }
@@ -389,21 +388,46 @@ fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
     farm.finish();
 }
 
+/// Node 1 renames `source` to `target`, and each of `rivals` runs on node 0 between the two lookups of one try.
+fn rename_beside(setup: &str, rivals: &[&str]) -> Result<(), Errno> {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell(setup);
+    let holds = || node.log().matches("failpoint fuse.lookup.").count();
+    let top = File::open(farm.path(1, "")).unwrap();
+    node.set_failpoints("fuse.lookup.begin hold 1");
+    let outcome = thread::scope(|scope| {
+        let rename = scope.spawn(|| rustix::fs::renameat(&top, "source", &top, "target"));
+        for (number, rival) in rivals.iter().enumerate() {
+            wait_until("a try to be held", || holds() > number || rename.is_finished());
+            farm.shell(&format!("cd 0; {rival}"));
+            // A directory in the source's place contradicts its dentry, and so is found twice.
+            node.set_failpoints(if number + 1 < rivals.len() { "fuse.lookup.found hold 1" } else { "" });
+        }
+        rename.join().unwrap()
+    });
+    drop(top);
+    farm.finish();
+    outcome
+}
+
 #[test]
 fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together() {
+    assert_eq!(rename_beside("touch 0/source", &["rm source; mkdir target"]), Err(Errno::NOENT));
+    assert_eq!(rename_beside("mkdir 0/source", &["rmdir source; touch source target"]), Ok(()));
+    assert_eq!(rename_beside("touch 0/source 1/target", &["rm source target; mkdir source target"]), Ok(()));
+    assert_eq!(rename_beside("touch 0/source", &["mkdir target"]), Err(Errno::ISDIR));
+}
+
+#[test]
+fn nor_is_a_rename_whose_second_try_meets_the_same() {
     allmend_env::known_bug("bug-the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {
-        let farm = Farm::new(2);
-        farm.shell("touch 0/source");
-        farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
-        let outcome = thread::scope(|scope| {
-            let rename = scope.spawn(|| rustix::fs::rename(farm.path(1, "source"), farm.path(1, "target")));
-            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
-            farm.shell("rm 0/source; mkdir 0/target");
-            farm.node(1).set_failpoints("");
-            rename.join().unwrap()
-        });
-        farm.finish();
-        assert_eq!(outcome, Err(Errno::NOENT), "it was judged by two moments");
+        let rivals = ["rm source; mkdir source target", "rmdir source target; touch target"];
+        assert_eq!(
+            rename_beside("touch 0/source", &rivals),
+            Err(Errno::NOENT),
+            "it was judged by two moments"
+        );
     });
 }
 

@@ -165,7 +165,7 @@ impl Process {
             let _exclusive = lock_all(parents.iter().map(|place| &place.directory)).await;
             Ok(self.rename_locked(&from, &to, flags, again).await)
         });
-        self.shown_as(crate::Call::Rename, call).await
+        self.shown_as(crate::Call::Rename(flags), call).await
     }
 
     /// The rest of `do_renameat2`.

@@ -86,7 +86,8 @@ pub(crate) struct Thread {
 pub enum Call {
     Stat,
     Open,
-    Rename,
+    /// With its flags.
+    Rename(u32),
     Remove,
     Change,
     #[default]

@@ -82,6 +82,7 @@ impl Adapter {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
         let obstacle = self.retries.obstacle(request, name);
         let (thread, mut finds, mut may_fetch) = (request.header.thread, 0, None);
+        let (mut source, mut compared) = (self.source_before(name, request), Vec::new());
         // A move that is announced before its directory has an inode finds nothing to put right.
         let (Found { mut entry, handle }, is_private, missed) = loop {
             let heard = self.moves.heard();
@@ -89,6 +90,13 @@ impl Adapter {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
+            // What is found again was there together with the source.
+            if let Some(before) = source.as_ref().filter(|_| !compared.contains(&found.entry.file)) {
+                compared.push(found.entry.file);
+                let matters = Box::pin(self.expect_source(before, (name, found.entry.file), request)).await?;
+                source.take_if(|_| !matters || compared.len() == FINDS_MAX);
+                continue;
+            }
             if found.entry.kind != FileKind::Directory {
                 break (found, false, Vec::new());
             }

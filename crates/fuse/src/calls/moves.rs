@@ -171,7 +171,7 @@ impl Adapter {
     pub(super) async fn may_climb(&self, thread: u32, purpose: Purpose) -> bool {
         use Purpose::{Change, Look, Other, Remove, Rename};
         let (Look { climbs: false }
-        | Rename { climbs: false }
+        | Rename { climbs: false, .. }
         | Remove { climbs: false }
         | Change { climbs: false }
         | Other { climbs: false }) = purpose

@@ -41,6 +41,8 @@ struct Thread {
     turn: u64,
     /// Two different names, the later first.
     names: [Option<(Name, Sighting)>; 2],
+    /// How many of those it has looked up since its last request of another kind.
+    run: usize,
     /// The symbolic links that it has found, the latest first.
     links: Vec<FileId>,
 }
@@ -50,11 +52,29 @@ impl Sightings {
         let mut threads = self.threads.borrow_mut();
         make_room(&mut threads, |thread| thread.turn);
         self.lookups.update(|count| count + 1);
-        let Thread { turn, names, .. } = threads.entry(thread).or_default();
-        if names[0].as_ref().is_some_and(|(last, _)| *last != name) {
+        let Thread { turn, names, run, .. } = threads.entry(thread).or_default();
+        let is_another = names[0].as_ref().is_some_and(|(last, _)| *last != name);
+        if is_another {
             names.swap(0, 1);
         }
+        *run = (*run + usize::from(is_another)).clamp(1, names.len());
         (*turn, names[0]) = (self.lookups.get(), Some((name, sighting)));
+    }
+
+    /// `thread` has sent a request that is no lookup.
+    pub fn end_run(&self, thread: u32) {
+        self.threads.borrow_mut().entry(thread).and_modify(|seen| seen.run = 0);
+    }
+
+    /// What `thread` has found just before it came to `name`, with only lookups since, and whether it has asked for
+    /// `name` once already.
+    pub fn just_before(&self, thread: u32, name: &Name) -> Option<(Name, NodeId, bool)> {
+        let threads = self.threads.borrow();
+        let seen = threads.get(&thread).filter(|_| thread != 0)?;
+        let (index, (other, sighting)) =
+            seen.names[..seen.run].iter().flatten().enumerate().find(|(_, (other, _))| other != name)?;
+        let Sighting::Shared(inode) = sighting else { return None };
+        Some((other.clone(), *inode, index > 0))
     }
 
     /// Notes that `thread` has found a symbolic `link`. The kernel keeps targets, so no request need say that it follows one.

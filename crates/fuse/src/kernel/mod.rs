@@ -240,6 +240,8 @@ pub enum Purpose {
     Rename {
         /// Whether either path may have `..` in it.
         climbs: bool,
+        /// Whether it has not asked for `RENAME_NOREPLACE`.
+        may_replace: bool,
     },
     /// It removes a name.
     Remove {

@@ -24,13 +24,18 @@ pub fn purpose(thread: u32) -> Purpose {
     let change = |path| Purpose::Change { climbs: climbs(&[path]) };
     let remove = |path| Purpose::Remove { climbs: climbs(&[path]) };
     let other = |paths| Purpose::Other { climbs: climbs(paths) };
+    let rename = |paths, flags: u32| Purpose::Rename {
+        climbs: climbs(paths),
+        may_replace: flags & libc::RENAME_NOREPLACE == 0,
+    };
     match number {
         libc::SYS_openat | libc::SYS_openat2 | libc::SYS_newfstatat | libc::SYS_statx => look(1),
         libc::SYS_readlinkat | libc::SYS_faccessat | libc::SYS_faccessat2 => look(1),
         libc::SYS_chdir | libc::SYS_statfs | libc::SYS_getxattr | libc::SYS_lgetxattr => look(0),
         // The path of its interpreter is not to be seen.
         libc::SYS_execve => Purpose::Look { climbs: true },
-        libc::SYS_renameat | libc::SYS_renameat2 => Purpose::Rename { climbs: climbs(&[1, 3]) },
+        libc::SYS_renameat => rename(&[1, 3], 0),
+        libc::SYS_renameat2 => rename(&[1, 3], arguments[4] as u32),
         libc::SYS_fchmodat | SYS_FCHMODAT2 | libc::SYS_fchownat | libc::SYS_utimensat => change(1),
         libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_removexattr | libc::SYS_lremovexattr => {
             change(0)
@@ -44,7 +49,7 @@ pub fn purpose(thread: u32) -> Purpose {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => look(0),
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => Purpose::Rename { climbs: climbs(&[0, 1]) },
+        libc::SYS_rename => rename(&[0, 1], 0),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_creat | libc::SYS_mkdir => other(&[0]),
         #[cfg(target_arch = "x86_64")]

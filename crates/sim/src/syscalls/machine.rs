@@ -238,7 +238,9 @@ impl allmend_fuse::Kernel for Machine {
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
         let purpose = match self.kernel.call_of(thread) {
             Call::Stat | Call::Open => Purpose::Look { climbs: false },
-            Call::Rename => Purpose::Rename { climbs: false },
+            Call::Rename(flags) => {
+                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE }
+            }
             Call::Remove => Purpose::Remove { climbs: false },
             Call::Change => Purpose::Change { climbs: false },
             Call::Other => Purpose::Other { climbs: false },
