@@ -23,7 +23,10 @@ and moving tries that and the mount's lock for renames (`__d_unalias`), which a 
 A lookup that says `ENOENT` of the old name always unhashes the dentry that it was sent for, wherever that is by then (`lookup_fast`, `d_invalidate`), and any other answer would be false.
 A directory has one hashed dentry at a path, and no call of ours moves a program from one inode to another.
 
-Not built: the watchdog could drop every directory's dentry when its node falls silent. That would turn the old path into an error, but take `getcwd` from every job, and detach every mount, at each pause.
+A lookup cannot wait for the dentry instead of giving a second inode. Until it is answered, every other lookup of that name waits for it in the kernel (`d_alloc_parallel`), the node's own too, and only that could move the dentry.
+
+Nor would it help if the watchdog, or a node that is cut off, dropped dentries. A machine that hears nothing is in the same state whether or not a directory has been moved, and `getcwd` cannot be made to wait. If the dentry stays, the path is
+wrong for a directory that has moved. If it goes, every job in one that has not is told that it has been removed, and every mount below is detached. Only a rename that waits for as long as any machine is paused would be right in both cases.
 
 ## Test
 
