@@ -20,4 +20,4 @@ It then waits for the write-backs itself, and commits (`calls/stores.rs`). If no
 ## Cost
 
 A page that is stored to all the time is written three times a second, so a mapped file is a poor place for scratch memory. On a full volume a store is lost
-sooner. On an ordinary user's mount, [`umount` can meet the node's own call](bug-own-syncfs-made-umount-fail.md).
+sooner. Without a spare mount, [`umount` can meet the node's own call](bug-own-syncfs-made-umount-fail.md).

@@ -243,25 +243,41 @@ fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
     );
 }
 
-/// Each use could make `fusermount3 -u` fail. Root's node goes through a spare mount, which a user cannot make.
-#[test]
-fn a_users_node_that_saves_stores_never_uses_its_mount() {
-    allmend_env::known_race("bug-own-syncfs-made-umount-fail", "the node has used its mount", || {
-        // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
-        with_remounts(
-            r#"start $mount own; chmod 777 own; kill $node; wait $node
-            start setpriv --reuid nobody --regid nogroup --clear-groups $mount own
-            mkdir second; mount --bind own second
-            python3 -c 'import ctypes, mmap, os, sys, time
-stored, has_stored = os.pipe()
+/// Fails if a user's node uses its mount, after `setup`, while it saves stores. Each use could make `fusermount3 -u` fail.
+fn save_a_users_stores(setup: &str) {
+    // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
+    with_remounts(&format!(
+        r#"{setup}
+        start $mount own; chmod 777 own; kill $node; wait $node
+        start setpriv --reuid nobody --regid nogroup --clear-groups $mount own
+        mkdir second; mount --bind own second
+        python3 -c 'import ctypes, mmap, os, sys, time
+(stored, has_stored), (looked, has_looked) = os.pipe(), os.pipe()
 if not os.fork():
     os.setgid(65534); os.setuid(65534); fd = os.open("second/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old")
-    mapping = mmap.mmap(fd, 3); mapping[:] = b"new"; os.close(has_stored); time.sleep(2); os._exit(0)
+    mapping = mmap.mmap(fd, 3); mapping[:] = b"new"; os.close(has_stored); os.close(has_looked); os.read(looked, 1); os._exit(0)
 os.close(has_stored); os.read(stored, 1)
 expire = lambda: ctypes.CDLL(None).umount2(b"own", 4)
-expire(); time.sleep(1); was_used = expire(); assert os.wait()[1] == 0
-sys.exit("the node has used its mount" if was_used else 0)'"#,
-        );
+expire(); time.sleep(1); was_used = expire(); os.close(has_looked); assert os.wait()[1] == 0
+sys.exit("the node has used its mount" if was_used else 0)'"#
+    ));
+}
+
+#[test]
+fn a_users_node_that_saves_stores_never_uses_its_mount() {
+    let mut probe = Command::new("setpriv");
+    probe.args("--reuid nobody --regid nogroup --clear-groups unshare --user --mount true".split(' '));
+    if !probe.status().unwrap().success() {
+        return allmend_env::skipped("an ordinary user may have no namespaces here");
+    }
+    save_a_users_stores("");
+}
+
+#[test]
+fn nor_does_it_where_users_may_have_no_namespaces() {
+    allmend_env::known_race("bug-own-syncfs-made-umount-fail", "the node has used its mount", || {
+        // The kernel gives none to a process whose root is covered.
+        save_a_users_stores("mount --rbind / /");
     });
 }
 

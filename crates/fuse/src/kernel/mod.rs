@@ -19,6 +19,7 @@ pub mod purposes;
 pub mod reply;
 pub mod request;
 mod seal;
+mod spare;
 mod submissions;
 mod timeouts;
 mod walker;

@@ -7,8 +7,8 @@
 //! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, root finds
 //! it among the files of those callers.
 //!
-//! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So root makes that call
-//! on a *spare* mount, which is attached nowhere, and which `umount` does not count.
+//! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So it is made on a
+//! [spare](super::spare) mount, which is attached nowhere, and which `umount` does not count.
 
 #![allow(unsafe_code)]
 
@@ -23,12 +23,12 @@ use std::thread;
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
-use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
 use super::Rights;
 use super::abi::NodeId;
 use super::apart::apart;
+use super::spare::clone_mount;
 
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
@@ -134,10 +134,7 @@ impl OwnCalls {
 
     /// Makes the spare mount, unless that has been tried since the last [`OwnCalls::drop_spare`].
     pub fn make_spare(&self) -> impl Future<Output = ()> + use<> {
-        let clone = |shared: &Shared| {
-            let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-            open_tree(shared.root()?, c"", how | OpenTreeFlags::AT_EMPTY_PATH).ok().map(Arc::new)
-        };
+        let clone = |shared: &Shared| clone_mount(&shared.root()?).map(Arc::new);
         let make = || self.spawn(clone).map(|(_, root)| root).boxed_local().shared();
         self.spare.borrow_mut().get_or_insert_with(make).clone().map(drop)
     }
