@@ -15,7 +15,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{Map, Value};
 
 use crate::connect::read_chap;
-use crate::process::quit_signal;
+use crate::process::{quit_signal, raise_priority};
 
 /// Serve a shared disk over iSCSI, inject faults into it, and measure it.
 #[derive(clap::Args)]
@@ -195,7 +195,10 @@ fn fault(text: &str) -> Result<(String, Value), &'static str> {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     match action {
-        Action::Serve(args) => allmend_env::block_on(serve(args))?,
+        Action::Serve(args) => {
+            raise_priority();
+            allmend_env::block_on(serve(args))?;
+        }
         Action::Faults { served, preset, mut changes } => {
             let control = Control::new(served.dir);
             if let Some(preset) = preset {

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
-use crate::process::{QuitSignals, quit_signal, raise_file_limit};
+use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority};
 use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
@@ -108,6 +108,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
+    raise_priority();
     check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     if args.count_waits {
         allmend_env::critical_path::enable();

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getpriority_process, getrlimit, setpriority_process, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// The variable that holds the log's filter.
@@ -14,6 +14,16 @@ pub const LOG_FILTER: &str = "ALLMEND_LOG";
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Puts this thread, and those that it will start, ahead of ordinary programs, unless a priority has been chosen for it.
+///
+/// It works for all of them at once. With only the share of one, it falls behind as soon as they fill the processors.
+pub fn raise_priority() {
+    if getpriority_process(None) == Ok(0) {
+        // Only root may.
+        let _ = setpriority_process(None, -10);
+    }
 }
 
 /// Ready at the first SIGTERM or SIGINT from now on.

@@ -399,3 +399,17 @@ fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
     wait_until("the kernel to forget files", || farm.node(0).counter("/fuse/inodes") < 40_000);
     farm.finish();
 }
+
+/// Each works for all of a machine's jobs, and would fall seconds behind with the share of one.
+#[test]
+fn a_node_and_the_disk_run_ahead_of_ordinary_programs() {
+    let farm = Farm::new(1);
+    if farm.shell("nice -n -1 nice 2>&1").trim() != "-1" {
+        return allmend_env::skipped("the tests have a priority of their own, or may raise none");
+    }
+    for pid in [farm.node(0).pid(), farm.disk().pid()] {
+        let pid = rustix::process::Pid::from_raw(pid as i32);
+        assert_eq!(rustix::process::getpriority_process(pid), Ok(-10));
+    }
+    farm.finish();
+}
