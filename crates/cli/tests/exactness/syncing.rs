@@ -2,11 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
-use allmend_env::known_race;
+use allmend_env::{known_race, skipped};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::common::Farm;
+use crate::common::{Farm, Node, contents, wait_until};
 
 /// `fuse_sync_fs` tells only a server that has been offered that, which Linux 7.3 does for no plain FUSE mount.
 #[test]
@@ -35,6 +40,75 @@ fn what_was_done_before_syncfs_survives_its_node() {
         farm.node(0).kill();
         assert!(fs::read(farm.path(1, "file")).is_ok_and(|read| read == b"pixels"), "the pixels are gone");
     });
+}
+
+/// A path to the root of the node's relay for `sync`, and the number of its loop device.
+fn relay_of(node: &Node) -> (PathBuf, u32) {
+    let mut files =
+        fs::read_dir(format!("/proc/{}/fd", node.pid())).unwrap().flatten().map(|file| file.path());
+    let as_relay = |path: PathBuf| {
+        let it = statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        (it.stx_dev_major == 7 && it.stx_ino == 1).then_some((path, it.stx_dev_minor))
+    };
+    files.find_map(as_relay).expect("the node has a relay")
+}
+
+fn can_have_a_relay() -> bool {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).take(2).collect();
+    let devices = fs::read_to_string("/proc/self/mounts").unwrap();
+    (vec![6, 18]..vec![7, 4]).contains(&version)
+        && devices.contains(" /dev devtmpfs ")
+        && File::open("/dev/loop-control").is_ok()
+        && fs::read_to_string("/proc/self/uid_map").unwrap().contains("4294967295")
+}
+
+/// A plain `sync` does this to every file system in turn, and so would disturb the nodes of other tests.
+#[test]
+fn sync_waits_until_all_is_durable_or_its_caller_is_killed() {
+    if !can_have_a_relay() {
+        return skipped("this machine has no relay for sync");
+    }
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    // If the test fails, a close would wait for the failpoint.
+    let mut file = ManuallyDrop::new(File::create(node.path("file")).unwrap());
+    node.set_failpoints("fs.write_back.before_data hold");
+    let pixels = contents(1, 20_000);
+    file.write_all(&pixels).unwrap();
+    fs::create_dir(node.path("dir")).unwrap();
+    let start_sync = || {
+        let mut command = Command::new("sync");
+        command.arg("--file-system").arg(relay_of(&node).0);
+        let sync = farm.start(command);
+        sleep(Duration::from_millis(500));
+        assert!(sync.exit_status().is_none(), "sync has not waited: {}", sync.log());
+        sync
+    };
+    start_sync().kill();
+    let sync = start_sync();
+    node.clear_failpoints();
+    assert!(sync.wait().success());
+    node.kill();
+    drop(ManuallyDrop::into_inner(file));
+    assert!(fs::read(farm.path(1, "file")).unwrap() == pixels && farm.path(1, "dir").is_dir());
+    farm.finish();
+}
+
+#[test]
+fn the_loop_device_for_sync_ends_with_its_node() {
+    if !can_have_a_relay() {
+        return skipped("this machine has no relay for sync");
+    }
+    let farm = Farm::new(2);
+    let ends: [fn(&Node); 2] = [|node| node.kill(), Node::leave];
+    for (index, end) in ends.into_iter().enumerate() {
+        // Another node may take the device at once. Each use of it has a new number.
+        let number = format!("/sys/dev/block/7:{}/diskseq", relay_of(&farm.node(index)).1);
+        let first = Some(fs::read(&number).unwrap());
+        end(&farm.node(index));
+        wait_until("the loop device to be free", || fs::read(&number).ok() != first);
+    }
 }
 
 #[test]

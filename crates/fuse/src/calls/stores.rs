@@ -37,6 +37,13 @@ impl Adapter {
         }
     }
 
+    /// Makes all that programs have done on this node durable, for a `sync` that has come by the relay.
+    pub(crate) async fn sync_all(&self) {
+        self.collect_stores().await;
+        // A failure stays to be reported through the descriptors.
+        _ = self.fs.sync().await;
+    }
+
     /// Returns once every store so far has reached the file system.
     pub(super) async fn collect_stores(&self) {
         if self.may_have_dirty_pages() && !self.cache.kernel.send_dirty_pages().await {

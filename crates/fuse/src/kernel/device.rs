@@ -74,16 +74,7 @@ impl Device {
 
     /// The next request, or `None` once the file system is unmounted.
     pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        loop {
-            let mut ready = self.fd.ready(Interest::READABLE | Interest::ERROR).await?;
-            match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
-                Ok(len) => return Ok(Some(&buffer[..len])),
-                Err(Errno::AGAIN) => ready.clear_ready(),
-                Err(Errno::INTR | Errno::NOENT) => {}
-                Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
-                Err(errno) => return Err(errno.into()),
-            }
-        }
+        receive(&self.fd, buffer).await
     }
 }
 
@@ -222,6 +213,22 @@ impl Kernel for Device {
 
     fn page_bytes(&self) -> u64 {
         rustix::param::page_size() as u64
+    }
+}
+
+pub(super) async fn receive<'a>(
+    fd: &AsyncFd<impl AsRawFd + AsFd>,
+    buffer: &'a mut [u8],
+) -> io::Result<Option<&'a [u8]>> {
+    loop {
+        let mut ready = fd.ready(Interest::READABLE | Interest::ERROR).await?;
+        match rustix::io::read(fd.get_ref(), &mut *buffer) {
+            Ok(len) => return Ok(Some(&buffer[..len])),
+            Err(Errno::AGAIN) => ready.clear_ready(),
+            Err(Errno::INTR | Errno::NOENT) => {}
+            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
+            Err(errno) => return Err(errno.into()),
+        }
     }
 }
 

@@ -21,6 +21,7 @@ pub mod request;
 mod seal;
 mod spare;
 mod submissions;
+pub mod sync_relay;
 mod timeouts;
 mod walker;
 pub mod watchdog;
