@@ -1,8 +1,11 @@
 //! Promises that are still broken. Each test is expected to fail, and its bug is among the README's known issues.
 
-use allmend_env::known_bug;
-use allmend_env::sim;
-use allmend_fs::WriteAt;
+use std::time::Duration;
+
+use allmend_disk::ControllerState::{Hung, Optimized};
+use allmend_disk::{Faults, SlowRange};
+use allmend_env::{known_bug, sim, sleep, timeout};
+use allmend_fs::{Plan, WriteAt, read_superblock};
 
 use crate::rig::*;
 
@@ -30,5 +33,30 @@ fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
                 rig.kill(&sleeper);
             });
         }
+    });
+}
+
+#[test]
+fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
+    known_bug("bug-a-hung-controller-held-up-bystanders", "the bystander waited", || {
+        let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
+        on_array(2, 1, plan, 256 * MIB, async |rig| {
+            let (writer, bystander) = (rig.mount().await, rig.mount().await);
+            let other = writer.run(async |fs| put(fs, fs.root(), "other", b"").await.unwrap()).await;
+            let superblock = read_superblock(&connect(&rig.disk).await).await.unwrap();
+            let ring = superblock.journal_area(writer.fs().cluster().me().slot);
+            let slow = SlowRange { offset: ring.start, bytes: ring.end - ring.start, delay_ms: 200 };
+            let holding = Faults { unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
+            rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..holding.clone() });
+            let saved = writer.run(async |fs| put(fs, fs.root(), "frame", b"").await.unwrap());
+            sleep(Duration::from_millis(100)).await;
+            rig.disk.set_controller(0, Hung);
+            rig.disk.set_faults(holding);
+            let look = bystander.run(async move |fs| fs.getattr(other).await.unwrap());
+            let has_waited = timeout(Duration::from_secs(10), look).await.is_err();
+            rig.disk.set_controller(0, Optimized);
+            saved.await;
+            assert!(!has_waited, "the bystander waited");
+        });
     });
 }

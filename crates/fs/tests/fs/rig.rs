@@ -51,8 +51,19 @@ pub fn on_planned_volume(
     volume_bytes: u64,
     test: impl AsyncFnOnce(&Rig),
 ) -> allmend_fsck::Report {
+    on_array(1, seed, plan, volume_bytes, test)
+}
+
+pub fn on_array(
+    controllers: u16,
+    seed: u64,
+    plan: Plan,
+    volume_bytes: u64,
+    test: impl AsyncFnOnce(&Rig),
+) -> allmend_fsck::Report {
     Sim::new(seed).block_on(async {
-        let disk = SimDisk::start(Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into()), volume_bytes);
+        let host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
+        let disk = SimDisk::with_controllers(host, volume_bytes, controllers);
         let rig = Rig { disk, nodes: RefCell::default() };
         allmend_fs::mkfs(&connect(&rig.disk).await, plan, false).await.unwrap();
         test(&rig).await;
