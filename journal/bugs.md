@@ -68,7 +68,7 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: `stat` missed another node's growth while a `truncate` or `fallocate` on its own node was growing the file.** The kernel then shows no more than its own size. Found by the fault test, once in 47 million calls; the test of a waiting truncate only shrank the file. Test: `stat_shows_growth_elsewhere_while_a_call_on_the_same_node_is_growing_the_file`.
 - **FUSE: a node that kept writing a file never obeyed a `chmod` made elsewhere.** Found by reading the kernel's source; the tests changed the modes of directories and of idle files. Test: `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
 - **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. Test, of reading that line only: `a_worker_of_io_uring_is_not_taken_to_be_in_the_call_that_started_it`.
-- **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. No test.
+- **FUSE: a directory's ACL that came from its holder could outlive a change,** because attributes told without validity counted as guarding it. Found by reading. The kernel now keeps no ACL at all. Test: `a_descriptor_shows_the_acl_that_another_node_has_just_set`.
 - **A hot directory was judged by its old mode.** A holder's answer reached the kernel while this node lacked the lock on the permissions, so no recall came before the next change. Found by the fault test and, on a busy machine, in 11 of 24 runs of `a_check_that_overlaps_one_change_of_mode_does_not_miss_the_one_before`; the simulator's kernel never discards a reply for another.
 - **FUSE: a directory that was entered through a stand-in went out of step with its own inode.** Only a rename told that one of a change, and the stand-in's listing was cached with no recall to end it. Found by reading; stand-ins had been made for one rename. Test: `a_moved_directory_that_was_entered_while_its_old_parent_was_locked_stays_coherent`.
 - **FUSE: after a refused `fallocate`, `stat` on the same node showed the old count of blocks,** for up to half a second; a refused `write` could likewise leave set-ID bits showing. The kernel expects a failed call to have changed nothing. Found by reading the paths of `ENOSPC`; the one test of a refusal asked for more than the volume, which is refused before any step. Test: `what_a_refused_preallocation_has_set_aside_shows_at_once`.

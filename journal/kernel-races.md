@@ -112,7 +112,7 @@ old one: a log showed the kernel forgetting the inode between its two lookups of
 
 A lookup that cannot get a file's attributes within 30 ms answers with a guess that has no validity, so that the directory is not held up. The hour of faults on
 `5286525` had one `stat` in 154 million calls return the guess's mtime of 0. **The wrong belief** was that an answer with no validity can never be seen. We now think that
-the kernel stores the next reply's validity before its contents, and that a `stat` fell in between. That is inferred, and has not been reproduced.
+the kernel stores the next reply's validity before its contents, and that a `stat` fell in between. That is inferred. It has since been [reproduced in the simulator](bug-stat-showed-mode-0.md), and a guess now never gets a timeout.
 
 | option | |
 |---|---|
