@@ -32,6 +32,11 @@ pub trait Caller {
     /// Whether it surely has `capability` over a file of this owner and group.
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool;
 
+    /// Whether it is known to have these `rights` to a file with just these `permissions`, for reasons that cannot be told.
+    fn was_allowed(&self, _permissions: &Permissions, _rights: u32) -> bool {
+        false
+    }
+
     /// Whether the call may remove or replace the directory `victim`, or else rename onto a name that is free. A
     /// kernel marks as dead the directory that it has looked up, so that one must be the one to go.
     fn may_remove(&self, _victim: Option<FileId>) -> bool {
@@ -108,6 +113,7 @@ impl Permissions {
         let only_looks = if is_directory { rights & WRITE == 0 } else { rights == READ };
         let is_runnable = is_directory || rights & EXECUTE == 0 || self.mode & 0o111 != 0;
         let is_allowed = self.grants(caller, rights)
+            || caller.was_allowed(self, rights)
             || only_looks && self.yields_to(caller, Capability::DacReadSearch)
             || is_runnable && self.yields_to(caller, Capability::DacOverride);
         if is_allowed { Ok(()) } else { Err(Error::Denied) }

@@ -4,7 +4,7 @@
 //! something, once for each request. They are never remembered, since a thread may change them at any time.
 //!
 //! A thread outside our PID namespace cannot be looked up. But the kernel has let its call through, and that often
-//! shows what its groups are.
+//! shows what its groups are. Where it does not, that verdict stands for as long as the file's permissions do.
 
 use std::cell::OnceCell;
 
@@ -22,6 +22,8 @@ pub struct Sender<'a> {
     credentials: OnceCell<Option<Credentials>>,
     /// The groups that the kernel's checks have shown it to be in, or not to be in.
     memberships: Vec<(u32, bool)>,
+    /// The rights that those checks have allowed it, and by which permissions.
+    verdicts: Vec<(u32, Permissions)>,
     /// Whether it has `CAP_FSETID`, if the request says so.
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
@@ -54,6 +56,10 @@ impl Sender<'_> {
                 acl: stored.acl.borrow().clone(),
             };
             self.memberships.extend(judged_by.memberships_needed(self.header.uid, self.header.gid, rights));
+            // The kernel may have read a mode whose ACL has since been removed, and then found none.
+            if judged_by.acl.is_some() || stored.last_change.get().is_none() {
+                self.verdicts.push((rights, judged_by));
+            }
         }
     }
 
@@ -91,6 +97,10 @@ impl Caller for Sender<'_> {
         self.credentials().map(|known| known.groups.contains(&gid)).or_else(shown)
     }
 
+    fn was_allowed(&self, permissions: &Permissions, rights: u32) -> bool {
+        self.verdicts.iter().any(|(allowed, judged_by)| rights & !allowed == 0 && judged_by == permissions)
+    }
+
     fn may_remove(&self, victim: Option<FileId>) -> bool {
         self.doomed.iter().all(|doomed| Some(*doomed) == victim)
     }
@@ -116,6 +126,7 @@ impl Adapter {
             header: request.header,
             credentials: OnceCell::new(),
             memberships: Vec::new(),
+            verdicts: Vec::new(),
             keeps_set_id: None,
             doomed: Vec::new(),
         };

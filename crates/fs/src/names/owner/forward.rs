@@ -95,6 +95,11 @@ impl Fs {
         for (dir, _) in names {
             let permissions = self.permissions(*dir).await?;
             credentials.learn_for(caller, |credentials| permissions.check_change(credentials).is_ok());
+            // A right for which no reason can be given cannot travel.
+            if permissions.check_change(&credentials).is_err() && permissions.check_change(caller).is_ok() {
+                *tries = TRIES_MAX;
+                return Ok(None);
+            }
         }
 
         let lane = Lane::take(self, dir).await?;
