@@ -1,6 +1,6 @@
 # An ordinary user's mount went by an old mode
 
-**Open for a caller that the node may not trace, and that starts from the file itself.**
+**Open for a moment in each second, for a caller that the node may not trace and that starts from the file itself.**
 
 ## How it showed
 
@@ -16,17 +16,19 @@ Root's node stores a new mode by a `stat` of its own. An ordinary user's has no 
 A reply with a mode that the node cannot store begins a lull of up to a second, in which ACLs and writes wait (`fuse/src/cache/rights.rs`). A call by path asks again after its lookup, and no ACL crosses that.
 The mode counts as stored only after such a second reply, which ends the lull. The node also reaches a caller's working directory now, through `/proc`.
 
+A call that starts from a working directory or a descriptor sends only one request, which could be crossed before the node had read it. So a read of the ACL that finds a new mode begins the lull itself.
+
 ## What was tried
 
-A call that starts from a working directory or a descriptor sends one request, which may have been crossed before the node has read it. So may a second request that comes just as a lull ends.
+A lull must end, since nobody may ever ask for the mode. The ACLs that have waited then cross a request that is just on its way.
 `ESTALE` would make a walk ask again, but the request looks like that of `fstat`, which would fail.
 Only calls that send no further request are let through: the node checks the others again.
 
 ## Test
 
 `an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set`, in `crates/cli/tests/installing.rs`.
-`so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace` there is expected to fail.
+Also `so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace`. `and_even_if_that_programs_request_is_a_second_on_its_way` there is expected to fail.
 
 ## Cost
 
-On such a mount, a user who is not a file's owner can wait a second for his first check, or a program for its first ACL, after another node has changed its mode.
+On such a mount, a user who is not a file's owner can wait a second for his first check, after another node has changed its mode. So does each read of its ACL, until the file has been used by its path.

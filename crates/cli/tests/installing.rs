@@ -182,8 +182,13 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
 /// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
 /// through another, after `prepare`. Other programs keep reading the directory's ACL there.
 fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
+    misjudged_with_failpoints("", "[0, 0o700] * 5", prepare, check)
+}
+
+fn misjudged_with_failpoints(failpoints: &str, modes: &str, prepare: &str, check: &str) -> String {
     let script = format!(
-        r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
+        r#"echo '{failpoints}' >failpoints
+        user env ALLMEND_FAILPOINTS=/mnt/failpoints ./allmend up --dir farm --size 1G >log 2>&1 &
         until grep -qs Ctrl-C log; do kill -0 $! || {{ cat log; exit 1; }}; sleep 0.05; done
         python3 -c 'import ctypes, os, time
 os.setgid(65534); os.setuid(65534); theirs, ours = "/mnt/farm/mnt/0/dir", "/mnt/farm/mnt/1/dir"
@@ -194,7 +199,7 @@ for _ in range(3):
             try: os.getxattr(held, "system.posix_acl_access")
             except OSError: pass
 os.close(held); {prepare}; wrong = 0
-for mode in [0, 0o700] * 5:
+for mode in {modes}:
     os.chmod(theirs, mode)
     for _ in range(2): wrong += {check} != bool(mode); time.sleep(0.25)
 print("misjudged", wrong)'"#
@@ -211,8 +216,14 @@ fn an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set() {
 
 #[test]
 fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace() {
+    assert_eq!(misjudged_on_a_users_mount("os.chdir(ours)", r#"os.path.exists("..")"#), "misjudged 0");
+}
+
+#[test]
+fn and_even_if_that_programs_request_is_a_second_on_its_way() {
     allmend_env::known_race("bug-a-users-mount-goes-by-an-old-mode", "misjudged", || {
-        assert_eq!(misjudged_on_a_users_mount("os.chdir(ours)", r#"os.path.exists("..")"#), "misjudged 0");
+        let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
+        assert_eq!(misjudged_with_failpoints(slow, "[0]", "os.chdir(ours)", check), "misjudged 0");
     });
 }
 

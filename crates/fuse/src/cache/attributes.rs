@@ -113,6 +113,11 @@ impl Attributes {
         self.rights.crossed_for.take();
     }
 
+    /// Whether what was last told has been sent in a reply that the kernel may store.
+    pub(super) fn is_stored(&self) -> bool {
+        self.settled_from.get().is_some()
+    }
+
     /// Notes that the inode may hold something else than `told`.
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);

@@ -10,13 +10,14 @@
 //! An ordinary user's node can reach only what is open, or is a caller's working directory. Any other inode is given a
 //! reply that it may store, and then a *lull*, in which writes and ACLs wait too. That first reply may have been crossed
 //! already. But a call by path asks again before it checks, and that request begins and ends in the lull.
+//! An ACL that is read while such an inode has an old mode begins a lull too, so that it crosses not even the first request.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, reached, sleep, timeout};
-use allmend_fs::Attr;
+use allmend_fs::{Attr, Permissions};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
@@ -83,11 +84,17 @@ impl StoredRights {
         self.storing.try_lock().is_err()
     }
 
+    /// The lull that has yet to pass, or a new one.
+    fn present_lull(&self) -> RefMut<'_, Box<Lull>> {
+        RefMut::map(self.lull.borrow_mut(), |lull| {
+            lull.take_if(|lull| lull.has_passed());
+            lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }))
+        })
+    }
+
     /// Notes a reply with them, where the node cannot store them itself. Whether nothing can cross it.
     pub(super) fn is_in_lull(&self, reply: Rc<Receipt>) -> bool {
-        let mut lull = self.lull.borrow_mut();
-        lull.take_if(|lull| lull.has_passed());
-        let lull = lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }));
+        let mut lull = self.present_lull();
         let is_safe = !lull.threads.insert(reply.thread()) || self.crossed_for.get() == Some(reply.thread());
         if is_safe {
             (lull.end, lull.stored_by) = (now() + WAIT_MAX, Some(reply));
@@ -175,6 +182,22 @@ impl Cache {
             inode.attributes.replace(to_wire(attr));
             inode.attributes.unsettle();
             Box::pin(self.store_rights(inode)).await;
+        }
+    }
+
+    /// Holds back an ACL of a file that has these `present` permissions, if its inode has others and the node cannot store
+    /// them. Its notification could cross a request that has yet to be read.
+    pub async fn make_way_for_rights(&self, inode: &Inode, present: &Permissions) {
+        let (state, &Permissions { mode, uid, gid, .. }) = (&inode.attributes, present);
+        let is_behind = || {
+            rights_in(&state.told()) != Rights { mode, uid, gid }
+                || state.rights.are_behind.get() && !state.is_stored()
+        };
+        let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
+        if is_behind() && !is_open && self.kernel.rights_of(inode.id, false).await.is_none() && is_behind() {
+            state.rights.present_lull();
+            state.rights.outlast_storing().await;
+            self.hear_backlog().await;
         }
     }
 
