@@ -72,6 +72,7 @@ const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
     (200, "a full volume refused a page of a file that was being recalled"),
     (200, "a node left in a famine"),
     (200, "the kernel discarded the attributes in a reply"),
+    (200, "a check did not wait for a directory's owner"),
     (5000, "the kernel settled a rename by itself"),
 ];
 
