@@ -1,6 +1,6 @@
 # A file's new owner was refused a change through an old descriptor
 
-**Open for a file's `O_PATH` descriptor, and until the `chown` returns.**
+**Open until the `chown` returns, and a moment longer for a file's `O_PATH` descriptor.**
 
 ## How it showed
 
@@ -19,7 +19,7 @@ No node knows which others have a directory open. So its `chown` is told to all,
 
 ## What was tried
 
-No node knows which others have a file open with `O_PATH`, since that takes no pin.
+No node knows which others have a file open with `O_PATH`, since that takes no pin. So all are told of its new user, and none of those is waited for: a silent node would hold up every `chown`.
 A node that is dead or cut off misses the news too. Its kernel refuses without sending a request, so it says `EPERM` where it should say `ENOTCONN`. The scene `unseen` of `tests/promises` shows that.
 Until the `chown` returns, one node can obey the new owner while another still refuses him. Holding the lock for longer would not close that: each kernel refuses all but one user, and no two can be given the new one at the same instant.
 The simulator excepts and counts these, and a `chown` whose caller was killed (`DEAD_OWNER` and `old_owner` in `sim/src/syscalls`).
@@ -31,11 +31,13 @@ The `chown` then waited for only a second, and now waits for 30. That run now pa
 `a_new_owner_sets_an_acl_through_an_old_descriptor` in `crates/cli/tests/exactness/unasked.rs`, and `a_new_owner_is_obeyed_at_once` in `rights.rs` beside it.
 In `crates/cli/tests/permissions.rs`: `a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner`, the two each that begin `a_chown_waits` and `the_owner_of_a_withheld`,
 `a_directorys_new_owner_is_obeyed_through_an_old_descriptor` and `the_new_owner_of_a_withheld_file_may_take_it_out_of_a_sticky_directory`.
-Two there are expected to fail: `a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all`
+`a_new_owner_is_obeyed_through_a_path_descriptor_once_its_node_has_heard_of_him` expects the refusal before that.
+Two more there are expected to fail: `a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all`
 and `a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right`.
 
 ## Cost
 
 A message in version 6 of the protocol. A `chown` of a file that other nodes have open takes a round trip to them, and waits for one that is silent until it is fenced, or for 30 s.
 A `chown` of a directory that any other node has used sends a message to every node, and waits for a silent one that has the directory until its lease is void.
+So many messages go for a file too, if its user changes. Each node whose kernel has the file or the directory then fetches its lock.
 A `mkdir` or an exclusive create that meets another user's file, whose lock is withheld, keeps its directory locked on that machine for up to a second, once.

@@ -201,6 +201,32 @@ fn a_directorys_new_owner_is_obeyed_through_an_old_descriptor() {
     farm.finish();
 }
 
+/// What user 7000 is told when he gives the file of an `O_PATH` descriptor to himself.
+fn chown_as_new_owner(place: &rustix::fd::OwnedFd) -> rustix::io::Result<()> {
+    let user = Uid::from_raw(7000);
+    in_parallel(1, |_| {
+        rustix::thread::set_thread_uid(user)?;
+        rustix::fs::chownat(place, "", Some(user), None, rustix::fs::AtFlags::EMPTY_PATH)
+    })[0]
+}
+
+#[test]
+fn a_new_owner_is_obeyed_through_a_path_descriptor_once_its_node_has_heard_of_him() {
+    let farm = Farm::new(2);
+    farm.shell("touch 0/file; stat 1/file");
+    let place = rustix::fs::open(farm.path(1, "file"), rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    farm.node(1).set_failpoints("fs.given_away.begin hold");
+    farm.shell("chown 7000 0/file");
+    let early = chown_as_new_owner(&place);
+    farm.node(1).set_failpoints("");
+    wait_until("the new owner to be obeyed", || chown_as_new_owner(&place).is_ok());
+    drop(place);
+    farm.finish();
+    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+        assert_eq!(early, Ok(()))
+    });
+}
+
 /// What user 7000 is told when he changes the mode of `file`.
 fn fchmod_as_new_owner(file: &File) -> rustix::io::Result<()> {
     in_parallel(1, |_| {

@@ -86,6 +86,7 @@ impl Fs {
             let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
             let to_tell = self.to_tell_of_shrinking(&locked, change.size.unwrap_or(u64::MAX)).await?;
             let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
+            let has_new_user = change.uid.is_some_and(|uid| uid != locked.fields().uid.get());
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
             if change.permissions.is_some() {
@@ -98,6 +99,9 @@ impl Fs {
                 let mut edit = Edit::new(self, &locked, space);
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
+            }
+            if has_new_user && !file.is_directory() {
+                self.spread_new_owner(&to_tell_of_owner, file);
             }
             Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner))
         });

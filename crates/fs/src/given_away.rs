@@ -5,7 +5,8 @@
 //! former owner is refused under the lock.
 //!
 //! Nobody is known to have a directory open. So all nodes are told, as of a move, and those are waited for whose kernels
-//! have it, unless they have lost their leases.
+//! have it, unless they have lost their leases. All are told of a file's new user too, for the sake of `O_PATH`, but
+//! only its openers are waited for.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,7 +45,20 @@ impl Fs {
         _ = self.await_telling(file, timeout(PATIENCE, tell).map(|_| Ok(()))).await;
     }
 
-    /// The same for a directory.
+    /// Starts to tell all nodes but its `openers` that `file` has another user, if any can have seen it.
+    pub(crate) fn spread_new_owner(&self, openers: &[NodeId], file: FileId) {
+        if self.locks.is_unheard_of(Lock::File(file).key()) {
+            return;
+        }
+        for node in self.cluster.view().members.iter().map(|member| member.node) {
+            let listens = self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::NEW_OWNERS);
+            if listens && node != self.cluster.me() && !openers.contains(&node) {
+                drop(self.cluster.call(node, peers::GIVEN_AWAY, peers::encode(&file)));
+            }
+        }
+    }
+
+    /// Tells all nodes that `dir` has another owner or group.
     pub(crate) async fn tell_of_directorys_new_owner(&self, dir: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !self.locks.is_unheard_of(Lock::File(dir).key()))
         else {
@@ -71,7 +85,7 @@ impl Fs {
         self.serve(peers::GIVEN_AWAY, async |fs, _, file: FileId| {
             failpoint("fs.given_away.begin").await;
             if let Some(kernel) = fs.kernel_cache()
-                && (fs.is_open(file) || file.is_directory() && kernel.knows(file))
+                && (fs.is_open(file) || kernel.knows(file))
                 && let Ok(attr) = fs.getattr(file).await
             {
                 kernel.given_away(attr).await;

@@ -38,7 +38,7 @@ pub trait KernelCache {
         false
     }
 
-    /// Another node has given a file that is open here, or a directory that it knows, another owner or group.
+    /// Another node has given a file that it knows another owner or group.
     fn given_away(&self, _attr: crate::Attr) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }

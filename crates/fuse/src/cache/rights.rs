@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, reached, sleep, timeout};
+use allmend_env::{Instant, now, reached, sleep, spawn, timeout};
 use allmend_fs::{Attr, Permissions};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -34,6 +34,9 @@ const LOOK_AFTER: Duration = Duration::from_millis(20);
 /// How long the node tries to store them, unless the file is open. Its `stat` of an open file may be waiting for a call
 /// that is itself held back. Any other waits only for a processor.
 const STORE_MAX: Duration = Duration::from_secs(10);
+
+/// So many of the inodes of a file that is not open are given its new owner. Each takes a thread.
+const ALIASES_MAX: usize = 16;
 
 /// What `stat` shows for an id that the node's user namespace does not have.
 const OVERFLOW_ID: u32 = 65534;
@@ -178,10 +181,26 @@ impl Cache {
         if !file.any_inode(is_behind) {
             return;
         }
-        for inode in file.inodes().iter().filter(|inode| is_behind(inode)) {
+        let behind = Vec::from_iter(file.inodes().into_iter().filter(|inode| is_behind(inode)));
+        // All at once, since after a wait `attr` may be older than what an inode has been told.
+        for inode in &behind {
             inode.attributes.replace(to_wire(attr));
             inode.attributes.unsettle();
+        }
+        for inode in &behind {
             Box::pin(self.store_rights(inode)).await;
+        }
+    }
+
+    /// Starts to do the same for a file's other inodes, which may be open with `O_PATH`.
+    pub(super) fn send_owner(&self, file: &File, attr: &Attr) {
+        let Some(this) = self.this.upgrade().filter(|_| !file.id.is_directory()) else { return };
+        let is_behind = |inode: &Rc<Inode>| inode.opens.get() == 0 && inode.attributes.told().uid != attr.uid;
+        for inode in file.inodes().into_iter().filter(is_behind).take(ALIASES_MAX) {
+            inode.attributes.replace(to_wire(attr));
+            inode.attributes.unsettle();
+            let this = this.clone();
+            spawn(async move { this.store_rights(&inode).await });
         }
     }
 
