@@ -87,6 +87,10 @@ impl StoredRights {
         self.storing.try_lock().is_err()
     }
 
+    fn is_lull(&self) -> bool {
+        self.lull.borrow().as_ref().is_some_and(|lull| !lull.has_passed())
+    }
+
     /// The lull that has yet to pass, or a new one.
     fn present_lull(&self) -> RefMut<'_, Box<Lull>> {
         RefMut::map(self.lull.borrow_mut(), |lull| {
@@ -110,7 +114,7 @@ impl StoredRights {
         if self.are_being_stored() {
             drop(Box::pin(self.storing.lock()).await);
         }
-        while self.lull.borrow().as_ref().is_some_and(|lull| !lull.has_passed()) {
+        while self.is_lull() {
             Box::pin(sleep(LOOK_AFTER)).await;
         }
     }
@@ -205,19 +209,27 @@ impl Cache {
     }
 
     /// Holds back an ACL of a file that has these `present` permissions, if its inode has others and the node cannot store
-    /// them. Its notification could cross a request that has yet to be read.
-    pub async fn make_way_for_rights(&self, inode: &Inode, present: &Permissions) {
+    /// them. Its notification could cross a request that has yet to be read. True if they have been stored meanwhile.
+    pub async fn make_way_for_rights(&self, inode: &Inode, present: &Permissions) -> bool {
         let (state, &Permissions { mode, uid, gid, .. }) = (&inode.attributes, present);
         let is_behind = || {
             rights_in(&state.told()) != Rights { mode, uid, gid }
                 || state.rights.are_behind.get() && !state.is_stored()
         };
         let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
-        if is_behind() && !is_open && self.kernel.rights_of(inode.id, false).await.is_none() && is_behind() {
-            state.rights.present_lull();
-            state.rights.outlast_storing().await;
-            self.hear_backlog().await;
+        let is_out_of_reach =
+            async || matches!(timeout(WAIT_MAX, self.kernel.rights_of(inode.id, false)).await, Ok(None));
+        if !is_behind() || is_open || !is_out_of_reach().await || !is_behind() {
+            return false;
         }
+        state.rights.present_lull();
+        while state.rights.is_lull() {
+            // The lull passes with a receipt, which comes in late unless it is asked for.
+            _ = timeout(LOOK_AFTER, inode.file.receipts.wait(&*self.kernel)).await;
+            sleep(LOOK_AFTER).await;
+        }
+        self.hear_backlog().await;
+        state.is_stored()
     }
 
     /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.
