@@ -12,7 +12,7 @@ that read failed, the caller counted as one whose rings cannot be seen, and its 
 
 ## Fix
 
-If a read fails, the node lists the rings again, and disregards one that has gone (`fuse/src/kernel/submissions.rs`).
+[A ring that cannot be read hides no other](bug-an-unreadable-ring-hid-the-others.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `RWF_APPEND` overwrote another node's appends, or left a hole
 
-Open for callers that the node may not trace, and for io_uring before Linux 6.10.
+Open for callers that the node may not trace.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ If that does not settle it, the write may fill a hole, and otherwise fails with 
 
 For the rest. `generic_write_checks` puts `i_size` in place of the offset, and `fuse_write_flags` adds only `O_DSYNC` and `O_SYNC` to the descriptor's flags. No request comes before that.
 So two nodes that each append a byte to an empty file send the very same requests as two that each write a byte at offset 0, and the file must have two bytes in one case and one in the other.
-Only an error is right in both, and that would fail two jobs that save one file at once. A ring that is mapped by page frames, as before Linux 6.10, cannot be read through `/proc`.
+Only an error is right in both, and that would fail two jobs that save one file at once. A ring that is mapped by page frames, as before Linux 6.10, cannot be read through `/proc`, so [its writes are all in doubt](bug-an-unreadable-ring-hid-the-others.md).
 
 ## Test
 

@@ -222,6 +222,37 @@ fn an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing
     farm.finish();
 }
 
+/// Appends through the second of two rings, once it has made one of them unreadable. It exits with the call's error.
+const APPEND_BESIDE_A_HIDDEN_RING: &str = "import ctypes, mmap, os, struct, sys
+call, log, data = ctypes.CDLL(None).syscall, os.open(sys.argv[1], os.O_WRONLY), ctypes.create_string_buffer(b'b')
+def ring():
+    layout = (ctypes.c_uint32 * 30)()
+    fd = call(425, 1, layout)
+    return fd, layout, mmap.mmap(fd, 4096), mmap.mmap(fd, 64, offset=0x10000000)
+rings = [ring(), ring()]
+fd, layout, queues, entries = rings[1]
+entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, log, 0, ctypes.addressof(data), 1, os.RWF_APPEND)
+struct.pack_into('I', queues, layout[11], 1)
+rings[int(sys.argv[2])][3].madvise(mmap.MADV_DONTNEED)
+call(426, fd, 1, 1, 1, None, None)
+sys.exit(max(0, -struct.unpack_from('Qi', queues, layout[25])[1]))";
+
+#[test]
+fn an_append_by_io_uring_overwrites_nothing_though_a_ring_of_its_program_cannot_be_read() {
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
+    }
+    let farm = Farm::new(2);
+    for (hidden, code, bytes) in [("0", 0, "ab"), ("1", libc::EIO, "a")] {
+        File::create(farm.path(0, "log")).unwrap();
+        let (mut job, mut status) = (std::process::Command::new("python3"), None);
+        job.args(["-c", APPEND_BESIDE_A_HIDDEN_RING]).arg(farm.path(0, "log")).arg(hidden);
+        append_during(&farm, "fuse.write.begin", b"a", || status = job.status().unwrap().code());
+        assert_eq!((status, &*fs::read_to_string(farm.path(1, "log")).unwrap()), (Some(code), bytes));
+    }
+    farm.finish();
+}
+
 /// Writes at offset 1 on node 0, and does `meanwhile` before the node begins with that. The ring keeps no trace of the write.
 fn overwrite_by_a_busy_ring(farm: &Farm, file: &File, meanwhile: impl FnOnce()) -> Result<usize, Errno> {
     let node = farm.node(0);

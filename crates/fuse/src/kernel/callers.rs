@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use super::procfs::read;
-use super::submissions::{self, Operation, Submission};
+use super::submissions::{self, Operation, Submission, Submissions};
 use super::{Buffer, MappedPart};
 
 /// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
@@ -55,10 +55,10 @@ pub(super) fn hex(word: &str) -> Option<u64> {
 }
 
 /// The asynchronous operations that `thread` may be carrying out in `call`. `None` if there are none to be seen.
-pub(super) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> Option<Vec<Submission>> {
+pub(super) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> Option<Submissions> {
     match call {
         Some((libc::SYS_io_submit, [_, count, address, ..])) => submissions::of_aio(memory, count, address),
-        _ => submissions::of_rings(thread, memory),
+        _ => submissions::of_rings(thread, call.is_none_or(|it| it.0 == libc::SYS_io_uring_enter), memory),
     }
 }
 
@@ -88,7 +88,7 @@ pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> B
     let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
     let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
-        let all = submissions(thread, call, &memory).unwrap_or_default();
+        let all = submissions(thread, call, &memory).unwrap_or_default().all;
         return buffer_among(&all, &memory, &mut descriptors, &mappings, ino, bytes);
     };
     let segments = memory.buffer(!matches!(number, libc::SYS_read | libc::SYS_pread64), address, count);
@@ -144,10 +144,18 @@ impl Memory {
         Self(thread, Default::default())
     }
 
+    fn file(&self) -> Option<&File> {
+        self.1.get_or_init(|| File::open(format!("/proc/{}/mem", self.0)).ok()).as_ref()
+    }
+
+    /// Whether the node may look at it.
+    pub fn is_open(&self) -> bool {
+        self.file().is_some()
+    }
+
     pub fn read(&self, address: u64, length: usize) -> Option<Vec<u8>> {
-        let file = self.1.get_or_init(|| File::open(format!("/proc/{}/mem", self.0)).ok()).as_ref()?;
         let mut bytes = vec![0; length];
-        file.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+        self.file()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
     }
 
     pub fn words(&self, address: u64, count: usize) -> Option<Vec<u64>> {

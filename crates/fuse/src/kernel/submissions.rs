@@ -46,33 +46,42 @@ impl Submission {
     }
 }
 
-/// Those of an `io_submit` with this `count` and `address`.
-pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Vec<Submission>> {
-    let pointers = memory.words(address, count.min(BLOCKS_MAX) as usize)?;
-    Some(pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?)).collect())
+/// What can be seen of a caller's operations.
+#[derive(Default)]
+pub struct Submissions {
+    pub all: Vec<Submission>,
+    /// Whether it may have a ring that cannot be read, as none can before Linux 6.10.
+    pub has_hidden: bool,
 }
 
-/// Those in the busy rings of `thread`. `None` if it has no ring, or one cannot be read, as before Linux 6.10.
-pub fn of_rings(thread: u32, memory: &Memory) -> Option<Vec<Submission>> {
-    let before = maps(thread);
-    let entries_of = |ring, addresses: &Range<u64>| {
-        let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize)?;
-        let counters =
-            parts_at(&before, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
-        Some(if counters.is_some_and(|it| is_idle(&it)) { Vec::new() } else { entries })
-    };
-    let mut all = None;
-    for (ring, addresses) in parts_at(&before, ENTRIES_OFFSET) {
-        // The program's other threads run on, and may close a ring, or make another in its place.
-        let is_there = || parts_at(&maps(thread), ENTRIES_OFFSET).any(|it| it == (ring, addresses.clone()));
-        let entries = match entries_of(ring, &addresses) {
-            Some(entries) => entries,
-            None if is_there() => entries_of(ring, &addresses)?,
-            None => continue,
-        };
-        all.get_or_insert_with(Vec::new).extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry));
+/// Those of an `io_submit` with this `count` and `address`.
+pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Submissions> {
+    let pointers = memory.words(address, count.min(BLOCKS_MAX) as usize)?;
+    let all = pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?));
+    Some(Submissions { all: all.collect(), has_hidden: false })
+}
+
+/// Those in the busy rings of `thread`. `None` if it may not be looked at, or shows no sign of a ring.
+///
+/// One that `is_in_a_ring` has one even if none is mapped: it may be in the program's own memory, or have been closed.
+pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Submissions> {
+    let maps = maps(thread);
+    let rings = Vec::from_iter(parts_at(&maps, ENTRIES_OFFSET));
+    // A thread of the kernel's own has no maps.
+    if maps.is_empty() || !memory.is_open() || rings.is_empty() && !is_in_a_ring {
+        return None;
     }
-    all
+    let mut found = Submissions { all: Vec::new(), has_hidden: rings.is_empty() };
+    for (ring, addresses) in rings {
+        let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize);
+        let counters = parts_at(&maps, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
+        match entries {
+            _ if counters.is_some_and(|it| is_idle(&it)) => {}
+            Some(entries) => found.all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry)),
+            None => found.has_hidden = true,
+        }
+    }
+    Some(found)
 }
 
 fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::abi::TRANSFER_BYTES_MAX;
 use super::callers::{Descriptors, Memory, registers, submissions};
 use super::procfs::read;
-use super::submissions::{Operation, Submission};
+use super::submissions::{Operation, Submission, Submissions};
 use super::{Place, Write, WriteCall};
 
 /// See [`Kernel::write_call`](super::Kernel::write_call).
@@ -32,7 +32,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
         }
         _ => {
             return placed(match submissions(write.thread, call, &memory) {
-                Some(all) => place_among(write, &all, &memory),
+                Some(seen) => place_among(write, &seen, &memory),
                 None => Place::Unknown,
             });
         }
@@ -56,9 +56,10 @@ fn place_by(write: &Write, flags: u32) -> Place {
 }
 
 /// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
-fn place_among(write: &Write, all: &[Submission], memory: &Memory) -> Place {
+fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
     let mut descriptors = Descriptors::of(write.thread);
-    let (appends, mut plain): (Vec<_>, Vec<_>) = all
+    let (appends, mut plain): (Vec<_>, Vec<_>) = seen
+        .all
         .iter()
         .filter(|it| it.operation == Operation::Write)
         .filter(|it| it.fd.and_then(|fd| descriptors.field(fd, "ino:")).is_none_or(|ino| ino == write.ino))
@@ -78,7 +79,8 @@ fn place_among(write: &Write, all: &[Submission], memory: &Memory) -> Place {
             && memory.gather(&segments).is_some_and(|it| it == write.data)
             || is_long(it)
     };
-    match (appends.iter().any(fits), plain.iter().any(|it| appends.is_empty() || fits(it))) {
+    let has_no_append = appends.is_empty() && !seen.has_hidden;
+    match (appends.iter().any(fits), plain.iter().any(|it| has_no_append || fits(it))) {
         (true, false) => Place::End,
         (false, true) => Place::Offset,
         _ => Place::Doubtful,
@@ -128,7 +130,7 @@ pub fn asks_to_truncate(thread: u32, size: u64) -> Option<bool> {
         // A ring's own truncate is always left to a worker.
         Some((libc::SYS_io_submit | libc::SYS_io_uring_enter, _)) => Some(false),
         call => match submissions(thread, call, &Memory::of(thread)) {
-            Some(all) if call.is_none() => {
+            Some(Submissions { all, .. }) if call.is_none() => {
                 let is_there =
                     all.iter().any(|it| it.operation == Operation::Truncate && it.offset == Some(size));
                 (!is_there).then_some(false)
