@@ -7,6 +7,7 @@ pub mod board;
 mod callers;
 mod combing;
 pub mod device;
+mod ends;
 mod forced;
 pub mod handshake;
 pub mod mountpoint;
@@ -148,7 +149,7 @@ pub trait Kernel {
         Box::pin(std::future::pending())
     }
 
-    /// Has the pages of an open file dropped if the node falls silent or ends, for as long as the result lives.
+    /// Has the pages of an open file dropped, and its end hidden, if the node falls silent or ends. That lasts as long as the result.
     fn post(&self, _inode: NodeId) -> Option<Posted> {
         None
     }
