@@ -1,10 +1,10 @@
 # A running program was kept from writers on its own node only
 
-Open for a writer that was there first, and for leases.
+Open for leases, and where execute bits change meanwhile.
 
 ## How it showed
 
-`cp` on one node overwrote a program that was running on another, where ext4 says `ETXTBSY`.
+`cp` on one node overwrote a program that was running on another, where ext4 says `ETXTBSY`. And a program could be started while another node was still writing it.
 
 ## Cause
 
@@ -15,18 +15,25 @@ The kernel counts writers and runners on its own inode, and FUSE has no request 
 An `OPEN` for `execve` is marked, so each node knows what it runs. Whoever opens a file with an execute bit for writing, or truncates it by name, takes its lock
 exclusively and asks the nodes that have it open (`fs/src/data/running.rs`).
 
+Starters must not ask each other, or every renderer would wait for any silent node that runs it. So a node that has a program open for writing registers with the lock table before the file's exclusive lock leaves it.
+A starter asks the table who has done so, and asks those. It remembers that there is no writer for as long as it keeps the file's lock.
+
 ## What was tried
 
-The other direction has not been built. Only the exclusive lock shows who has a file open, so every start of a renderer would take its pages from all the nodes that run it, and wait for any that is silent.
-A mark on the inode would avoid that, and change the format. A program whose execute bits are cleared while it runs is not guarded either.
+Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits are cleared while it runs can be written. And a writer is unknown from the time when another node sets them until its next write.
+
+## Why there is no fix for leases
 
 `fcntl(F_SETLEASE)` goes to `generic_setlease`, and sends no request.
 
 ## Test
 
-`a_running_program_is_kept_from_writers_on_every_node_until_it_ends`, in `crates/cli/tests/sharing.rs`.
-For the rest, `a_program_that_another_node_has_open_for_writing_does_not_start`, in `open_bugs.rs`.
+`a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `crates/cli/tests/sharing.rs`.
+For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing`, in `open_bugs.rs`.
 
 ## Cost
 
 A new message, in version 6 of the protocol. To open an executable file for writing waits for every node that has it open, and for a silent one until that is fenced.
+
+Another in version 7. A writer on an older node is not found. A node's first start of a program takes a round trip to the lock table, and so does the first handoff of one that is being written.
+A start waits for a silent writer until that is fenced, and is refused only after 0.25 s.

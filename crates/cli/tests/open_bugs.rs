@@ -38,12 +38,12 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
 }
 
 #[test]
-fn a_program_that_another_node_has_open_for_writing_does_not_start() {
-    known_bug("bug-running-program-is-guarded-on-one-node", "it was started", || {
+fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
+    known_bug("bug-running-program-is-guarded-on-one-node", "it was granted", || {
         let farm = Farm::new(2);
-        farm.shell("cp /bin/true 0/true");
-        let _writer = File::options().write(true).open(farm.path(1, "true")).unwrap();
-        assert!(std::process::Command::new(farm.path(0, "true")).status().is_err(), "it was started");
+        let _writer = File::create(farm.path(1, "file")).unwrap();
+        let lease = "import fcntl, os; fcntl.fcntl(os.open('0/file', 0), fcntl.F_SETLEASE, fcntl.F_RDLCK)";
+        assert_ne!(farm.shell(&format!("python3 -c \"{lease}\" 2>&1 || true")), "", "it was granted");
     });
 }
 

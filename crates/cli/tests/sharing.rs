@@ -243,6 +243,19 @@ fn a_file_of_terabytes_keeps_its_holes() {
 }
 
 #[test]
+fn a_program_does_not_start_while_another_node_has_it_open_for_writing() {
+    let farm = Farm::new(3);
+    let script =
+        "starts() { for node in 0 2; do env $node/$1 2>&1 | grep -c 'Text file busy' || true; done; }
+        cp /bin/true 0/old; 0/old; 2/old
+        exec 3>>1/old 4<1/old; starts old; exec 3>&-; starts old
+        exec 3>>1/old; starts old; exec 3>&- 4<&-
+        exec 3>1/new; cat /bin/true >&3; chmod +x 1/new; starts new; exec 3>&-; starts new";
+    assert_eq!(farm.shell(&format!("export LC_ALL=C; {script}")).replace('\n', ""), "1100111100");
+    farm.finish();
+}
+
+#[test]
 fn a_running_program_is_kept_from_writers_on_every_node_until_it_ends() {
     let farm = Farm::new(2);
     // In other processes, since a child of this one could keep a copy of a descriptor.

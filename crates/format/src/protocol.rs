@@ -32,6 +32,9 @@ impl Protocols {
     /// The first version in which a node says whether it is running a program.
     pub const PROGRAMS: u16 = 6;
 
+    /// The first version in which a node says whether it has a program open for writing.
+    pub const WRITERS: u16 = 7;
+
     /// The first version in which a node keeps a place in line for another's wait for an advisory lock.
     pub const LINES: u16 = 5;
 

@@ -25,7 +25,7 @@ pub enum Error {
     Invalid,
     #[error("the operation is not permitted")]
     NotPermitted,
-    #[error("a program is running from the file")]
+    #[error("the file cannot be both run and written")]
     Running,
     #[error("the file's permissions forbid it")]
     Denied,

@@ -48,6 +48,11 @@ pub trait KernelCache {
         false
     }
 
+    /// Whether `file` is open for writing.
+    fn is_being_written(&self, _file: FileId) -> bool {
+        false
+    }
+
     /// Whether a program is running from `file`.
     fn is_running(&self, _file: FileId) -> bool {
         false

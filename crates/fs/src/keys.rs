@@ -31,7 +31,8 @@ pub enum Lock {
     Growth,
     /// The turn to give space back to a thin disk (see `space::unmap`). Its holder waits for no other lock.
     Unmapping,
-    /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`).
+    /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
+    /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
 }
 
@@ -45,7 +46,7 @@ impl fmt::Display for Lock {
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
-            Self::Presence(inode) => write!(f, "the list of nodes that know directory inode {inode}"),
+            Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }

@@ -71,6 +71,9 @@ pub const FREED: Channel = Channel(54);
 /// Is one of your programs running from this file?
 pub const RUNS: Channel = Channel(59);
 
+/// Have you this program open for writing?
+pub const WRITES: Channel = Channel(60);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

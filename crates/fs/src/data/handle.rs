@@ -13,7 +13,7 @@ use allmend_locks::Pin;
 use crate::advisory::Locking;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
-use crate::{Attr, Caller, Error, Fs, Result};
+use crate::{Attr, Caller, Error, Fs, Presence, Result};
 
 /// What all handles on one file share.
 pub(crate) struct OpenFile {
@@ -23,6 +23,8 @@ pub(crate) struct OpenFile {
     pub(super) failures: RefCell<(u32, Option<Error>)>,
     /// Whether it was made without a name, and has never had one.
     is_linkable: Cell<bool>,
+    /// Lets whoever starts it find this node, if that has had it open for writing.
+    pub(super) writing: RefCell<Option<Presence>>,
     _pin: Pin,
 }
 
@@ -73,6 +75,9 @@ impl Fs {
         let (opened, is_program) = restart_if_void(async || {
             let locked = self.shared(file).await?;
             locked.permissions(self).await?.check(caller, rights)?;
+            if rights == crate::EXECUTE && !locked.lacks_writers.get() {
+                Box::pin(self.expect_no_writer(&locked)).await?;
+            }
             Ok(((self.handle(&locked), self.attr(&locked)), locked.is_program()))
         })
         .await?;
@@ -161,6 +166,7 @@ impl Fs {
                 fs: self.this.clone(),
                 failures: RefCell::default(),
                 is_linkable: Cell::new(false),
+                writing: RefCell::default(),
                 _pin: locked.guard().pin(),
             });
             self.open_files.borrow_mut().insert(locked.id, Rc::downgrade(&open));

@@ -1,13 +1,25 @@
-//! Keeping writers from a program that runs on another node, as a kernel does for its own (`ETXTBSY`).
+//! Keeping a program's writers and those who run it apart, as a kernel does on one machine (`ETXTBSY`).
 //!
 //! A running program has its file open, so its node is among those that the exclusive lock shows to have a pin. The
-//! writer asks them. To start a program asks nobody, since any number of nodes do that at once.
+//! writer asks them.
+//!
+//! Any number of nodes start a program at once, so they must neither take that lock nor ask each other. But a writer has
+//! had it, and before it goes, the writer's node pins the file's [`Lock::Presence`]. A starter asks only the nodes that
+//! have that pin. If there is no writer, none can come while the starter keeps its lock.
 
+use std::time::Duration;
+
+use allmend_env::{now, sleep};
 use allmend_format::{FileId, Protocols};
+use allmend_locks::Mode;
 use futures::future::join_all;
 
-use crate::inode::{Exclusive, Inode};
-use crate::{Error, FileKind, Fs, Result, peers};
+use crate::inode::{Exclusive, Inode, Shared};
+use crate::{Error, FileKind, Fs, Lock, Presence, Result, peers};
+
+/// A `close` does not wait for its `RELEASE`, which the kernel may hold back behind a read-ahead.
+const CLOSING_MAX: Duration = Duration::from_millis(250);
+const CLOSING_POLL: Duration = Duration::from_millis(5);
 
 impl Inode {
     pub(crate) fn is_program(&self) -> bool {
@@ -28,7 +40,58 @@ impl Fs {
         }
     }
 
+    /// Fails if another node has `file` open for writing. Those that are asked need no lock for their answer.
+    pub(crate) async fn expect_no_writer(&self, file: &Shared) -> Result<()> {
+        if self.locks.is_unheard_of(Lock::File(file.id).key()) {
+            return Ok(());
+        }
+        let mut nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
+        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::WRITERS));
+        let writes = async |node| {
+            let answer = self.unless_unrecoverable(node, self.ask(node, peers::WRITES, &file.id));
+            matches!(answer.await, Ok(Some(true)))
+        };
+        let answers = tokio::select! {
+            biased;
+            answers = join_all(nodes.into_iter().map(writes)) => answers,
+            stopped = self.cluster.stopped() => return Err(stopped.into()),
+        };
+        file.lacks_writers.set(!answers.contains(&true));
+        if file.lacks_writers.get() { Ok(()) } else { Err(Error::Running) }
+    }
+
+    /// Must come before the exclusive lock of a `program` goes.
+    pub(crate) async fn register_if_writing(&self, program: FileId) {
+        let is_due = || {
+            self.is_being_written(program)
+                && self.open_file(program).is_some_and(|open| open.writing.borrow().is_none())
+        };
+        if is_due()
+            && let Some(_turn) = self.background_turn()
+            && let Ok(guard) = self.take_lock(Lock::Presence(program.block()).key(), Mode::Shared).await
+        {
+            let presence = Presence::new(self, guard.pin());
+            self.open_file(program).inspect(|open| drop(open.writing.replace(Some(presence))));
+        }
+    }
+
+    fn is_being_written(&self, file: FileId) -> bool {
+        self.kernel_cache().is_some_and(|kernel| kernel.is_being_written(file))
+    }
+
     pub(crate) fn serve_writers_of_programs(&self) {
+        self.serve(peers::WRITES, async |fs, _, file: FileId| {
+            let give_up = now() + CLOSING_MAX;
+            while let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_being_written(file)) {
+                if now() > give_up {
+                    kernel.closes_heard().await;
+                    return kernel.is_being_written(file);
+                }
+                sleep(CLOSING_POLL).await;
+            }
+            fs.open_file(file).inspect(|open| drop(open.writing.take()));
+            false
+        });
         self.serve(peers::RUNS, async |fs, _, file: FileId| {
             let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_running(file)) else {
                 return false;

@@ -62,6 +62,12 @@ pub struct Presence {
     pin: OnceCell<Pin>,
 }
 
+impl Presence {
+    pub(crate) fn new(fs: &Fs, pin: Pin) -> Self {
+        Self { fs: fs.this.clone(), pin: pin.into() }
+    }
+}
+
 impl Drop for Presence {
     fn drop(&mut self) {
         if let Some((fs, pin)) = self.fs.upgrade().zip(self.pin.get()) {
