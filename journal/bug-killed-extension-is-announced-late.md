@@ -1,6 +1,6 @@
 # A killed program's extension reached mappings and `splice` late
 
-Open where the writer's node dies, and while a node or the disk is silent.
+Open where the writer's node dies, and while the reader's is silent.
 
 ## How it showed
 
@@ -14,7 +14,12 @@ and the word came just afterwards.
 
 Those go by the kernel's size, and a call normally returns only once every node has raised that. A killed caller waits only 0.4 s for that.
 
-The same holds for the owner that a `chown` has set, by which a kernel judges a change through a descriptor. No kernel can be given it while the file's lock waits for a stalled disk, not even the caller's own.
+The same holds for the owner that a `chown` has set, by which a kernel judges a change through a descriptor. No kernel could be given it while the file's lock waited for a stalled disk, not even the caller's own.
+
+## Fix
+
+A `chown` that must tell other nodes gives the new owner to its own kernel at the same time, whatever becomes of its caller. The `stat` by which a node does that needs no lock if it leaves the size alone (`Inode::lacks_only_rights`).
+And a paused node's [watchdog hides the old end](bug-a-paused-node-showed-an-old-end.md) once the lease has run out.
 
 ## What was tried
 
@@ -26,10 +31,12 @@ The rest only on paper. To wait for a silent node would not help, since its kern
 A dead writer can tell nobody, and its caller's error comes from its own kernel. So the size would have to be announced before the change, and under the lock. A seek that has been answered from
 the kernel's attributes could then give a size that the file does not have yet, and never gets if the write fails. That trades one wrong answer for another, and has every reader wait for a silent node.
 
-Not tried: to answer a killed `chown` with the attributes that it made, without the lock. That would help only its own inode, and could undo a later change.
-
 ## Test
 
 `a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension` and `a_killed_truncate_that_is_held_up_has_its_extension_announced`, in `crates/cli/tests/killing.rs`.
 `a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped` there pauses the reader's node, and is expected to fail.
-So is `a_chown_that_is_killed_in_an_outage_has_reached_its_own_kernel_when_it_is_reaped`.
+For the owner, `a_killed_chown_reaches_its_own_kernel_while_the_files_lock_is_held_up`.
+
+## Cost
+
+A `chown` of a file that is open here and elsewhere waits for one more `stat` of the node's own, up to 40 ms.

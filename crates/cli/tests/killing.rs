@@ -533,27 +533,26 @@ fn a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped() {
     assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
 }
 
-/// The other node, when it is told, asks for the file's lock. That can neither go nor be used until the disk is back.
+/// The other node, when it is told, asks for the file's lock. That neither goes nor can be used, as in an outage.
 #[test]
-fn a_chown_that_is_killed_in_an_outage_has_reached_its_own_kernel_when_it_is_reaped() {
-    allmend_env::known_race("bug-killed-extension-is-announced-late", "the new owner was refused", || {
-        let farm = Farm::new(2);
-        let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
-        let successor = start(&farm, "fd = os.open('file', 0); os.setuid(7)", "os.utime(fd, (1, 1))");
-        let _file = fs::File::open(farm.path(1, "file")).unwrap();
-        farm.shell("touch 0/file");
-        let disk = Control::new(farm.dir().join("disk"));
-        disk.stall(OUTAGE).unwrap();
-        job.resume();
-        std::thread::sleep(Duration::from_millis(100));
-        job.signal(Signal::KILL);
-        job.wait();
-        successor.resume();
-        std::thread::sleep(Duration::from_millis(100));
-        disk.stall(Duration::ZERO).unwrap();
-        let is_allowed = successor.wait().success();
-        assert!(is_allowed || farm.shell("stat -c %u 0/file") != "7\n", "the new owner was refused");
+fn a_killed_chown_reaches_its_own_kernel_while_the_files_lock_is_held_up() {
+    let farm = Farm::new(2);
+    let job = start(&farm, "fd = os.open('file', os.O_CREAT, 0o666)", "os.fchown(fd, 7, 7)");
+    let files = [0, 1].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
+    farm.node(1).set_failpoints("fs.given_away.begin hold");
+    job.resume();
+    farm.node(1).wait_for_failpoint("fs.given_away.begin");
+    farm.node(0).set_failpoints("fs.handoff.before_write_back hold");
+    farm.node(1).clear_failpoints();
+    job.signal(Signal::KILL);
+    job.wait();
+    let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+    wait_until("the kernel to have the owner", || {
+        rustix::fs::statx(&files[0], "", flags, rustix::fs::StatxFlags::UID).unwrap().stx_uid == 7
     });
+    farm.node(0).clear_failpoints();
+    drop(files);
+    farm.finish();
 }
 
 /// Looks up a name, and is killed if that takes a second.

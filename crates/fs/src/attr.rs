@@ -3,6 +3,7 @@
 use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::inode::PERMISSION_BITS;
+use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -111,7 +112,11 @@ impl Fs {
         } else if growth.is_empty() && to_tell.is_empty() && to_tell_of_owner.is_empty() {
             return Ok(attr);
         }
-        Box::pin(self.tell_of_new_owner(to_tell_of_owner, file)).await;
+        // The others will take the lock, and a caller that is killed may be gone long before that is back.
+        let own_kernel =
+            self.kernel_cache().filter(|_| !to_tell_of_owner.is_empty() && change.size.is_none());
+        let tell_own = OptionFuture::from(own_kernel.map(|kernel| kernel.given_away(attr)));
+        Box::pin(join(tell_own, self.tell_of_new_owner(to_tell_of_owner, file))).await;
         Box::pin(self.tell_of_shrinking(to_tell, file, attr.size)).await;
         growth.announce(self).await?;
         match self.getattr(file).await {

@@ -120,6 +120,16 @@ impl StoredRights {
     }
 }
 
+impl Inode {
+    /// Whether the node is storing a mode or an owner, and can do so without moving the size.
+    pub fn lacks_only_rights(&self) -> bool {
+        let state = &self.attributes.rights;
+        state.are_being_stored()
+            && state.are_behind.get()
+            && self.size.is_exactly(self.attributes.told().size)
+    }
+}
+
 pub(super) fn rights_in(attr: &abi::Attr) -> Rights {
     Rights { mode: attr.mode, uid: attr.uid, gid: attr.gid }
 }

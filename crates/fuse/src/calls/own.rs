@@ -2,8 +2,8 @@
 //!
 //! Such a call is made for a request that is waiting, and that may hold a lock or keep one from going. So the way to the
 //! inode is answered at once: it takes no lock, checks no right, and tells the kernel nothing that it may keep. So are the
-//! requests with which the kernel checks permissions on that way. Only the `stat` of an open file needs a lock, that of
-//! the file itself, and whoever waits for it holds none.
+//! requests with which the kernel checks permissions on that way. Only a `stat` that may move an open file's size needs a lock,
+//! that of the file itself, and whoever waits for it holds none.
 
 use std::rc::Rc;
 
@@ -46,7 +46,7 @@ impl Adapter {
                 let is_stat = self.cache.kernel.is_own_stat(thread);
                 let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
                 let (attributes, timeout) = match is_stat {
-                    true if is_regular && self.cache.is_in_use(inode) => {
+                    true if is_regular && self.cache.is_in_use(inode) && !inode.lacks_only_rights() => {
                         return self.own_stat(inode, thread).await;
                     }
                     true if inode.attributes.rights.are_being_stored()
