@@ -33,4 +33,4 @@ For the rest, `every_promise_holds_when_threads_are_kept_off_the_processor_for_s
 
 ## Cost
 
-A starved job holds up other nodes' changes to a file that it has just changed, until it has slept or had 20 ms on a processor. That used to end after a second.
+A starved job [holds up](bug-a-starved-job-holds-up-a-file.md) other nodes' changes to a file that it has just changed, until it has slept or had 20 ms on a processor. That used to end after a second.

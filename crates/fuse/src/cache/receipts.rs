@@ -7,6 +7,7 @@
 //! So such a reply gets a *receipt*, and the notification waits for it. Nearly always the receipt is the same
 //! thread's next request. Failing that, the scheduler's record shows that the thread has run. A thread
 //! that is waiting for a processor is waited for however long that takes, as if it held the file's lock.
+//! Since other nodes may be waiting behind it, it is lent a higher priority each second.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -43,6 +44,10 @@ impl Receipt {
     }
 
     pub async fn wait(&self, kernel: &dyn Kernel) {
+        self.collect(kernel, true).await;
+    }
+
+    async fn collect(&self, kernel: &dyn Kernel, is_urgent: bool) {
         if self.is_in() {
             return;
         }
@@ -50,18 +55,21 @@ impl Receipt {
             biased;
             () = self.arrival.notified() => {}
             () = kernel.has_run(self.thread) => {}
-            () = self.out_of_sight(kernel) => {}
+            () = self.out_of_sight(kernel, is_urgent) => {}
         }
         self.arrive();
     }
 
     /// Ready once there is no sign to hope for. A look at a thread can itself wait for the node.
-    async fn out_of_sight(&self, kernel: &dyn Kernel) {
+    async fn out_of_sight(&self, kernel: &dyn Kernel, is_urgent: bool) {
         if let Some(due) = self.due.get() {
             return sleep_until(due).await;
         }
         sleep(WAIT_MAX).await;
         while let Ok(Sight::Running { .. }) = timeout(WAIT_MAX, kernel.look_at(self.thread)).await {
+            if is_urgent {
+                kernel.lend_priority(self.thread);
+            }
             sleep(WAIT_MAX).await;
         }
     }
@@ -139,7 +147,7 @@ impl Cache {
                 receipt.rounds.update(|rounds| rounds + 1);
                 if receipt.rounds.get() == 2 {
                     let kernel = cache.kernel.clone();
-                    spawn(async move { receipt.wait(&*kernel).await });
+                    spawn(async move { receipt.collect(&*kernel, false).await });
                 }
             }
         }

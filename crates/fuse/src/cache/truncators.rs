@@ -274,6 +274,7 @@ impl Cache {
                 && inode.file.any_inode(|it| it.size.holds_up_write_backs() && !it.filled.is_empty())
         };
         let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
+        let mut next_loan = began + WAIT_MAX;
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
             let looked = now();
@@ -285,6 +286,10 @@ impl Cache {
                 Sight::Hidden if receipt.is_in() => return,
                 Sight::Running { user_ticks } if user_ticks > *first_ticks.get_or_insert(user_ticks) => {
                     return;
+                }
+                Sight::Running { .. } if next_loan <= looked => {
+                    self.kernel.lend_priority(receipt.thread());
+                    next_loan = looked + WAIT_MAX;
                 }
                 Sight::Hidden | Sight::Running { .. } => {}
                 Sight::Blocked if is_held_up() => held_up += pause,

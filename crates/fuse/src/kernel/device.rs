@@ -26,6 +26,7 @@ use super::mountpoint::Mountpoint;
 use super::notification::Notification;
 use super::notifier::Notifier;
 use super::own_calls::OwnCalls;
+use super::priority::{LOAN, Loan};
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
@@ -121,6 +122,12 @@ impl Kernel for Device {
 
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
         procfs::has_run(thread).boxed_local()
+    }
+
+    fn lend_priority(&self, thread: u32) {
+        if let Some(loan) = Loan::to(thread) {
+            allmend_env::spawn(allmend_env::sleep(LOAN).map(|()| drop(loan)));
+        }
     }
 
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {

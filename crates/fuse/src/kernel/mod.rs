@@ -14,6 +14,7 @@ pub mod mountpoint;
 pub mod notification;
 mod notifier;
 pub mod own_calls;
+mod priority;
 pub mod probe;
 pub mod procfs;
 pub mod purposes;
@@ -70,6 +71,9 @@ pub trait Kernel {
 
     /// Ready once `thread` has acted on the replies that it has been sent so far. Never, if that cannot be told.
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
+
+    /// Gives `thread`, which has long been waiting for a processor, the first claim to one for a moment.
+    fn lend_priority(&self, _thread: u32) {}
 
     /// What `thread` is doing just now.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;

@@ -24,6 +24,8 @@ struct Slow {
     has_let_all_run: Cell<bool>,
     /// Whether the threads wait for a processor, and not for a page.
     is_starved: Cell<bool>,
+    /// Whether a higher priority gets them one.
+    heeds_loans: Cell<bool>,
 }
 
 impl Kernel for Slow {
@@ -50,6 +52,10 @@ impl Kernel for Slow {
 
     fn has_run(&self, _: u32) -> LocalBoxFuture<'static, ()> {
         Box::pin(pending())
+    }
+
+    fn lend_priority(&self, _: u32) {
+        self.has_let_all_run.update(|had| had || self.heeds_loans.get());
     }
 
     fn reply(&self, _: u64, _: Result<Reply, Errno>) {
@@ -174,6 +180,35 @@ fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
         kernel.has_let_all_run.set(true);
         _ = timeout(2 * WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
+    });
+}
+
+/// Whether another node could have a file within seconds, whose truncate has been answered to a starved thread.
+fn gets_past_a_starved_thread(heeds_loans: bool) -> [bool; 2] {
+    [true, false].map(|is_receipt| {
+        let mut is_past = false;
+        play(async |kernel, cache, inode| {
+            kernel.is_starved.set(true);
+            kernel.heeds_loans.set(heeds_loans);
+            cache.set_by(inode, 4096, 7);
+            is_past = match is_receipt {
+                true => timeout(5 * WAIT_MAX, cache.await_size(inode)).await.is_ok(),
+                false => timeout(5 * WAIT_MAX, cache.outlast_truncators(&inode.file)).await.is_ok(),
+            };
+        });
+        is_past
+    })
+}
+
+#[test]
+fn a_thread_that_is_starved_by_its_priority_holds_nobody_up_for_long() {
+    assert_eq!(gets_past_a_starved_thread(true), [true; 2]);
+}
+
+#[test]
+fn a_thread_that_is_starved_whatever_its_priority_holds_nobody_up_for_long() {
+    allmend_env::known_bug("bug-a-starved-job-holds-up-a-file", "it is still waited for", || {
+        assert_eq!(gets_past_a_starved_thread(false), [true; 2], "it is still waited for");
     });
 }
 
