@@ -1,6 +1,6 @@
 # A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended
 
-Open for a file's last page beside `FALLOC_FL_ZERO_RANGE`.
+For a file's last page, `FALLOC_FL_ZERO_RANGE` now fails instead, and the stall is left for a read that begins just as that call ends.
 
 ## How it showed
 
@@ -19,14 +19,23 @@ A page that reaches past the end is not filled while the kernel's size is too la
 A read-ahead that has waited half a second for a size fails. No caller sees that, and the kernel asks again for single pages.
 A fill that needs a smaller size lets a truncate go ahead of the threads that are asleep. And unless the file can be mapped for stores, zeros may be filled where such a thread would clear them.
 
-## What was tried
+That left a range which ends in the file's last page, when a fault or a `splice` has locked that very page. It came once in 21,000 calls of the load above. Two things narrow it:
 
-Left: the range ends in the file's last page, and a fault or a `splice` locks that very page first. Nothing can lower the size then: the flag is set before the request is sent, and cleared after the page has been waited for.
-To fill the page would let `splice` hand out zeros from past the end. So that fill still fails after ten seconds, and the kernel may try twice.
-The load above now met that once in 21,000 calls, where it had stalled about once in 1,100.
+- A truncate lowers the size of the file's other names that are open for writing, as it does on other nodes. So the size is too large only if the two calls overlap. An append through such a name had also gone by the old size.
+- The allocation looks for such a fill, and fails, since the kernel then clears nothing. It says `EOPNOTSUPP` before it has changed anything, and `EIO` afterwards.
+
+## Why there is no fix for the rest
+
+`fuse_file_fallocate` sets the flag before it sends the request, and after a success clears it only once it has had the page. Only the reply to a `SETATTR` could lower the size meanwhile, and that call needs the inode's lock, which the allocation has.
+To fill the page would let `splice` hand out zeros from past the end. So one of the two calls must fail. If the page is locked between our look and the kernel's, that is the read, after ten seconds.
 
 ## Test
 
 `exactness::sizes::zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size`, and
 `a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_the_truncate` in `crates/fuse/src/cache/size/tests.rs`.
-`zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page`, in `exactness::sizes`, is expected to fail.
+Also `zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page` and `an_append_goes_by_the_size_that_the_file_has_been_cut_to_through_another_name`, in `exactness`.
+`zeroing_a_range_succeeds_beside_a_truncate_and_a_fill_of_the_last_page` there is expected to fail.
+
+## Cost
+
+Those errors. A truncate waits up to a second for the node's own `stat` of each other name that is open for writing, unless the file has pages or can be mapped for stores.

@@ -140,10 +140,20 @@ fn a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does() {
 
 #[test]
 fn an_append_goes_by_the_size_that_another_node_has_cut_the_file_to() {
+    append_after_a_cut(1, "log");
+}
+
+#[test]
+fn an_append_goes_by_the_size_that_the_file_has_been_cut_to_through_another_name() {
+    append_after_a_cut(0, "link");
+}
+
+fn append_after_a_cut(node: usize, name: &str) {
     let farm = Farm::new(2);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
     log.write_all(&[1; PAGE]).unwrap();
-    read_write(&farm.path(1, "log")).set_len(1).unwrap();
+    fs::hard_link(farm.path(0, "log"), farm.path(0, "link")).unwrap();
+    read_write(&farm.path(node, name)).set_len(1).unwrap();
     // The truncate waits for this, but not for as long as a busy machine may take.
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     wait_until("the kernel to have the size", || {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
 use crate::common::{Farm, Mapping, contents, in_parallel, wait_until};
 use crate::rig::{
@@ -293,40 +294,51 @@ fn a_truncate_whose_file_is_replaced_before_it_returns_leaves_the_new_one_alone(
 }
 
 /// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
-fn zero_beside_a_sendfile(size: usize) {
+/// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
+fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
     let farm = Farm::new(1);
     let node = farm.node(0);
     fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
     fs::hard_link(node.path("file"), node.path("link")).unwrap();
     let (file, (_outlet, inlet)) = (read_write(&node.path("file")), std::io::pipe().unwrap());
-    read_write(&node.path("link")).set_len(size as u64).unwrap();
-    // The kernel then reads just the pages that are asked for.
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).unwrap();
     node.set_failpoints("fuse.allocate.begin hold");
-    std::thread::scope(|scope| {
-        scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100).unwrap());
+    let zeroed = std::thread::scope(|scope| {
+        let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
         node.wait_for_failpoint("fuse.allocate.begin");
+        read_write(&node.path("link")).set_len(size as u64).unwrap();
+        node.set_failpoints(&format!("{failpoint} hold"));
+        node.wait_for_failpoint(failpoint);
         let reads = node.counter("/fuse/calls/read");
-        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), size));
+        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
         wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
         node.clear_failpoints();
         let sent = sent.join().unwrap();
         assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
         assert_eq!(sent, Ok(size));
+        zeroed.join().unwrap()
     });
+    let first = fs::read(node.path("file")).unwrap()[0];
+    assert!(zeroed == Err(Errno::IO) || first == u8::from(zeroed.is_err()), "{zeroed:?} left {first}");
     drop(file);
     farm.finish();
+    zeroed
 }
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
-    zero_beside_a_sendfile(6000);
+    assert_eq!(zero_beside_a_sendfile(6000, "fuse.allocate.begin"), Ok(()));
 }
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
-    allmend_env::known_race("bug-a-fill-waited-for-a-size-that-waited-for-it", "the two waited", || {
-        zero_beside_a_sendfile(3000);
+    assert_ne!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Err(Errno::IO));
+    _ = zero_beside_a_sendfile(3000, "fuse.allocate.before_change");
+}
+
+#[test]
+fn zeroing_a_range_succeeds_beside_a_truncate_and_a_fill_of_the_last_page() {
+    allmend_env::known_race("bug-a-fill-waited-for-a-size-that-waited-for-it", "it was refused", || {
+        assert_eq!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Ok(()), "it was refused");
     });
 }
 

@@ -212,6 +212,11 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
+    /// Whether one of those has locked the page with this byte.
+    pub(super) fn is_filling(&self, inode: &Inode, byte: u64) -> bool {
+        self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&byte))
+    }
+
     /// Whether a request that has arrived may be keeping a thread from a page of `inode`.
     pub(super) fn is_busy(&self, inode: &Inode) -> bool {
         self.write_backs.get() > 0 || self.has_fills(inode)

@@ -309,6 +309,18 @@ impl Adapter {
         let punches = steps.contains(&Allocate::Punch);
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         let _punching = punches.then(|| file.punching());
+        let is_stuck = async || {
+            if !punches || keep_size || !inode.size.may_be_above(end) {
+                return Ok(false);
+            }
+            let size = self.fs.getattr_locked(file.id, true).await.map_err(errno)?.size;
+            Ok(Box::pin(self.cache.would_meet_stuck_fill(inode, end, size.max(end))).await)
+        };
+        if is_stuck().await? {
+            // Programs know this answer, and write zeros instead.
+            return Err(Errno::OPNOTSUPP);
+        }
+        failpoint("fuse.allocate.before_change").await;
         let allocate = async {
             for how in steps {
                 self.fs.allocate_for(&open.handle, *how, offset, length, &self.sender(request)).await?;
@@ -321,6 +333,13 @@ impl Adapter {
         allocated.map_err(errno)?;
         if !keep_size {
             self.cache.raise_sizes(file, end, |_| true).await;
+        }
+        if is_stuck().await? {
+            tracing::warn!(
+                "zeroing a range of inode {} fails, since it has met a truncate and a read",
+                file.id
+            );
+            return Err(Errno::IO);
         }
         self.size_in_kernel(inode, true, false).await?;
         self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);
