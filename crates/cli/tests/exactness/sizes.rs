@@ -293,6 +293,28 @@ fn a_truncate_whose_file_is_replaced_before_it_returns_leaves_the_new_one_alone(
     farm.finish();
 }
 
+/// From Linux 7.3 a `stat` during such a truncate shows no more than the kernel's size, which may be one of long ago.
+#[test]
+fn a_stat_beside_an_extending_truncate_shows_the_size_that_the_node_has_answered() {
+    let farm = Farm::new(2);
+    let file = File::create(farm.path(0, "file")).unwrap();
+    let other = File::open(farm.path(1, "file")).unwrap();
+    file.set_len(1).unwrap();
+    farm.node(1).set_failpoints("fs.growth.heard hold");
+    let heard = || farm.node(1).log().matches("failpoint fs.growth.heard\n").count();
+    let before = heard();
+    let seen = std::thread::scope(|scope| {
+        scope.spawn(|| file.set_len(9000).unwrap());
+        wait_until("the other node to be told", || heard() > before);
+        let seen = file.metadata().unwrap().len();
+        farm.node(1).clear_failpoints();
+        seen
+    });
+    assert_eq!(seen, 9000);
+    drop((file, other));
+    farm.finish();
+}
+
 /// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
 /// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
 fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
