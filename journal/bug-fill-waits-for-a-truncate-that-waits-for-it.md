@@ -1,6 +1,6 @@
 # Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back
 
-The old bytes are fixed. The stall is open on an overloaded machine.
+The old bytes are fixed. The stall is open on a machine that is badly overloaded.
 
 ## How it showed
 
@@ -30,11 +30,21 @@ Left: a thread that sleeps for too long is still overtaken, and if it then meets
 With it, 9 of 48 did on a loaded machine. Waiting longer for the thread did not help: a fill through the other name had taken its turn without looking again for such a thread. It now does, and none of 48 runs stalled,
 but a seek can still lower the size just after that look.
 
+Under `ALLMEND_SIM=stalls,hot,new` the simulator showed the commonest way to be overtaken. A fault had locked its page, and got no processor to send the `READ`. The truncator slept on that page, no request explained
+that, and after 0.25 s it was taken to be behind the call that waited for it. Another node then extended the file, so the page could not be filled.
+Now the node reads from `/proc/TID/wchan` whether the thread sleeps on a page, and if so waits for 4 s. Nor does a size that is lowered only for an append's sake overtake anybody.
+
+## What was tried
+
+The wait cannot be without limit: the thread may have left its call, and sleep on another file's page, whose node waits likewise for this one.
+And a truncate that holds up the write-back for which the node's own `stat` waits must still overtake that after 0.25 s, since only its reply ends the wait (`fuse_release_nowrite`).
+
 ## Test
 
 `truncates_that_overlap_do_not_stall_a_mapping`, which is expected to fail now and then, and `bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name` in `exactness::mappings`, and
-`a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it` in `crates/fuse/src/cache/size/tests.rs`.
+`a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it` and `a_truncator_is_not_overtaken_while…` in `crates/fuse/src/cache/size/tests.rs`.
 
 ## Cost
 
 A fault through one name waits for a truncate through another.
+A thread that goes from a truncate to a long wait for some other page can keep the file from other nodes for 4 s.

@@ -35,6 +35,10 @@ const OUTLAST_MAX: Duration = Duration::from_secs(30);
 /// How long one is waited for while it may be behind the call that waits for it, as when a truncate holds up write-backs.
 const HELD_UP_MAX: Duration = Duration::from_millis(250);
 
+/// How long one is waited for that sleeps on a page of which no request has told. Whoever has locked that page is waiting
+/// for a processor, unless it is another file's.
+const UNSENT_MAX: Duration = Duration::from_secs(4);
+
 /// What a truncator clears.
 pub enum Clears {
     /// All from this size on.
@@ -295,6 +299,11 @@ impl Cache {
                 Sight::Blocked if is_held_up() => held_up += pause,
                 Sight::Blocked if inode.file.pages().is_busy(inode) => {}
                 Sight::Blocked if truncator.is_own => {}
+                // It may have left its call, and wait for a fill that yields to it.
+                Sight::Blocked if inode.file.any_inode(|it| inode.file.pages().has_fills(it)) => {
+                    held_up += pause;
+                    unexplained += pause;
+                }
                 Sight::Blocked => unexplained += pause,
             }
             if unexplained >= PATIENCE && !inode.may_have_pages() {
@@ -305,7 +314,15 @@ impl Cache {
             {
                 return;
             }
-            if unexplained.max(held_up) >= HELD_UP_MAX || began.elapsed() >= OUTLAST_MAX {
+            let is_behind_a_call = async || {
+                let may_wait_for_page = timeout(WAIT_MAX, self.kernel.may_wait_for_page(receipt.thread()));
+                matches!(sight, Sight::Blocked) && may_wait_for_page.await.is_ok_and(|may| !may)
+            };
+            if held_up >= HELD_UP_MAX
+                || unexplained >= UNSENT_MAX
+                || began.elapsed() >= OUTLAST_MAX
+                || unexplained >= HELD_UP_MAX && truncator.holds_back() && is_behind_a_call().await
+            {
                 truncator.overtake();
             }
             sleep(pause).await;

@@ -75,6 +75,12 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
+/// See [`Kernel::may_wait_for_page`](super::Kernel::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
+pub fn may_wait_for_page(thread: u32) -> bool {
+    let place = read(thread, "wchan").and_then(|it| String::from_utf8(it).ok());
+    place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page"))
+}
+
 pub(super) fn maps(thread: u32) -> String {
     String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default()).into_owned()
 }

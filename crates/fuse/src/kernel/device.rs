@@ -134,6 +134,11 @@ impl Kernel for Device {
         procfs::look_at(thread).boxed_local()
     }
 
+    fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || callers::may_wait_for_page(thread));
+        look.map(|may| may.unwrap_or(true)).boxed_local()
+    }
+
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let look = tokio::task::spawn_blocking(move || writers::write_call(&write, needs_place));
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))

@@ -78,6 +78,11 @@ pub trait Kernel {
     /// What `thread` is doing just now.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
 
+    /// False if `thread` is seen to sleep on something else than a page.
+    fn may_wait_for_page(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };

@@ -26,6 +26,8 @@ struct Slow {
     is_starved: Cell<bool>,
     /// Whether a higher priority gets them one.
     heeds_loans: Cell<bool>,
+    /// Whether those that sleep do so on an inode's lock.
+    is_behind_a_lock: Cell<bool>,
 }
 
 impl Kernel for Slow {
@@ -56,6 +58,10 @@ impl Kernel for Slow {
 
     fn lend_priority(&self, _: u32) {
         self.has_let_all_run.update(|had| had || self.heeds_loans.get());
+    }
+
+    fn may_wait_for_page(&self, _: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(ready(!self.is_behind_a_lock.get()))
     }
 
     fn reply(&self, _: u64, _: Result<Reply, Errno>) {
@@ -244,6 +250,21 @@ fn a_truncator_may_be_asleep_on_a_page_whose_read_has_yet_to_be_sent() {
             assert_eq!(is_overtaken, thread != OWN);
             sleep(5 * WAIT_MAX).await;
             assert!(cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "a store would be erased");
+        });
+    }
+}
+
+/// If the file were extended meanwhile, that page could not be filled, and the two would wait for each other.
+#[test]
+fn a_truncator_is_not_overtaken_while_the_thread_that_has_its_page_is_slow_to_send_the_read() {
+    for is_behind_a_lock in [false, true] {
+        play(async |kernel, cache, inode| {
+            kernel.is_behind_a_lock.set(is_behind_a_lock);
+            let _mapper = cache.add_mapper(&inode.file).await;
+            cache.set_by(inode, 100, 7);
+            let patience = if is_behind_a_lock { WAIT_MAX } else { 3 * WAIT_MAX };
+            let is_overtaken = timeout(patience, cache.outlast_truncators(&inode.file)).await.is_ok();
+            assert_eq!(is_overtaken, is_behind_a_lock);
         });
     }
 }
