@@ -1,6 +1,4 @@
-# A crash can leave a hole half punched
-
-**Fixed for a hole that fits one transaction.** The rest is open.
+# A crash could leave a hole half punched
 
 ## How it showed
 
@@ -8,19 +6,20 @@
 
 ## Cause
 
-A punch freed the whole blocks in one transaction or more, and then zeroed the edges in place.
+A punch freed the whole blocks in one transaction or more, and then zeroed the edges in place. `FALLOC_FL_ZERO_RANGE` was a punch and then a preallocation, so it could also fail with `ENOSPC` after it had erased the bytes.
 
-## What was tried
+## Fix
 
-The blocks at the edges are now copied, and one transaction maps the copies and frees the rest (`fs/src/data/punch.rs`).
+To copy the edges, and map the copies in the transaction that frees the rest, needed space and did only for some dozens of extents.
 
-A punch still takes the old steps if the pool has no blocks for the copies, or if the range has more extents than a transaction can free. `FALLOC_FL_ZERO_RANGE` sets its space aside afterwards, and moves the size last.
-To close those, the inode would have to record the range, and every reader would have to finish it first. That changes the format. No byte outside the range is at risk.
+Now the first transaction records the hole in the inode (`fs/src/data/punch.rs`). Readers see zeros there. The call itself, the next writer or the sweep of orphans frees the rest and zeroes the edges.
+
+`FALLOC_FL_ZERO_RANGE` first sets aside what the range lacks. It then records a hole that keeps its blocks, and moves the size in the same transaction.
 
 ## Test
 
-`a_hole_is_punched_whole_or_not_at_all_in_a_crash`, in `crates/fs/tests/fs/punching.rs`, passes. The test after it is expected to fail.
+`crates/fs/tests/fs/punching.rs`.
 
 ## Cost
 
-An edge that is not aligned to a block costs the file one more extent.
+The inode has four new fields, in bytes that were spare. A node of an earlier release does not know them, and can see a hole half punched as before. A punch with an edge in a block waits for a commit.

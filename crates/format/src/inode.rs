@@ -1,5 +1,7 @@
 //! The inode: one to a block, its attributes followed by the root of its tree.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -54,12 +56,35 @@ pub struct Inode {
     pub partner: FileId,
     /// The key of that fallback, in the file's inode.
     pub fallback_key: U64,
+    /// A hole that has been punched, and whose blocks are not all freed or zeroed yet.
+    pub hole: Hole,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 104],
+    spare: [u8; 79],
 }
 
 // A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
 const _: () = assert!(size_of::<Inode>() == 256);
+
+/// See [`Inode::unfinished_hole`]. It is all zeros if there is none.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Hole {
+    /// Its first byte.
+    pub start: U64,
+    /// The first byte past it.
+    pub end: U64,
+    /// The inode's `content_version` for which it holds.
+    pub content_version: U64,
+    /// Not zero if its blocks are to stay the file's, as space set aside.
+    pub keeps_blocks: u8,
+}
+
+impl Hole {
+    /// The bytes that it covers.
+    pub fn bytes(self) -> Range<u64> {
+        self.start.get()..self.end.get().min(SIZE_MAX)
+    }
+}
 
 /// A fact about a file.
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +117,22 @@ impl Inode {
     /// Sets or clears `flag`.
     pub fn set(&mut self, flag: Flag, on: bool) {
         self.flags = (self.flags.get() & !(flag as u32) | if on { flag as u32 } else { 0 }).into();
+    }
+
+    /// The bytes that read as zeros whatever is mapped there. A program that knows nothing of this may have written
+    /// to them, so it holds only until the contents change.
+    pub fn unfinished_hole(&self) -> Option<Range<u64>> {
+        let holds = self.hole.content_version == self.content_version && !self.has(Flag::Inline);
+        Some(self.hole.bytes()).filter(|bytes| holds && !bytes.is_empty())
+    }
+
+    /// Counts a change of the contents that leaves an unfinished hole as it is.
+    pub fn set_content_version(&mut self, version: u64) {
+        self.hole = match self.unfinished_hole() {
+            Some(_) => Hole { content_version: version.into(), ..self.hole },
+            None => Hole::default(),
+        };
+        self.content_version = version.into();
     }
 
     /// What sort of file this is.

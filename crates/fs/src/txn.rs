@@ -109,7 +109,8 @@ impl<'a> Edit<'a> {
     pub fn touch(&mut self, time: Time) {
         let version = self.tree.root.version();
         let fields = self.fields();
-        (fields.modified, fields.changed, fields.content_version) = (time, time, version.into());
+        (fields.modified, fields.changed) = (time, time);
+        fields.set_content_version(version);
     }
 
     /// Changes the number of links, and lists the file as an orphan if none is left.

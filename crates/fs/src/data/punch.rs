@@ -1,103 +1,178 @@
-//! Punching holes.
+//! Punching holes, and zeroing ranges. A zeroed range is a hole that keeps its blocks, as space set aside.
 //!
-//! A hole is one transaction, so a crash or an interrupt leaves all of it or none. The blocks at its edges are copied for
-//! that. But a punch must work on a full volume, and over any number of extents. It then takes steps: the whole blocks are
-//! freed, and last the edges are zeroed in place.
+//! A hole takes effect in one transaction, so a crash or an interrupt leaves all of it or none. But it may have more extents
+//! than that can free, and the blocks at its edges are zeroed in place. So the inode records it as *unfinished*. Readers
+//! then see zeros there, and whoever would change the contents finishes it first, which needs no space. A ledger lists the
+//! file, so that the blocks come back even if nobody does.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
-use allmend_device::Error as DiskError;
-use allmend_format::inode::Flag;
+use allmend_format::inode::{Flag, Hole};
 use allmend_format::item::Mapping;
 
-use super::{BLOCK, overlay};
+use super::BLOCK;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::txn::Edit;
-use crate::{Error, Fs, Result};
+use crate::tree::Tree;
+use crate::txn::{Edit, Fate};
+use crate::{Fs, Result};
 
 impl Fs {
-    /// Makes a hole of `bytes`, or of some of them. Returns where to go on, if there is more.
-    pub(super) async fn punch_step(
+    /// Makes a hole of `bytes`, which may be left unfinished.
+    pub(super) async fn punch(
         &self,
         locked: &Exclusive,
         bytes: Range<u64>,
         space: &Reservation,
-    ) -> Result<Option<u64>> {
+    ) -> Result<()> {
+        if locked.fields().has(Flag::Inline) {
+            let stored = bytes.start..bytes.end.min(locked.size());
+            if self.has_data(locked, stored.clone()).await? {
+                self.stage(locked, stored.start, &vec![0; (stored.end - stored.start) as usize], space)
+                    .await?;
+            }
+            return self.write_back(locked).await;
+        }
         self.regain_spare(locked, space).await?;
-        let inner = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
-        let is_inline = locked.fields().has(Flag::Inline);
-        // No edge spans two blocks, of which one may be a hole that zeros would have to fill.
-        let edges = match inner.start > inner.end || is_inline {
-            true => [bytes.clone(), 0..0],
-            false => [bytes.start..inner.start * BLOCK, inner.end * BLOCK..bytes.end],
-        };
-        let mut to_zero = Vec::new();
-        for edge in edges.map(|edge| edge.start..edge.end.min(locked.size())) {
-            if !edge.is_empty() && self.read_stored(locked, edge.clone()).await?.iter().any(|byte| *byte != 0)
-            {
-                to_zero.push(edge);
-            }
-        }
-        if !is_inline && !to_zero.is_empty() {
-            match Box::pin(self.punch_at_once(locked, inner.clone(), &to_zero)).await {
-                Ok(true) => return Ok(None),
-                Ok(false) | Err(Error::NoSpace | Error::Disk(DiskError::NoSpace)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        if !inner.is_empty() && !is_inline {
-            let mut edit = Edit::new(self, locked, space);
-            let done = edit.free_blocks(inner.clone()).await?;
-            edit.fields().set(Flag::Sparse, true);
-            edit.touch(now());
-            self.commit([edit]).await?;
-            if !done {
-                return Ok(Some(bytes.start));
-            }
-        }
-        for edge in to_zero {
-            self.stage(locked, edge.start, &vec![0; (edge.end - edge.start) as usize], space).await?;
-        }
-        self.write_back(locked).await?;
-        Ok(None)
+        self.begin_hole(Edit::new(self, locked, space), locked, bytes, false).await
     }
 
-    /// Frees the `inner` blocks and zeroes the `edges`. False, with nothing changed, if that is too much for one transaction.
-    async fn punch_at_once(
+    /// The same for `bytes` that have blocks and keep them. The file grows to `size`, if it is shorter.
+    pub(super) async fn zero(
         &self,
         locked: &Exclusive,
-        inner: Range<u64>,
-        edges: &[Range<u64>],
-    ) -> Result<bool> {
-        self.expect_room_on_disk()?;
-        // Not the call's reservation, for whose needs it would wait.
-        let space = Reservation::empty(&self.pool);
-        let (mut edit, mut copies) = (Edit::new(self, locked, &space), Vec::new());
-        for edge in edges {
-            let index = edge.start / BLOCK;
-            let mut bytes = Vec::from(self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?);
-            if edit.is_full() {
-                return Ok(false);
-            }
-            overlay(&mut bytes, index * BLOCK, &vec![0; (edge.end - edge.start) as usize], edge.start);
-            let claim = space.claim_block()?;
-            let extent = claim.extent();
-            edit.take(claim);
-            if let Some(old) = edit.unmap_next(index..index + 1).await? {
-                edit.free(old.extent);
-            }
-            edit.map(Mapping { index, extent, written: true }).await?;
-            copies.push((extent.start.offset(), bytes.into()));
-        }
+        bytes: Range<u64>,
+        size: u64,
+        space: &Reservation,
+    ) -> Result<()> {
+        let (old_size, inner) = (locked.size(), inner_blocks(&bytes));
+        let mut edit = Edit::new(self, locked, space);
         if !inner.is_empty() {
-            if !edit.free_blocks(inner).await? {
-                return Ok(false);
+            // These two may have to be cut, which takes space.
+            for index in [inner.start, inner.end - 1] {
+                if let Some(mapping) = edit.tree.next_mapping(index).await? {
+                    edit.unwrite(mapping, inner.clone()).await?;
+                }
             }
+        }
+        if size > old_size {
+            // What lies past the size in the last block is undefined.
+            self.store_as_read(locked, (old_size % BLOCK != 0).then_some(old_size / BLOCK)).await?;
+            edit.fields().size = size.into();
             edit.fields().set(Flag::Sparse, true);
         }
-        self.write_data(locked, &copies, None).await?;
-        edit.touch(now());
-        self.commit([edit]).await.map(|_| true)
+        self.begin_hole(edit, locked, bytes, true).await
     }
+
+    /// Commits `edit`, with as much of the hole as fits and a record of the rest.
+    async fn begin_hole(
+        &self,
+        mut edit: Edit<'_>,
+        locked: &Exclusive,
+        bytes: Range<u64>,
+        keeps_blocks: bool,
+    ) -> Result<()> {
+        let mut has_edge = false;
+        for edge in edges(&bytes) {
+            has_edge |= self.has_data(locked, edge).await?;
+        }
+        let is_cleared = edit.clear_blocks(inner_blocks(&bytes), keeps_blocks).await?;
+        edit.touch(now());
+        let fields = edit.fields();
+        if has_edge || !is_cleared {
+            let (start, end, keeps_blocks) = (bytes.start.into(), bytes.end.into(), keeps_blocks.into());
+            fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks };
+            edit.fate = Fate::Listed;
+        }
+        self.commit([edit]).await.map(drop)
+    }
+
+    async fn has_data(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<bool> {
+        Ok(!bytes.is_empty() && self.read_stored(locked, bytes).await?.iter().any(|byte| *byte != 0))
+    }
+
+    /// Overwrites those of the `blocks` that are written with what they read as, and so stores the zeros that stand in
+    /// for some of their bytes.
+    async fn store_as_read(&self, locked: &Exclusive, blocks: impl IntoIterator<Item = u64>) -> Result<()> {
+        let mut writes = Vec::new();
+        for index in blocks {
+            let mapping = Tree::of(self, locked).mappings(index..index + 1).await?.pop();
+            if let Some(mapping) = mapping.filter(|mapping| mapping.written) {
+                let block = self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?;
+                writes.push((mapping.extent.start.offset(), block));
+            }
+        }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        // Otherwise a crash could leave the zeros and take back their cause.
+        self.journal.durable(locked.last_change.get()).await?;
+        self.write_data(locked, &writes, None).await
+    }
+}
+
+impl Edit<'_> {
+    /// Finishes the unfinished hole of `bytes` in the file that is `locked`, as far as one transaction goes.
+    pub async fn finish_hole(&mut self, locked: &Exclusive, bytes: Range<u64>) -> Result<()> {
+        if !self.clear_blocks(inner_blocks(&bytes), locked.fields().hole.keeps_blocks != 0).await? {
+            return Ok(());
+        }
+        self.tree.fs.store_as_read(locked, edges(&bytes).map(|edge| edge.start / BLOCK)).await?;
+        self.fields().hole = Hole::default();
+        // An unlinked file stays listed until it is deleted.
+        if self.fields().links != 0 {
+            self.fate = Fate::Unlisted;
+        }
+        Ok(())
+    }
+
+    /// Frees `blocks`, or keeps them as unwritten, as far as one transaction goes. True if that was all.
+    async fn clear_blocks(&mut self, blocks: Range<u64>, keeps: bool) -> Result<bool> {
+        if blocks.is_empty() {
+            return Ok(true);
+        }
+        self.fields().set(Flag::Sparse, true);
+        if !keeps {
+            return self.free_blocks(blocks).await;
+        }
+        let mut from = blocks.start;
+        while !self.is_full() {
+            let first_written = |mapping: Mapping| match mapping.written || mapping.index >= blocks.end {
+                true => ControlFlow::Break(mapping),
+                false => ControlFlow::Continue(()),
+            };
+            let next = self.tree.scan_mappings(from, first_written).await?;
+            let Some(mapping) = next.filter(|mapping| mapping.index < blocks.end && from < blocks.end) else {
+                return Ok(true);
+            };
+            self.unwrite(mapping, blocks.clone()).await?;
+            from = mapping.end();
+        }
+        Ok(false)
+    }
+
+    /// Makes what `mapping` has of `blocks` unwritten. This needs space only to cut it.
+    async fn unwrite(&mut self, mapping: Mapping, blocks: Range<u64>) -> Result<()> {
+        let Some(part) = mapping.clip(blocks.start, blocks.end).filter(|_| mapping.written) else {
+            return Ok(());
+        };
+        let unwritten = Mapping { written: false, ..part };
+        if part == mapping {
+            return self.rewrite(mapping.key(), mapping.key(), &unwritten.encode()).await;
+        }
+        self.unmap_next(part.index..part.end()).await?;
+        self.map(unwritten).await
+    }
+}
+
+/// The blocks that lie wholly within `bytes`.
+fn inner_blocks(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK
+}
+
+/// The rest of `bytes`. Each piece lies within one block.
+fn edges(bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+    let first_end = bytes.end.min(bytes.start.next_multiple_of(BLOCK));
+    let last_start = first_end.max(bytes.end / BLOCK * BLOCK);
+    [bytes.start..first_end, last_start..bytes.end].into_iter().filter(|edge| !edge.is_empty())
 }

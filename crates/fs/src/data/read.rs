@@ -149,9 +149,11 @@ impl Fs {
             self.expect_not_void(locked.id)?;
             pieces
         };
+        let hole = locked.fields().unfinished_hole();
         // If a single read covers the whole range, it is returned without a copy.
         if let [(offset, data)] = &pieces[..]
             && stored == bytes
+            && hole.is_none()
             && *offset <= bytes.start
             && bytes.end <= offset + data.len() as u64
         {
@@ -160,6 +162,10 @@ impl Fs {
         let mut whole = vec![0; (bytes.end - bytes.start) as usize];
         for (offset, data) in pieces {
             overlay(&mut whole[..(stored.end - stored.start) as usize], bytes.start, &data, offset);
+        }
+        if let Some(hole) = hole {
+            let within = |offset: u64| (offset.clamp(bytes.start, bytes.end) - bytes.start) as usize;
+            whole[within(hole.start)..within(hole.end)].fill(0);
         }
         Ok(whole.into())
     }

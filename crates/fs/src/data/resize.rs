@@ -1,5 +1,6 @@
-//! Changing which blocks a file has without writing to it: truncating and preallocating, and the steps of a `punch`.
+//! Changing which blocks a file has without writing to it: truncating and preallocating, and a `punch`.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use allmend_env::failpoint;
@@ -16,8 +17,8 @@ use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt
 const STEP_BLOCKS: u64 = 32 * 1024;
 
 impl Fs {
-    /// Sets space aside for `length` bytes at `offset`, or makes a hole of them. The size changes only at the end. A crash or
-    /// an interrupt may leave a part of the space set aside, or a part of a hole that takes steps (see `punch`).
+    /// Sets space aside for `length` bytes at `offset`, zeroes them or makes a hole of them. The contents and the
+    /// size change together, and last. A crash or an interrupt may leave a part of the space set aside.
     pub async fn allocate(
         &self,
         handle: &Handle,
@@ -38,32 +39,52 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<()> {
         let end = offset.checked_add(length).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
-        if matches!(allocate, Allocate::Reserve { .. }) && length / BLOCK > self.superblock.space_blocks() {
+        if allocate != Allocate::Punch && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        let new_size = if allocate == (Allocate::Reserve { keep_size: false }) { end } else { 0 };
-        let (mut from, mut growth) = (Some(offset), Growth::default());
+        let grows =
+            matches!(allocate, Allocate::Reserve { keep_size: false } | Allocate::Zero { keep_size: false });
+        let new_size = if grows { end } else { 0 };
+        let (mut from, mut growth, has_hole) = (Some(offset), Growth::default(), Cell::new(false));
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file()).await?;
                 self.write_back(&locked).await?;
                 self.drop_privileges(&locked, caller, space).await?;
                 let growth = Growth::prepare(self, &locked, new_size.max(locked.size())).await?;
-                let next = match allocate {
-                    Allocate::Reserve { keep_size } => {
-                        self.reserve_step(&locked, start..end, keep_size, space).await
+                match allocate {
+                    // Locking the file has finished the hole, unless a node that knows nothing of that wrote first.
+                    _ if has_hole.get() && locked.fields().hole.bytes() != (offset..end) => {
+                        return Ok((None, growth));
                     }
-                    Allocate::Punch => self.punch_step(&locked, start..end, space).await,
-                };
-                Ok((next?, growth))
+                    Allocate::Reserve { keep_size } => {
+                        return Ok((self.reserve_step(&locked, start..end, keep_size, space).await?, growth));
+                    }
+                    Allocate::Zero { .. } => match self.reserve_step(&locked, start..end, true, space).await?
+                    {
+                        None => self.zero(&locked, offset..end, new_size, space).await?,
+                        next => return Ok((next, growth)),
+                    },
+                    Allocate::Punch => self.punch(&locked, offset..end, space).await?,
+                }
+                has_hole.set(true);
+                Ok((locked.fields().unfinished_hole().map(|_| start), growth))
             };
-            if allocate != Allocate::Punch {
+            if allocate != Allocate::Punch && !has_hole.get() {
                 self.stock_runs_for(end).await?;
             }
-            (from, growth) = self.with_space(step).await?;
-            if from.is_some() {
-                interrupt::between_steps().await?;
-            }
+            let is_first = start == offset && !has_hole.get();
+            let stepped = async {
+                if !is_first {
+                    interrupt::between_steps().await?;
+                }
+                self.with_space(step).await
+            };
+            (from, growth) = match stepped.await {
+                // The call has taken effect, and the sweep finishes the hole.
+                Err(_) if has_hole.get() => break,
+                stepped => stepped?,
+            };
         }
         growth.announce(self).await
     }

@@ -110,19 +110,23 @@ impl Fs {
         Ok(())
     }
 
-    /// Locks a regular file, and sees to it that no old contents lie past its size.
+    /// Locks a regular file, and sees to it that no old contents lie past its size, or in a hole.
     pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
         loop {
             let locked = self.exclusive_contents(file).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
-            if !locked.fields().has(Flag::Trimming) {
+            let hole = locked.fields().unfinished_hole();
+            if !locked.fields().has(Flag::Trimming) && hole.is_none() {
                 return Ok(locked);
             }
             let space = Reservation::empty(&self.pool);
             let mut edit = Edit::new(self, &locked, &space);
-            Box::pin(edit.trim()).await?;
+            match hole {
+                Some(bytes) => Box::pin(edit.finish_hole(&locked, bytes)).await?,
+                None => Box::pin(edit.trim()).await?,
+            }
             Box::pin(self.commit([edit])).await?;
             drop(locked);
             self.room_to_free().await?;

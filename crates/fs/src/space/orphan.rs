@@ -1,4 +1,4 @@
-//! Orphans: files that are still to be deleted or trimmed to their size, or that have a prepared link.
+//! Orphans: files that are still to be deleted or trimmed to their size, or that have a prepared link or an unfinished hole.
 //!
 //! Unlinking only lists the file in the ledger, so it returns at once however large the file is.
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
@@ -242,6 +242,8 @@ impl Fs {
         let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
             edit.trim().await?;
+        } else if let Some(bytes) = fields.unfinished_hole().filter(|_| fields.links != 0) {
+            edit.finish_hole(locked, bytes).await?;
         } else if fields.links != 0 {
             edit.fate = Fate::Unlisted;
         } else if self.is_open_anywhere(locked).await? {

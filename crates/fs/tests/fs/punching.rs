@@ -1,18 +1,24 @@
-//! A crash leaves all of a hole, or none.
+//! A crash leaves all of a hole or of a zeroed range, or none.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{known_bug, sleep};
-use allmend_fs::{Allocate, WriteAt};
+use allmend_env::{random, sleep};
+use allmend_fs::{Allocate, Error, SetAttr, WriteAt};
 
 use crate::rig::*;
+use crate::set_aside::fill;
 
 const BLOCK: u64 = 4096;
 
 /// Punches nearly all of a file that has so many `extents`, and kills its node at the `nth` time that it reaches `step`.
 fn crash_in_a_punch(extents: u64, step: &'static str, nth: u32) {
+    crash_in(Allocate::Punch, extents, step, nth);
+}
+
+/// The same for any `change`. One that zeroes goes past the end of the file.
+fn crash_in(change: Allocate, extents: u64, step: &'static str, nth: u32) {
     on_volume(256 * MIB, async |rig| {
         let (node, heir) = (rig.mount().await, rig.mount().await);
         let make = node.run(async move |fs| {
@@ -24,7 +30,9 @@ fn crash_in_a_punch(extents: u64, step: &'static str, nth: u32) {
             (file.file(), contents(fs, file.file()).await)
         });
         let (file, before) = make.await;
-        let (hole, mut after) = (100..before.len() - BLOCK as usize + 100, before.clone());
+        let end = if change == Allocate::Punch { before.len() - BLOCK as usize } else { before.len() };
+        let (hole, mut after) = (100..end + 100, before.clone());
+        after.resize(hole.end.max(before.len()), 0);
         after[hole.clone()].fill(0);
 
         let reached = Cell::new(0);
@@ -32,14 +40,24 @@ fn crash_in_a_punch(extents: u64, step: &'static str, nth: u32) {
             (name == step && reached.replace(reached.get() + 1) + 1 == nth)
                 .then_some(Fault::Delay(Duration::from_secs(5)))
         });
-        let _punch = node.run(async move |fs| {
-            fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 100, hole.len() as u64).await
-        });
+        let _punch = node
+            .run(async move |fs| fs.allocate(&fs.open(file).await?.0, change, 100, hole.len() as u64).await);
         sleep(Duration::from_secs(2)).await;
         rig.kill(&node);
         sim::on_failpoint(|_, _| None);
         let found = heir.run(async move |fs| contents(fs, file).await).await;
         assert!(found == before || found == after, "half of the hole is there");
+        // What is written into the hole stays, whoever finishes it.
+        let write = heir.run(async move |fs| {
+            let (handle, mut expected) = (fs.open(file).await.unwrap().0, found);
+            for offset in [200, expected.len() - 2 * BLOCK as usize] {
+                fs.write(&handle, WriteAt::Offset(offset as u64), &[2]).await.unwrap();
+                expected[offset] = 2;
+            }
+            sleep(Duration::from_secs(10)).await;
+            assert!(contents(fs, file).await == expected);
+        });
+        write.await;
     });
 }
 
@@ -53,7 +71,120 @@ fn a_hole_is_punched_whole_or_not_at_all_in_a_crash() {
 
 #[test]
 fn a_hole_over_hundreds_of_extents_is_punched_whole_or_not_at_all_in_a_crash() {
-    known_bug("bug-crash-leaves-a-punch-half-done", "half of the hole", || {
-        crash_in_a_punch(500, "fs.commit.before", 2)
+    crash_in_a_punch(500, "fs.write_back.before_data", 1);
+    (1..=4).for_each(|nth| crash_in_a_punch(500, "fs.commit.before", nth));
+}
+
+#[test]
+fn the_blocks_of_a_hole_come_back_though_its_node_dies_after_the_first_step() {
+    on_volume(256 * MIB, async |rig| {
+        let (node, heir) = (rig.mount().await, rig.mount().await);
+        let make = node.run(async |fs| {
+            let file = create(fs, fs.root(), "file").await.unwrap();
+            for number in 0..500 {
+                fs.write(&file, WriteAt::Offset(2 * number * BLOCK), &[1]).await.unwrap();
+            }
+            fs.flush(&file).await.map(|()| file.file()).unwrap()
+        });
+        let (file, commits) = (make.await, Cell::new(0));
+        sim::on_failpoint(move |_, name| {
+            (name == "fs.commit.before" && commits.replace(commits.get() + 1) > 0)
+                .then_some(Fault::Delay(Duration::from_secs(5)))
+        });
+        let _punch =
+            node.run(async move |fs| fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 0, 1 << 30).await);
+        sleep(Duration::from_secs(2)).await;
+        rig.kill(&node);
+        sim::on_failpoint(|_, _| None);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(heir.run(async move |fs| fs.getattr(file).await.unwrap().blocks).await, 0);
     });
+}
+
+#[test]
+fn a_range_is_zeroed_and_its_file_grows_together_or_not_at_all_in_a_crash() {
+    let zero = Allocate::Zero { keep_size: false };
+    for extents in [1, 3] {
+        (1..=2).for_each(|nth| crash_in(zero, extents, "fs.write_back.before_data", nth));
+        (1..=5).for_each(|nth| crash_in(zero, extents, "fs.commit.before", nth));
+    }
+}
+
+#[test]
+fn a_range_that_cannot_be_set_aside_on_a_full_volume_keeps_its_bytes() {
+    on_volume(256 * MIB, async |rig| {
+        let zero = rig.mount().await.run(async |fs| {
+            let file = put(fs, fs.root(), "file", &noise(1, MIB)).await.unwrap();
+            let (handle, zero) = (fs.open(file).await.unwrap().0, Allocate::Zero { keep_size: false });
+            fill(fs).await;
+            assert!(matches!(fs.allocate(&handle, zero, 0, 2 * MIB).await, Err(Error::NoSpace)));
+            assert!(contents(fs, file).await == noise(1, MIB));
+            fs.allocate(&handle, zero, 0, MIB).await.unwrap();
+            assert!(contents(fs, file).await == vec![0; MIB as usize]);
+        });
+        zero.await;
+    });
+}
+
+/// Random changes to a file of hundreds of extents, by a node that is killed in some of them.
+#[test]
+fn holes_and_zeroed_ranges_read_as_a_model_says() {
+    for seed in 0..4 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (mut node, reader) = (rig.mount().await, rig.mount().await);
+            let file = node.run(async |fs| put(fs, fs.root(), "file", b"").await.unwrap()).await;
+            let mut model = Vec::new();
+            for _ in 0..60 {
+                let up_to = |most: u64| random() % most;
+                let (offset, length) =
+                    (up_to(4 * MIB), 1 + up_to([100, 3 * BLOCK, 4 * MIB][up_to(3) as usize]));
+                let (kind, bytes, mut after) =
+                    (up_to(5), offset as usize..(offset + length) as usize, model.clone());
+                let pieces = bytes.clone().step_by(2 * BLOCK as usize);
+                match kind {
+                    0 => pieces.clone().for_each(|at| {
+                        after.resize(after.len().max(at + 50), 0);
+                        after[at..at + 50].fill(7);
+                    }),
+                    1 => after.resize(bytes.end, 0),
+                    _ => {
+                        after.resize(after.len().max(if kind == 4 { bytes.end } else { 0 }), 0);
+                        after.iter_mut().take(bytes.end).skip(bytes.start).for_each(|byte| *byte = 0);
+                    }
+                }
+                let change = node.run(async move |fs| {
+                    let handle = fs.open(file).await.unwrap().0;
+                    let allocate = async |how| fs.allocate(&handle, how, offset, length).await.unwrap();
+                    match kind {
+                        0 => {
+                            for at in pieces {
+                                fs.write(&handle, WriteAt::Offset(at as u64), &[7; 50]).await.unwrap();
+                            }
+                        }
+                        1 => {
+                            let size = SetAttr { size: Some(offset + length), ..SetAttr::default() };
+                            fs.setattr(file, size).await.unwrap();
+                        }
+                        2 => allocate(Allocate::Punch).await,
+                        _ => allocate(Allocate::Zero { keep_size: kind == 3 }).await,
+                    }
+                    fs.flush(&handle).await.unwrap();
+                });
+                let is_killed = kind > 1 && up_to(2) == 0;
+                if is_killed {
+                    sleep(Duration::from_micros(up_to(3000))).await;
+                    rig.kill(&node);
+                    node = rig.mount().await;
+                } else {
+                    change.await;
+                }
+                let found = reader.run(async move |fs| contents(fs, file).await).await;
+                assert!(
+                    found == after || is_killed && found == model,
+                    "change {kind} of {length} at {offset}"
+                );
+                model = found;
+            }
+        });
+    }
 }

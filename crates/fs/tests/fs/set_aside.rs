@@ -1,6 +1,9 @@
 //! Space that was set aside past a file's size can be written on a full volume.
 
-use allmend_fs::{Allocate, Error, Fs, Handle, SetXattr, WriteAt};
+use std::collections::BTreeSet;
+
+use allmend_env::random;
+use allmend_fs::{Allocate, Error, Fs, Handle, Result, SetAttr, SetXattr, WriteAt};
 
 use crate::rig::*;
 
@@ -123,5 +126,84 @@ fn space_set_aside_can_be_written_on_a_full_volume_however_many_extents_were_wri
             });
             write.await.unwrap();
         });
+    }
+}
+
+/// Whether a call that may be refused for want of space has succeeded.
+fn had_space<T>(outcome: Result<T>) -> bool {
+    !matches!(outcome, Err(Error::NoSpace)) && outcome.map(|_| true).unwrap()
+}
+
+/// Makes random changes to a file on a volume that a rival keeps full. No write to a block that the file has is refused.
+async fn change_at_random(fs: &Fs) {
+    const BLOCKS: u64 = 1500;
+    let up_to = |most: u64| random() % most;
+    let (file, mut owned) = (create(fs, fs.root(), "file").await.unwrap(), BTreeSet::new());
+    let (rival, mut taken) = (create(fs, fs.root(), "rival").await.unwrap(), 0);
+    let (stride, mut model) = ([5, 10, 100, BLOCKS][up_to(4) as usize], Vec::new());
+    for first in (0..BLOCKS).step_by(stride as usize) {
+        fs.allocate(&file, KEEP_SIZE, first * BLOCK, (stride - 1) * BLOCK).await.unwrap();
+        owned.extend(first..first + stride - 1);
+    }
+    fill(fs).await;
+    label(fs, &file).await;
+    for _ in 0..600 {
+        let size = model.len() as u64;
+        let offset =
+            (size + up_to(8 * BLOCK)).saturating_sub(up_to([1, 8 * BLOCK, size + 1][up_to(3) as usize]));
+        let (length, name) = (1 + up_to(3 * BLOCK), format!("user.{}", up_to(400)));
+        let (end, blocks) = (offset + length, offset / BLOCK..(offset + length).div_ceil(BLOCK));
+        let erase = |model: &mut Vec<u8>| {
+            model.iter_mut().take(end as usize).skip(offset as usize).for_each(|it| *it = 0)
+        };
+        match up_to(12) {
+            0 => {
+                _ = had_space(
+                    fs.setxattr(file.file(), name.as_bytes(), &noise(0, up_to(40)), SetXattr::Either).await,
+                )
+            }
+            1 => assert!(matches!(
+                fs.removexattr(file.file(), name.as_bytes()).await,
+                Ok(()) | Err(Error::NoAttribute)
+            )),
+            2 | 3 if had_space(fs.allocate(&file, Allocate::Punch, offset, length).await) => {
+                erase(&mut model);
+                owned.retain(|block| !(offset.div_ceil(BLOCK)..end / BLOCK).contains(block));
+            }
+            4 if had_space(fs.allocate(&file, Allocate::Zero { keep_size: true }, offset, length).await) => {
+                erase(&mut model);
+                owned.extend(blocks);
+            }
+            5 if end > size => {
+                fs.setattr(file.file(), SetAttr { size: Some(end), ..SetAttr::default() }).await.unwrap();
+                model.resize(end as usize, 0);
+            }
+            2..=5 => {}
+            _ => {
+                let data = noise(offset, length);
+                if had_space(fs.write(&file, WriteAt::Offset(offset), &data).await) {
+                    model.resize(size.max(end) as usize, 0);
+                    model[offset as usize..end as usize].copy_from_slice(&data);
+                    owned.extend(blocks);
+                } else {
+                    assert!(
+                        blocks.clone().any(|block| !owned.contains(&block)),
+                        "blocks {blocks:?} were refused"
+                    );
+                }
+            }
+        }
+        while had_space(fs.allocate(&rival, KEEP_SIZE, taken * BLOCK, BLOCK).await) {
+            taken += 1;
+        }
+    }
+    fs.flush(&file).await.unwrap();
+    assert!(contents(fs, file.file()).await == model);
+}
+
+#[test]
+fn space_set_aside_can_be_written_on_a_full_volume_whatever_else_is_done_to_its_file() {
+    for seed in 0..4 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| rig.mount().await.run(change_at_random).await);
     }
 }

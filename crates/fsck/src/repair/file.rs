@@ -57,7 +57,7 @@ pub(super) async fn rebuild(
 
     let version = if block.version() < VERSION_MAX { block.version() + 1 } else { 1 };
     block.set_version(version);
-    block.inode_mut().content_version = version.into();
+    block.inode_mut().set_content_version(version);
     draft.set_counts(block.inode_mut());
     if draft.changed {
         let Some(nodes) = draft.build_tree(&mut block, allocator) else { return Ok(None) };
