@@ -296,17 +296,17 @@ impl Adapter {
     pub(super) async fn allocate(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
         let FallocateIn { handle, offset, length, mode, .. } = request.take()?;
         let keep_size = mode & libc::FALLOC_FL_KEEP_SIZE != 0;
-        let steps: &[_] = match mode & !libc::FALLOC_FL_KEEP_SIZE {
-            0 => &[Allocate::Reserve { keep_size }],
-            libc::FALLOC_FL_PUNCH_HOLE if keep_size => &[Allocate::Punch],
-            libc::FALLOC_FL_ZERO_RANGE => &[Allocate::Punch, Allocate::Reserve { keep_size }],
+        let how = match mode & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => Allocate::Reserve { keep_size },
+            libc::FALLOC_FL_PUNCH_HOLE if keep_size => Allocate::Punch,
+            libc::FALLOC_FL_ZERO_RANGE => Allocate::Zero { keep_size },
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
         inode.locked_anew();
         let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
-        let punches = steps.contains(&Allocate::Punch);
+        let punches = !matches!(how, Allocate::Reserve { .. });
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         let _punching = punches.then(|| file.punching());
         let is_stuck = async || {
@@ -321,13 +321,7 @@ impl Adapter {
             return Err(Errno::OPNOTSUPP);
         }
         failpoint("fuse.allocate.before_change").await;
-        let allocate = async {
-            for how in steps {
-                self.fs.allocate_for(&open.handle, *how, offset, length, &self.sender(request)).await?;
-            }
-            Ok(())
-        };
-        let allocated = allocate.await;
+        let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
