@@ -100,11 +100,11 @@ impl Client {
         Some(answered)
     }
 
-    /// Records how `op` ended. A call that found no space did nothing, unless it was a punch.
+    /// Records how `op` ended. A call that found no space did nothing.
     pub(super) fn record<T>(&self, span: Span, op: Op, answer: &Result<T>) {
         let outcome = match answer {
             Ok(_) => Outcome::Done,
-            Err(Error::NoSpace) if !matches!(op, Op::File(_, file::Op::Punch(_))) => return,
+            Err(Error::NoSpace) => return,
             Err(error) => Outcome::Refused(error.clone()),
         };
         let (mount, began, ended) = (self.mount.number, span.began, Some(span.ended));

@@ -107,11 +107,6 @@ impl State for File {
             return Step::same_if(matches!(op, Op::SeesGone));
         }
         match (op, outcome, self.objection(op)) {
-            (Op::Punch(range), Outcome::Refused(Error::NoSpace), _) => {
-                let mut next = self.torn_by(&[(range.clone(), Contents::default())]);
-                next.maybe_stamp();
-                Step::Becomes(next)
-            }
             (_, Outcome::Refused(error), objection) => {
                 Step::same_if(objection.is_some_and(|objection| objection.errno() == error.errno()))
             }
@@ -150,17 +145,11 @@ impl State for File {
     }
 
     fn note_loss(&mut self, before: &Self, op: &Op) {
-        self.doomed.extend(before.writes(op));
+        self.doomed.extend(before.writes(op).filter(|_| !matches!(op, Op::Punch(_))));
     }
 
     fn scarred_by(&self, lost: &Self) -> Option<Self> {
-        let mut scarred = self.torn_by(&lost.doomed);
-        // A punch can take several transactions, and each stamps the file.
-        if lost.doomed.iter().any(|(range, source)| range.start < self.size && *source == Contents::default())
-        {
-            scarred.maybe_stamp();
-        }
-        Some(scarred)
+        Some(self.torn_by(&lost.doomed))
     }
 }
 
