@@ -84,7 +84,10 @@ The README's [known issues](../README.md#known-issues) break at least these in w
 
 B13, B14, A3, P6, S4, X1, X5, X7, X8, X10, K4, K5, O5, O6, O7, O8, O9, T1, T2, T3.
 
-B13 was tried three times, and no call waited for any of the replays, which took over 20 s each. But none was of the 230 MiB that the scene demands. Why the journal no longer fills so far was not found.
+B13 was tried three times, and no call waited for any of the replays, which took over 20 s each. But none was of the 230 MiB that the scene demands. Why the journal no longer fills so far was not found then.
+
+It was the pool that ran out, and no checkpoint came early. The scene holds one write of a checkpoint, and replaces long attributes. Each replacement freed 17 tree nodes, which wait in quarantine for that write, as does the
+refilling of the pool. So the journal filled only as far as the pool's 250 MiB lasted: to between 217 and 239 MiB. A new value [now takes over the nodes of the old one](bug-a-long-attribute-says-enospc.md). The unchanged scene then replayed 252 MiB, and no call waited.
 
 ## The reproducers of 548bb41
 
