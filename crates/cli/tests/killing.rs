@@ -94,7 +94,8 @@ fn a_job_that_waits_for_a_dead_disk_can_be_killed_and_changes_nothing_afterwards
         format!("os.mkdir('{dir}'); os.chdir('{dir}'); fd = os.open('file', os.O_CREAT | os.O_RDWR, 0o600)")
     };
     let jobs: Vec<_> = (0..).zip(calls).map(|(dir, call)| start(&farm, &prelude(dir), call)).collect();
-    // The other node takes every lock, so that each call needs the disk.
+    // The other node takes every lock, so that each call needs the disk. After a checkpoint it could hand one back without.
+    farm.node(1).set_failpoints("fs.handoff.before_write_back hold");
     farm.shell("for file in 1/*/file; do echo sound >$file; touch $(dirname $file); done");
     let disk = Control::new(farm.dir().join("disk"));
     disk.stall(OUTAGE).unwrap();
@@ -104,6 +105,7 @@ fn a_job_that_waits_for_a_dead_disk_can_be_killed_and_changes_nothing_afterwards
         kill(job, signal);
     }
 
+    farm.node(1).set_failpoints("");
     disk.stall(Duration::ZERO).unwrap();
     let node = farm.node(0);
     wait_until("the calls to be undone", || {
