@@ -388,22 +388,25 @@ fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
     farm.finish();
 }
 
-/// Node 1 renames `source` to `target`, and each of `rivals` runs on node 0 between the two lookups of one try.
-fn rename_beside(setup: &str, rivals: &[&str]) -> Result<(), Errno> {
+/// Node 1 renames `source` to `target`. Node 0 runs `first` between its two lookups, and another script while its
+/// `second` try is held at a failpoint.
+fn rename_beside(setup: &str, first: &str, second: Option<(&str, &str)>) -> Result<(), Errno> {
     let farm = Farm::new(2);
     let node = farm.node(1);
     farm.shell(setup);
-    let holds = || node.log().matches("failpoint fuse.lookup.").count();
+    let holds = || node.log().matches("failpoint fuse.").count();
     let top = File::open(farm.path(1, "")).unwrap();
     node.set_failpoints("fuse.lookup.begin hold 1");
     let outcome = thread::scope(|scope| {
         let rename = scope.spawn(|| rustix::fs::renameat(&top, "source", &top, "target"));
-        for (number, rival) in rivals.iter().enumerate() {
-            wait_until("a try to be held", || holds() > number || rename.is_finished());
-            farm.shell(&format!("cd 0; {rival}"));
-            // A directory in the source's place contradicts its dentry, and so is found twice.
-            node.set_failpoints(if number + 1 < rivals.len() { "fuse.lookup.found hold 1" } else { "" });
+        node.wait_for_failpoint("fuse.lookup.begin");
+        farm.shell(&format!("cd 0; {first}"));
+        if let Some((hold, script)) = second {
+            node.set_failpoints(hold);
+            wait_until("the second try", || holds() > 1 || rename.is_finished());
+            farm.shell(&format!("cd 0; {script}"));
         }
+        node.set_failpoints("");
         rename.join().unwrap()
     });
     drop(top);
@@ -413,21 +416,25 @@ fn rename_beside(setup: &str, rivals: &[&str]) -> Result<(), Errno> {
 
 #[test]
 fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together() {
-    assert_eq!(rename_beside("touch 0/source", &["rm source; mkdir target"]), Err(Errno::NOENT));
-    assert_eq!(rename_beside("mkdir 0/source", &["rmdir source; touch source target"]), Ok(()));
-    assert_eq!(rename_beside("touch 0/source 1/target", &["rm source target; mkdir source target"]), Ok(()));
-    assert_eq!(rename_beside("touch 0/source", &["mkdir target"]), Err(Errno::ISDIR));
+    assert_eq!(rename_beside("touch 0/source", "rm source; mkdir target", None), Err(Errno::NOENT));
+    assert_eq!(rename_beside("mkdir 0/source", "rmdir source; touch source target", None), Ok(()));
+    assert_eq!(rename_beside("touch 0/source 1/target", "rm *; mkdir source target", None), Ok(()));
+    assert_eq!(rename_beside("touch 0/source", "mkdir target", None), Err(Errno::ISDIR));
 }
 
 #[test]
-fn nor_is_a_rename_whose_second_try_meets_the_same() {
+fn a_rename_that_was_sent_back_for_its_source_is_not_sent_back_again_for_its_target() {
+    let second = ("fuse.rename.begin hold", "mv target moved; mkdir target");
+    assert_eq!(rename_beside("touch 0/source", "rm source; mkdir source target", Some(second)), Ok(()));
+}
+
+#[test]
+fn a_rename_is_not_refused_for_files_that_never_existed_together_in_its_second_try() {
     allmend_env::known_bug("bug-the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {
-        let rivals = ["rm source; mkdir source target", "rmdir source target; touch target"];
-        assert_eq!(
-            rename_beside("touch 0/source", &rivals),
-            Err(Errno::NOENT),
-            "it was judged by two moments"
-        );
+        // The new source contradicts a dentry, and so is found twice.
+        let second = ("fuse.lookup.found hold 1", "rmdir source target; touch target");
+        let outcome = rename_beside("touch 0/source", "rm source; mkdir source target", Some(second));
+        assert_eq!(outcome, Err(Errno::NOENT), "it was judged by two moments");
     });
 }
 

@@ -61,11 +61,11 @@ impl Adapter {
         let told = self.tell_name(parent, &name, request).await;
         let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
         self.note_contradiction(thread, &name, expected, sighting);
-        self.retries.looked_up(
-            request,
-            &name,
-            !matches!(kind, Some(FileKind::Directory | FileKind::Symlink)),
-        );
+        // One that sends its call back is no part of the second try.
+        if !matches!(told, Err(Errno::STALE)) {
+            let is_dead_end = !matches!(kind, Some(FileKind::Directory | FileKind::Symlink));
+            self.retries.looked_up(request, &name, is_dead_end);
+        }
         self.sightings.note(thread, name, sighting);
         if let (Sighting::Shared(inode), Some(FileKind::Symlink)) = (sighting, kind) {
             self.file_of(inode).inspect(|link| self.sightings.note_link(thread, *link));
