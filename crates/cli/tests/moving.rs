@@ -374,7 +374,7 @@ fn a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_lef
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new last");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
-    node.set_failpoints("fs.moved.begin hold\nfuse.lookup.fetched hold");
+    node.set_failpoints("fs.moved.begin hold\nfuse.follow.begin hold\nfuse.lookup.fetched hold");
     rename(&farm, "old/dir", "new/dir");
     thread::scope(|scope| {
         scope.spawn(|| sys::open(farm.path(1, "new/dir"), OFlags::PATH, Mode::empty()));
