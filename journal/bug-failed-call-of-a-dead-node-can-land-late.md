@@ -1,6 +1,6 @@
 # A call that had failed with its mount took effect afterwards
 
-**No longer loses data. A name can still come or go 0.4 s late.**
+**Fixed for names. A directory's times and count of links can still change 0.4 s late.**
 
 ## How it showed
 
@@ -18,20 +18,22 @@ An owner commits only if, with all its locks held, it knows that the caller is s
 
 - For a forwarded call it asks, and the asker looks at its kernel's connection before it says yes. Only such a call could take a successor's file.
 - An update brings back a reading of the owner's clock, and needs no asking for 0.4 s from that. If the asker's node is killed, its watchdog fails no call for as long.
+- Nothing can keep a caller after `umount -f` (`fuse_abort_conn` asks nobody), after a loss of power, or without a watchdog. So the owner also asks if anybody has looked up one of the update's names since that reading,
+  or listed the directory (`names/shown.rs`). If nobody has, nobody can tell the change from one that was made while its caller still waited.
 
 ## What was tried
 
-Nothing can keep a caller after `umount -f` (`fuse_abort_conn` asks nobody), after a loss of power, or without a watchdog. An update can then land in what is left of its 0.4 s.
-Its asker still has the files locked, so it can only give a vacant name to a file, or take one from a file that nobody has been able to open since.
+A `stat` of the directory does not count as a look at its names, since every walk through it makes one. So its times can still change late.
 
-To confirm every update closes that too (`TERM` = 0). But a directory that all nodes create in would then stay locked for a round trip each time, and for 0.2 s whenever one of them dies.
+To confirm every update closes that too, and was built. But a directory that all nodes create in then stays locked for a round trip each time, and for 0.2 s whenever one of them dies.
+In the simulator, 16 nodes that published into one directory then took over three times as long as two.
 
 ## Test
 
 `a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards` and `a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it`, in `crates/cli/tests/killing.rs`.
-`crates/fs/tests/fs/owners/killing.rs` has askers that hang up, lose power and lose their mounts. There `no_name_appears_just_after_its_asker_has_lost_power` is expected to fail.
+`crates/fs/tests/fs/owners/killing.rs` has askers that hang up, lose power and lose their mounts. There `no_name_appears_just_after_its_asker_has_lost_power` passes, and `no_directory_gets_a_new_time_just_after_an_asker_has_lost_power` is expected to fail.
 
 ## Cost
 
-The protocol's version 6 adds the confirmation and the reading; between a node of version 5 and any other, the bug remains. A forwarded call takes one more round trip, with its directories locked.
+The protocol's version 6 adds the confirmation and the reading; between a node of version 5 and any other, the bug remains. A forwarded call takes one more round trip, with its directories locked, and so does an update that a listing or a lookup has overtaken.
 An asker that falls silent just then holds them up for 0.2 s. After a kill, calls on the dead mount may fail 0.4 s later than they did.

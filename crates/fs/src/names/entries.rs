@@ -42,6 +42,7 @@ impl Tree<'_> {
 
     /// The key of the entry `name` and its target; or, if there is none, a key that it could have.
     pub async fn locate(&self, name: &[u8]) -> Result<(u64, Option<Target>)> {
+        self.fs.directories.shown.note(self.root.owner().as_file(), name);
         let keys = DirEntry::keys(name, &self.fs.superblock);
         let mut vacant = *keys.start();
         let visit = |key: u64, value: &[u8]| {

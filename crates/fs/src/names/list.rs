@@ -63,6 +63,7 @@ pub(super) async fn list_locked(
     mut take: impl FnMut(Listed<'_>) -> bool,
 ) -> Result<()> {
     dir.expect_directory()?;
+    fs.directories.shown.note_all(dir.id);
     let dots = [(&b"."[..], dir.id, 1), (b"..", dir.fields().parent, 2)];
     let mut dots = dots.into_iter().filter(|(_, _, next)| from < *next);
     if dots.all(|(name, file, next)| take(Listed { name, file, kind: FileKind::Directory, next })) {

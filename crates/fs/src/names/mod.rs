@@ -17,6 +17,7 @@ mod prefetch;
 mod remove;
 mod rename;
 mod scope;
+mod shown;
 mod unnamed;
 
 pub use make::LINKS_MAX;
@@ -33,6 +34,7 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     errands: owner::Errands,
+    shown: shown::Shown,
     moves: moves::Moves,
     pub walks: prefetch::Walks,
 }

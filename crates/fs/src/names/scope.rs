@@ -126,6 +126,10 @@ impl Fs {
                 scope.load(provisional, dir).await?;
                 scope.inode(dir).expect_directory()?;
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
+                // A call that would remove a directory learns whether it is empty.
+                scope.targets[index]
+                    .filter(|it| it.is_directory())
+                    .inspect(|it| self.directories.shown.note_all(it.file));
             }
             let is_complete = self.complete(provisional, &mut scope).await?;
             // If a name is a fallback, its file is among the targets, and is prepared.

@@ -12,8 +12,9 @@
 //! - An update brings back a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
 //!   its caller for as long, unless the owner agrees to a *withdrawal* sooner. No two clocks are compared.
 //!
-//! Nothing can keep a caller after `umount -f`. So a forwarded call, which takes whatever its names stand for by then, is
-//! always confirmed. An update can destroy nobody's work, since its asker has its files locked.
+//! Nothing can keep a caller after `umount -f` or a loss of power. But it was waiting at some moment after the reading,
+//! and the change counts as made then if nobody has read its names since. Otherwise the update is confirmed. A forwarded
+//! call, which takes whatever its names stand for by then, always is.
 //!
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
 //! and the owner lists an errand in the very turn in which it gets it.
@@ -29,7 +30,7 @@ use allmend_format::{FileId, NodeId, Protocols, Slot};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Error, Fs, Interrupt, Result, interrupt, peers};
+use crate::{Error, Fs, Interrupt, Lock, Result, interrupt, peers};
 
 /// It outlasts the queue of a busy owner, and lets a killed caller end within a second.
 const TERM: Duration = Duration::from_millis(400);
@@ -171,6 +172,20 @@ impl Fs {
         let outcome = interrupt.scope(work).await;
         served.borrow_mut().remove(&(asker, errand));
         outcome
+    }
+
+    /// `order`, without its reading if any of the `names` that it changes in `dir`, which is locked, may have been read since.
+    pub(super) fn unless_overtaken<'a>(
+        &self,
+        order: Order,
+        dir: FileId,
+        mut names: impl Iterator<Item = &'a [u8]>,
+    ) -> Order {
+        let is_unread = |name| Some(self.directories.shown.last(dir, name).as_nanos()) <= order.reading.0;
+        match self.locks.is_sticky(Lock::File(dir).key()) && names.all(is_unread) {
+            true => order,
+            false => Order { reading: Reading::default(), ..order },
+        }
     }
 
     /// Whether the caller of `order` is still waiting. The owner must hold every lock that the change takes.

@@ -137,13 +137,15 @@ impl Fs {
     pub(super) fn serve_forwarded_calls(&self) {
         self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
             let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
-            let Some(_turn) = fs.background_turn().filter(|_| is_owner) else { return Reply::NotOwner };
+            let Some(_turn) = fs.background_turn().filter(|_| is_owner) else {
+                return (Reply::NotOwner, Reading::now());
+            };
             let is_sound =
                 |(dir, name): &(FileId, Cow<[u8]>)| fs.could_be_directory(*dir) && DirEntry::is_name(name);
             let names = call.names();
             if id.asker != asker || !names.iter().all(is_sound) || names.iter().all(|(dir, _)| *dir != id.dir)
             {
-                return Reply::Failed;
+                return (Reply::Failed, Reading::now());
             }
             let run = Box::pin(fs.run_forwarded(id, &call, guess, &credentials));
             let reply = match fs.run_errand(asker, Errand::Forwarded(id.serial), run).await {
@@ -159,7 +161,7 @@ impl Fs {
                 }
             };
             failpoint("fs.update.owner_before_answer").await;
-            reply
+            (reply, Reading::now())
         });
     }
 

@@ -106,6 +106,7 @@ impl Question for List {
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Names> {
         dir.expect_directory()?;
+        fs.directories.shown.note_all(dir.id);
         let (mut names, version, entries) = (Vec::new(), dir.block().version(), dir.fields().size.get());
         let is_copied = entries <= COPIED_ENTRIES_MAX;
         let mut add = |listed: Listed<'_>| {

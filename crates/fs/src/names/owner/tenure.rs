@@ -131,6 +131,8 @@ impl Fs {
         }
         env::reached("a directory got an owner");
         self.counters.ownerships.update(|count| count + 1);
+        // Other nodes may have read it until now.
+        self.directories.shown.note_all(dir.id);
         let log = ChangeLog::starting_at(dir.block().version(), dir.last_change.get());
         let term = Term { log, allowance: QUESTIONS_PER_CHANGE, streak: None };
         if dir.tenure.term.replace(Some(Box::new(term))).is_none() {

@@ -333,25 +333,44 @@ fn a_change_is_not_made_for_a_mount_that_has_ended_though_its_node_has_yet_to_no
     });
 }
 
+/// Has the asker lose power while its change is on the way. What the owner's `look` finds just then must stay so.
+fn after_a_loss_of_power<T: PartialEq + 'static>(
+    kind: usize,
+    look: impl AsyncFn(&Fs, FileId) -> T + Copy + 'static,
+) {
+    // What was on its way when the power went is lost in some seeds.
+    for seed in 1..=20 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
+            drop(asker.run(async move |fs| change(fs, dir, kind).await));
+            trap.sprung().await;
+            sim::set_link_delay(asker.host, owner.host, DELAY / 10);
+            sleep(DELAY / 50).await;
+            asker.host.power_off();
+            rig.kill(&asker);
+            let found = owner.run(async move |fs| look(fs, dir).await).await;
+            sleep(DELAY).await;
+            assert!(owner.run(async move |fs| look(fs, dir).await).await == found, "it appeared");
+        });
+    }
+}
+
 #[test]
 fn no_name_appears_just_after_its_asker_has_lost_power() {
+    after_a_loss_of_power(0, entries);
+}
+
+#[test]
+fn no_name_that_was_looked_up_comes_or_goes_just_after_its_asker_has_lost_power() {
+    after_a_loss_of_power(0, async |fs, dir| fs.resolve(dir, b"c").await.unwrap().0);
+    after_a_loss_of_power(2, async |fs, dir| fs.resolve(dir, b"a").await.unwrap().0);
+}
+
+#[test]
+fn no_directory_gets_a_new_time_just_after_an_asker_has_lost_power() {
     known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it appeared", || {
-        // What was on its way when the power went is lost in some seeds.
-        for seed in 1..=20 {
-            on_seeded_volume(seed, 256 * MIB, async |rig| {
-                let (owner, asker, dir) = owned_directory(rig).await;
-                let trap = Trap::set("fs.update.before_request", Fault::Delay(DELAY / 100));
-                drop(asker.run(async move |fs| change(fs, dir, 0).await));
-                trap.sprung().await;
-                sim::set_link_delay(asker.host, owner.host, DELAY / 10);
-                sleep(DELAY / 50).await;
-                asker.host.power_off();
-                rig.kill(&asker);
-                let found = owner.run(async move |fs| entries(fs, dir).await).await;
-                sleep(DELAY).await;
-                assert!(owner.run(async move |fs| entries(fs, dir).await).await == found, "it appeared");
-            });
-        }
+        after_a_loss_of_power(0, async |fs, dir| fs.getattr(dir).await.unwrap().modified);
     });
 }
 
