@@ -17,7 +17,9 @@ Keeping every file until the kernel forgets it: each that another node had ever 
 Answering with the last known attributes would show a size that may be out of date, which is worse than the error.
 
 `do_dentry_open` gives a file with `O_PATH` an empty table of operations (`f->f_op = &empty_fops`) and returns, so no request says that such a descriptor exists. The one sign is that the kernel does not forget the inode
-when it is asked to. Every remover would have to ask every node that has ever looked the file up, and keep the file for any that is silent. That was not built.
+when it is asked to. That was built: 0.1 s after a file's lock had left, the node asked the kernel to drop the inode (`FUSE_NOTIFY_PRUNE`), and held the file open for as long as it would not. The descriptor then kept its file.
+But an `inotify` watch holds an inode too, and the kernel ends the watch only when it removes the file itself. So any watched file that another node deleted was never freed, and counted as open against whoever had deleted it.
+It also needs Linux 6.18, costs the kernel its inode of every file that another node changes, and loses the race with a sweep on a slow node or a full volume. It is not in use.
 
 ## Test
 
