@@ -14,15 +14,18 @@ An ordinary user's node has no watchdog at all unless `fusectl` is mounted.
 The calls that can wait for long (a walk, a `stat`, a read and the `syncfs`) are made by a thread that has closed its copy of the device (`kernel/apart.rs`).
 The lookups that lead to an inode are not, but each is answered in the turn in which it is read.
 
-**Still open for a notification** that waits for a locked page. Its thread cannot do without the device.
-A clone of the device (`FUSE_DEV_IOC_CLONE`) would not do: `fuse_dev_release` fails only the requests that have been read, and ends the connection only with the last clone.
-The page's reader would ask again, or the drop would write a dirty page, and nobody would read that request. Only a process that survives can end the connection.
+A notification that waits for a locked page cannot do without the device. It is sent in the same way, through a clone (`FUSE_DEV_IOC_CLONE`). The kill then closes the device itself,
+which fails the requests that have been read, and so unlocks their pages. A node that was killed in that scene, beside a `sendfile`, then ended in 20 of 20 tries.
+
+**Still open if the notification needs a request that nobody has read:** it has further dirty pages to write, or the page's reader asks again and gets the page first.
+`fuse_dev_release` ends the connection only with the last clone, so only a process that survives can do that.
 
 ## Test
 
 `a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `crates/cli/tests/moving.rs`.
-`a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits`, in `crates/cli/tests/stale_pages.rs`, is expected to fail.
+`a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead`, in `crates/cli/tests/stale_pages.rs`.
+There, `a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits` has a reader, and may still fail by chance. No test has the dirty pages.
 
 ## Cost
 
-A second thread for each such call.
+A second thread for each such call, and for each notification that can block.

@@ -23,6 +23,9 @@ A change of the directory's mode, owner or attributes still waits, since the mov
 A listing must show the name or not, and only the owner knows which is true: others may have seen the file in `out` already. Having the asker decide would leave the doubt in the hot directory.
 What would do is to prepare no moves, and take both directories' locks. Every such move would then take the hot directory from its owner, at three disk writes one after another.
 
+A listing that does not wait, and shows the fallback, was built. It passed the owners' tests, but showed the file in `project` both while it was arriving and after its departure was durable.
+So a file could be seen in both directories, or where a move that fails never put it.
+
 The listing could also answer at once with the state from before the move. A program that had seen the file leave `out` would then miss it in `project` too, and a mirror would delete it.
 That is worse than a wait which ends with the owner's recovery.
 

@@ -307,6 +307,32 @@ fn a_forced_unmount_leaves_no_pages() {
     });
 }
 
+/// Nobody waits for a read-ahead, so nobody asks for its page again when it fails.
+#[test]
+fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead() {
+    let farm = Farm::new(2);
+    let (node, pid) = (farm.node(0), farm.node(0).pid());
+    fs::write(node.path("file"), "old").unwrap();
+    let file = File::open(node.path("file")).unwrap();
+    node.set_failpoints("fuse.read.begin hold");
+    wait_until("a read-ahead", || {
+        // It would pass over the empty page that the raising of a size leaves.
+        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
+        node.log().contains("failpoint fuse.read.begin")
+    });
+    // The notification of the new size waits for that page.
+    farm.shell(&format!("echo more >>1/file; kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
+    node.signal(common::Signal::KILL);
+    let began = Instant::now();
+    while node.exit_status().is_none() && began.elapsed() < Duration::from_secs(30) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let has_ended = node.exit_status().is_some();
+    _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+    assert!(has_ended, "it is still there");
+}
+
 #[test]
 fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits() {
     known_race("bug-killed-node-waited-for-its-own-reply", "it is still there", || {

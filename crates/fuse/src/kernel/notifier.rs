@@ -2,16 +2,23 @@
 //!
 //! Dropping a page takes its lock, which an unanswered request may hold. Whenever the queue stands still it gets another
 //! thread, so none waits for a blocked one. Threads that stay idle exit, so a quiet node has none.
+//!
+//! Each is sent [apart](super::apart), through a clone of the device. So a kill closes the device itself even while one is
+//! blocked, and that fails the requests which the node has read.
+
+#![allow(unsafe_code)]
 
 use std::collections::VecDeque;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, timeout};
+use rustix::fs::{Mode, OFlags};
 use tokio::sync::oneshot;
 
+use super::apart::apart;
 use super::device::notify;
 use super::notification::Notification;
 
@@ -22,6 +29,8 @@ const STUCK: Duration = Duration::from_millis(2);
 /// A thread that has been idle for this long exits.
 const IDLE_MAX: Duration = Duration::from_secs(5);
 const STACK_BYTES: usize = 128 << 10;
+
+const FUSE_DEV_IOC_CLONE: libc::Ioctl = 0x8004_E500_u32 as _;
 
 /// Sends notifications through a pool of threads.
 pub struct Notifier(Arc<Pool>);
@@ -48,6 +57,7 @@ struct Job {
 
 impl Notifier {
     pub fn new(device: Arc<OwnedFd>) -> Self {
+        let device = clone_of(&device).map_or(device, Arc::new);
         Self(Arc::new(Pool { device, queue: Mutex::default(), work: Condvar::new() }))
     }
 
@@ -67,6 +77,14 @@ impl Notifier {
             }
         }
     }
+}
+
+/// Another descriptor of the same connection, with a list of requests of its own.
+fn clone_of(device: &OwnedFd) -> Option<OwnedFd> {
+    let clone = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let original = device.as_raw_fd() as u32;
+    // SAFETY: the kernel reads one number, which outlives the call.
+    (unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE, &raw const original) } == 0).then_some(clone)
 }
 
 impl Pool {
@@ -90,7 +108,10 @@ impl Pool {
 
     fn work(&self) {
         while let Some(job) = self.next_job() {
-            let _ = job.done.send(notify(&*self.device, &job.notification));
+            let send = || Some(notify(&*self.device, &job.notification));
+            // SAFETY: it uses no other descriptor.
+            let was_found = unsafe { apart(Some(&self.device), || Some(()), send) };
+            let _ = job.done.send(was_found.expect("a node that cannot invalidate must stop"));
         }
     }
 
