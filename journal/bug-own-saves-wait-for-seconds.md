@@ -15,6 +15,7 @@ No request, lock, commit or disk command took even 0.25 s: the save is a dozen r
 ## Fix
 
 A node takes the unit's priority, nice -10, by itself, unless it was started with another than 0. So does the stand-in disk, on which the nodes' heartbeats wait.
+Of about 6,000 such calls at a load of over 200, 21 had taken over 0.8 s, and then none. That is one run each, the first with the timers built in.
 
 Only root may do that. An ordinary user's node is as slow as its share of the processors makes it, and so is one whose control group is throttled.
 
