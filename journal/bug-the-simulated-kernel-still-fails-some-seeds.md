@@ -1,6 +1,6 @@
-# The simulated kernel still fails about one seed in 4,000
+# The simulated kernel failed about one seed in 4,000
 
-**Open.**
+Fixed for a file's bytes and size, except [just after a writer's node has died](bug-killed-extension-is-announced-late.md).
 
 ## How it showed
 
@@ -19,10 +19,17 @@ the node that was extending its file had died.
 The first was [a late notification](bug-a-late-notification-raised-a-size-again.md), and is fixed. Of 4,000 later seeds, one ended a `splice` with `EIO`. That was [a cycle of waits](bug-a-fill-waited-for-a-size-that-waited-for-it.md), and is fixed too.
 Stores that succeed beside a local truncate to 0 are allowed until that returns, but the check allowed only the first of a thread's stores (`syscalls/overlap.rs`).
 
+One more came with long stalls: [a `stat` beside a truncate](bug-a-stat-beside-a-truncate-showed-an-old-size.md).
+
+## Fix
+
+In those files. Since then no wrong byte or size has shown in 8,000 seeds, nor in 3,000 with `ALLMEND_SIM=stalls,hot,new`. Three of the 8,000 failed over names or rights.
+
 ## What was tried
 
-Nothing yet.
+The check allows two things that it once did not: the later stores above, and an old size while a call whose node has died has yet to return. With both taken back, 5,000 seeds still showed no wrong byte or size.
+They stay all the same, since both are rare and neither can be prevented. The kernel clears a truncate's pages only when its caller runs again (`fuse_do_setattr`), and a dead node can tell nobody.
 
 ## Test
 
-`a_mapping_shows_no_page_past_the_end_beside_another_nodes_truncate`, in `crates/sim/tests/campaign.rs`, replays the first and is expected to fail.
+The campaigns in `crates/sim/tests/campaign.rs`, and the tests that those files name. No single seed is kept, since it takes another course with each change to the code.

@@ -65,14 +65,6 @@ fn every_planted_bug_is_caught() {
     }
 }
 
-/// A seed takes another course with each change to the code, so a pass here does not show that the bug is gone.
-#[test]
-fn a_mapping_shows_no_page_past_the_end_beside_another_nodes_truncate() {
-    allmend_env::known_race("bug-the-simulated-kernel-still-fails-some-seeds", "SeesMapped", || {
-        assert_eq!(run(2_010_568, &Options { syscalls: true, ..Options::default() }).failure, None);
-    });
-}
-
 #[test]
 fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
     allmend_env::known_race("bug-a-thread-that-runs-late-undoes-news", "wrong answer", || {
