@@ -209,7 +209,8 @@ while True:
     let farm = Farm::new(2);
     let disk = Control::new(farm.dir().join("disk"));
     let counter = |name| (0..2).map(|node| farm.node(node).counter(name)).sum::<u64>();
-    for _ in 0..5 {
+    // Now and then no call is caught by the outage for long enough to be abandoned.
+    for _ in (0..15).take_while(|round| *round < 5 || counter("/fuse/calls_abandoned") == 0) {
         let prelude = |job| format!("import errno, random; os.chdir('../{}')", job % 2);
         let jobs = in_parallel(8, |job| start(&farm, &prelude(job), JOB));
         let lookups = || farm.node(0).stats().pointer("/fuse/calls/lookup").and_then(|count| count.as_u64());
