@@ -19,13 +19,13 @@ The same holds for the owner that a `chown` has set, by which a kernel judges a 
 ## Fix
 
 A `chown` that must tell other nodes gives the new owner to its own kernel at the same time, whatever becomes of its caller. The `stat` by which a node does that needs no lock if it leaves the size alone (`Inode::lacks_only_rights`).
-And a paused node's [watchdog hides the old end](bug-a-paused-node-showed-an-old-end.md) once the lease has run out.
 
 ## What was tried
 
 A killed caller is now [kept while the kernels are told](bug-a-killed-change-reaches-its-own-kernel-late.md), which ends the bug unless a node or the disk is silent for longer than 0.4 s.
 To keep it until then would break the promise that it ends within a second: it would hang through an outage.
 If its call is held up once the file has grown, the node announces that size without waiting for the call (`Fs::announce_for_killed`).
+To have a paused node's watchdog hide the old end [did harm](bug-a-hidden-end-killed-appenders.md).
 
 The rest only on paper. To wait for a silent node would not help, since its kernel answers by the old size until it has been fenced, and after.
 A dead writer can tell nobody, and its caller's error comes from its own kernel. So the size would have to be announced before the change, and under the lock. A seek that has been answered from

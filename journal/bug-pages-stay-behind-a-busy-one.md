@@ -1,6 +1,6 @@
 # Pages stayed behind a busy one while their node was silent
 
-Open after `umount -f` for a file that has no descriptor, and for more than about a thousand busy pages.
+Open after `umount -f` for a file that has no descriptor, for more than about a thousand busy pages, and for the old end on a silent node.
 
 ## How it showed
 
@@ -23,7 +23,9 @@ So before it leaves, the node borrows the descriptors that programs have, and ma
 
 Each busy page takes a process, since no notification skips one or says which it is. The combing stops at 1,024, so pages before the last thousand busy ones can stay, unless they lie before the first.
 
-A file with a busy page also [keeps its old end](bug-a-paused-node-showed-an-old-end.md).
+On a silent node `sendfile` stops at the size that the kernel has, and sends no request. So does a read by AIO or io_uring. To raise the size is what a dead node's watchdog does. Here the node may come back, and an append that had begun
+meanwhile would go by that size: `generic_write_checks` would kill a program that has a limit, and leave any other with a wrong offset.
+That was built for the files that are open only for reading, and [taken out again](bug-a-hidden-end-killed-appenders.md): it gave wrong answers on healthy nodes.
 
 After `umount -f` a mapping whose descriptor is closed has none to borrow, and opening its entry in `/proc/PID/map_files` sends a request. `process_madvise(MADV_PAGEOUT)` was tried on it: that takes
 only the pages which this process alone has touched, and leaves those that were read ahead. The other files' pages go a moment after the unmount, and other nodes can change them meanwhile.
@@ -33,7 +35,8 @@ None is dropped either if the watchdog is killed with its node, or could not sta
 ## Test
 
 `a_paused_node_loses_the_pages_that_lie_behind_and_between…` and `a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one…`, in `crates/cli/tests/stale_pages.rs`.
-Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` there.
+Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` there,
+and `tests/known-bugs/bytes/old_end_on_a_paused_node.py`.
 
 ## Cost
 

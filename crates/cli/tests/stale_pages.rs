@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
 use allmend_env::known_race;
-use allmend_torture::calls::Way;
 use common::{Farm, Mapping, Setup, wait_until};
-use rustix::fs::{Advice, AtFlags, SeekFrom, StatxFlags, fadvise, seek, sendfile, statx, tell};
+use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::io::Errno;
 
 /// Maps a file on node 0 for reading and another for writing, and has `fate` strike. Both must lose their pages.
@@ -102,72 +101,21 @@ fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
     farm.finish();
 }
 
-/// The size by which the kernel goes.
-fn size_in_kernel(file: &File) -> u64 {
-    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
-}
-
-/// Pauses node 0, and gives its watchdog the time to deal with `log`.
-fn pause_and_hide(farm: &Farm, log: &File) {
-    farm.node(0).pause();
-    wait_until("the end to be hidden", || size_in_kernel(log) > 1 << 40);
-}
-
+/// `FIONREAD` goes by the kernel's size without a request, as an append does for its offset and for `RLIMIT_FSIZE`.
 #[test]
-fn on_a_node_that_was_paused_and_fenced_no_read_finds_an_old_end() {
-    let farm = Farm::new(2);
-    farm.shell("echo first >>1/log");
-    let (log, (_outlet, inlet)) = (File::open(farm.path(0, "log")).unwrap(), std::io::pipe().unwrap());
-    assert_eq!(sendfile(&inlet, &log, None, 64), Ok(6));
-    pause_and_hide(&farm, &log);
-    farm.shell("echo second >>1/log");
-    std::thread::scope(|scope| {
-        let sent = scope.spawn(|| sendfile(&inlet, &log, None, 64));
-        let read = scope.spawn(|| Way::Aio.read_page(&log, 6, &log));
-        std::thread::sleep(Duration::from_millis(200));
-        farm.node(0).resume();
-        assert!(sent.join().unwrap().is_err() && read.join().unwrap().is_err());
-    });
-}
-
-#[test]
-fn after_a_pause_files_have_their_true_ends_again_and_an_append_its_offset() {
+fn a_pause_leaves_the_size_of_an_open_file_alone() {
     let farm = Farm::new(1);
-    farm.shell("for name in appended sent sought idle; do echo first >0/$name; done");
-    let appended = File::options().append(true).open(farm.path(0, "appended")).unwrap();
-    let [sent, sought, idle] = ["sent", "sought", "idle"].map(|it| File::open(farm.path(0, it)).unwrap());
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    assert_eq!(sendfile(&inlet, &sent, Some(&mut 0), 64), Ok(6));
-    // The closes of the shell's descriptors are heard of late.
-    wait_until("the writers to have gone", || farm.node(0).counter("/fuse/open") == 4);
-    pause_and_hide(&farm, &idle);
-    std::thread::scope(|scope| {
-        scope.spawn(|| assert_eq!(sendfile(&inlet, &sent, Some(&mut 0), 64), Ok(6)));
-        scope.spawn(|| assert_eq!(seek(&sought, SeekFrom::End(0)), Ok(6)));
-        scope.spawn(|| assert_eq!(rustix::io::write(&appended, b"x").and(tell(&appended)), Ok(7)));
-        std::thread::sleep(Duration::from_millis(200));
-        farm.node(0).resume();
-    });
-    wait_until("the size to be lowered", || size_in_kernel(&idle) == 6);
-    drop((appended, sent, sought, idle));
+    farm.shell("echo first >0/log");
+    let log = File::open(farm.path(0, "log")).unwrap();
+    wait_until("the writer to have gone", || farm.node(0).counter("/fuse/open") == 1);
+    farm.node(0).pause();
+    // By then the watchdog has acted.
+    std::thread::sleep(Duration::from_millis(1200));
+    let left = rustix::io::ioctl_fionread(&log);
+    farm.node(0).resume();
+    assert_eq!(left, Ok(6));
+    drop(log);
     farm.finish();
-}
-
-#[test]
-fn on_a_paused_node_sendfile_finds_no_old_end_of_a_file_that_is_open_for_writing() {
-    known_race("bug-a-paused-node-showed-an-old-end", "the old end was found", || {
-        let farm = Farm::new(2);
-        let (log, (_outlet, inlet)) =
-            (File::create_new(farm.path(0, "log")).unwrap(), std::io::pipe().unwrap());
-        farm.node(0).pause();
-        farm.shell("echo first >>1/log");
-        std::thread::scope(|scope| {
-            let sent = scope.spawn(|| sendfile(&inlet, &log, None, 64));
-            std::thread::sleep(Duration::from_millis(200));
-            farm.node(0).resume();
-            assert_ne!(sent.join().unwrap(), Ok(0), "the old end was found");
-        });
-    });
 }
 
 #[test]

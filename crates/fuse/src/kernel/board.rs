@@ -15,9 +15,8 @@ use allmend_env::Instant;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::abi::NodeId;
-use super::ends::End;
 
-/// One for each open inode. The node itself would need gigabytes for more.
+/// One for each descriptor. The node itself would need gigabytes for more.
 const PLACES: usize = 1 << 22;
 
 /// The node's side.
@@ -33,9 +32,6 @@ pub struct Notices {
     places_used: AtomicU64,
     /// Zero where a place is vacant.
     inodes: [AtomicU64; PLACES],
-    ends: [End; PLACES],
-    /// How often the watchdog has set out to hide those.
-    silences: AtomicU64,
 }
 
 /// Keeps an open file on the board.
@@ -70,34 +66,11 @@ impl Board {
     }
 }
 
-/// Keeps the watchdog from hiding the end of an open file.
-pub struct InSight(Rc<Posted>);
-
-impl Posted {
-    pub fn end(&self) -> &End {
-        self.0.notices.end_at(self.1 as u64)
-    }
-
-    pub fn keep_in_sight(self: Rc<Self>) -> InSight {
-        self.end().keep();
-        InSight(self)
-    }
-}
-
-impl Drop for InSight {
-    fn drop(&mut self) {
-        self.0.end().release();
-    }
-}
-
 impl Drop for Posted {
     fn drop(&mut self) {
-        let Self(board, place) = &*self;
+        let Self(board, place) = self;
         board.notices.inodes[*place].store(0, SeqCst);
-        // The next inode must inherit no raise.
-        if !self.end().look() {
-            board.vacant.borrow_mut().push(*place);
-        }
+        board.vacant.borrow_mut().push(*place);
     }
 }
 
@@ -112,18 +85,6 @@ impl Notices {
 
     pub fn places_used(&self) -> u64 {
         self.places_used.load(SeqCst)
-    }
-
-    pub fn silences(&self) -> u64 {
-        self.silences.load(SeqCst)
-    }
-
-    pub fn count_silence(&self) {
-        self.silences.fetch_add(1, SeqCst);
-    }
-
-    pub fn end_at(&self, place: u64) -> &End {
-        &self.ends[place as usize]
     }
 
     pub fn inode_at(&self, place: u64) -> Option<NodeId> {

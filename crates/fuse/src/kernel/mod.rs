@@ -7,7 +7,6 @@ pub mod board;
 mod callers;
 mod combing;
 pub mod device;
-mod ends;
 mod forced;
 pub mod handshake;
 pub mod mountpoint;
@@ -158,7 +157,7 @@ pub trait Kernel {
         Box::pin(std::future::pending())
     }
 
-    /// Has the pages of an open file dropped, and its end hidden, if the node falls silent or ends. That lasts as long as the result.
+    /// Has the pages of an open file dropped if the node falls silent or ends, for as long as the result lives.
     fn post(&self, _inode: NodeId) -> Option<Posted> {
         None
     }

@@ -1,8 +1,8 @@
 //! A second process, which does for the kernel what a dead or paused node cannot.
 //!
 //! **It drops the pages of open files,** when the node has fallen silent and again when it has ended. A mapping or a
-//! `splice` checks no timeout, and would show them for ever. It also raises those files' sizes, so that a `splice` waits
-//! or fails where it would find an end that other nodes have since moved. See [`ends`](super::ends) for a node that lives.
+//! `splice` checks no timeout, and would show them for ever. After the end it also raises those files' sizes, so that
+//! a `splice` fails where it would find an end that other nodes have since moved.
 //!
 //! **It fails every request** from the node's end on, as the kernel would if the device had been closed. It first waits
 //! until no directory's owner can act on one any more.
@@ -130,19 +130,23 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             let silent_from = notices.silent_from();
             let left = silent_from.saturating_duration_since(now());
             if left.is_zero() && swept_for.replace(silent_from) != Some(silent_from) {
-                notices.count_silence();
-                sweep(notices, hide_end, thread::sleep, true);
+                sweep(notices, drop_pages, thread::sleep, true);
             }
             let pause = if left.is_zero() { SILENT_POLL } else { left };
             let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
             signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
         }
         if now() < notices.callers_kept_until() {
-            sweep(notices, hide_end, thread::sleep, true);
+            sweep(notices, drop_pages, thread::sleep, true);
             thread::sleep(notices.callers_kept_until().saturating_duration_since(now()));
         }
         // From Linux 6.9 the requests that the node had read can be put back in the queue.
         let has_all_requests = send(abi::NOTIFY_RESEND, 0, &[]);
+        // In this order, or the last page would show zeros past the true end.
+        let retire = |inode| {
+            drop_pages(inode);
+            raise_size(inode);
+        };
         sweep(notices, retire, refuse_requests, false);
         if has_all_requests && signal != has_ended {
             refuse_requests(LINGER);
@@ -152,28 +156,12 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
     }
 }
 
-fn hide_end(notices: &Notices, place: u64) {
-    // It is read only once the word is taken. If the place changes hands after that, the raise is called off.
-    let inode = std::cell::Cell::new(None);
-    let drop = || inode.set(notices.inode_at(place).inspect(|inode| drop_pages(*inode)));
-    notices.end_at(place).hide(notices.silences(), drop, || inode.get().into_iter().for_each(raise_size));
-}
-
-/// Once the node has ended, it does so whatever goes by the size.
-fn retire(notices: &Notices, place: u64) {
-    if let Some(inode) = notices.inode_at(place) {
-        // In this order, or the last page would show zeros past the true end.
-        drop_pages(inode);
-        raise_size(inode);
-    }
-}
-
-/// Does `work` on the place of every open file.
+/// Does `work` on every open file.
 ///
 /// A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
 /// connection ends. So children do the work, and one that stands still gets a successor, who starts at the next file.
 /// If it `combs`, the rest of that one's file is [combed](super::combing) for pages.
-fn sweep(notices: &Notices, work: fn(&Notices, u64), pause: fn(Duration), combs: bool) {
+fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration), combs: bool) {
     // SAFETY: zeros are valid counters.
     let Ok(counters) = (unsafe { SharedMemory::<[AtomicU64; 3 + SWEEPERS_MAX]>::zeroed() }) else { return };
     let ([taken, done, combers, files_in_hand @ ..], places) = (&*counters, notices.places_used());
@@ -192,7 +180,7 @@ fn sweep(notices: &Notices, work: fn(&Notices, u64), pause: fn(Duration), combs:
                 while let Some(place) = Some(taken.fetch_add(1, SeqCst)).filter(|place| *place < places) {
                     let (inode, in_hand) = (notices.inode_at(place), &files_in_hand[sweepers - 1]);
                     in_hand.store(inode.map_or(0, |inode| inode.0), SeqCst);
-                    inode.inspect(|_| work(notices, place));
+                    inode.into_iter().for_each(work);
                     in_hand.store(0, SeqCst);
                     done.fetch_add(1, SeqCst);
                 }

@@ -9,6 +9,7 @@ use futures::future::LocalBoxFuture;
 
 use super::*;
 use crate::cache::Attributes;
+use crate::cache::pages::PATIENCE;
 use crate::kernel::abi::{Attr, NodeId};
 use crate::kernel::handshake::Features;
 use crate::kernel::reply::Reply;
