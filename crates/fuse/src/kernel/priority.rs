@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 
+use super::procfs::process_of;
+
 /// How long a loan lasts.
 pub const LOAN: Duration = Duration::from_millis(50);
 
@@ -22,6 +24,8 @@ pub struct Loan {
     thread: Pid,
     nice: i32,
     policy: libc::c_int,
+    /// The first thread of its process, whose number it takes if it starts a program, and that one's nice value.
+    leader: (Pid, i32),
 }
 
 impl Loan {
@@ -33,17 +37,30 @@ impl Loan {
         if nice == NICE || !ordinary.contains(&(policy & !libc::SCHED_RESET_ON_FORK)) {
             return None;
         }
-        setpriority_process(Some(thread), NICE).ok()?;
+        let leader = Pid::from_raw(process_of(thread.as_raw_pid() as u32)? as i32)?;
+        let leader = (leader, getpriority_process(Some(leader)).ok()?);
+        if leader.1 < 0 && policy_of(leader.0) & libc::SCHED_RESET_ON_FORK != 0 {
+            // That may be a loan itself, which must not pass for its own value.
+            return None;
+        }
+        // Without the capability the policy could be set, but not put back. So that is tried on the node's own thread.
+        let own = getpriority_process(None).ok()?;
+        setpriority_process(None, NICE).and_then(|()| setpriority_process(None, own)).ok()?;
+        // In this order, or a child could inherit the loan.
         set_policy(thread, POLICY);
-        Some(Self { thread, nice, policy })
+        let loan = Self { thread, nice, policy, leader };
+        setpriority_process(Some(thread), NICE).ok().map(|()| loan)
     }
 }
 
 impl Drop for Loan {
-    /// What the thread has chosen meanwhile stays.
+    /// What the thread has chosen meanwhile stays, unless it could not have had that without the loan.
     fn drop(&mut self) {
-        if getpriority_process(Some(self.thread)) == Ok(NICE) {
-            _ = setpriority_process(Some(self.thread), self.nice);
+        let (leader, leaders_nice) = self.leader;
+        for (thread, nice) in [(self.thread, self.nice), (leader, leaders_nice.min(self.nice))] {
+            if getpriority_process(Some(thread)).is_ok_and(|now| now < nice) {
+                _ = setpriority_process(Some(thread), nice);
+            }
         }
         if policy_of(self.thread) == POLICY {
             set_policy(self.thread, self.policy);
@@ -66,11 +83,14 @@ fn set_policy(thread: Pid, policy: libc::c_int) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Command, Stdio};
+
     use super::*;
 
     #[test]
     fn an_idle_thread_has_the_highest_priority_during_a_loan_and_its_own_afterwards() {
-        let mut sleeper = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let mut sleeper = Command::new("sleep").arg("600").spawn().unwrap();
         let thread = Pid::from_child(&sleeper);
         let look = || (policy_of(thread), getpriority_process(Some(thread)).unwrap());
         setpriority_process(Some(thread), 19).unwrap();
@@ -84,6 +104,39 @@ mod tests {
         match during {
             Some(during) => assert_eq!(during, ((POLICY, NICE), false)),
             None => allmend_env::skipped("the loan, which takes CAP_SYS_NICE"),
+        }
+    }
+
+    /// The nice value that a program has in the end, if a thread of it `acts` during a loan.
+    fn nice_after(acts: &str) -> Option<i32> {
+        let script = format!(
+            "import os, threading\n\
+             def act(): print(threading.get_native_id(), flush=True); input(); {acts}\n\
+             os.setpriority(os.PRIO_PROCESS, 0, 19); threading.Thread(target=act).start()"
+        );
+        let mut python = Command::new("python3");
+        let mut job =
+            python.args(["-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(job.stdout.take().unwrap()).lines();
+        let mut next_thread = || lines.next().unwrap().unwrap().parse::<u32>().unwrap();
+        let loan = Loan::to(next_thread());
+        job.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        let thread = Pid::from_raw(next_thread() as i32);
+        let nice = loan.map(drop).map(|()| getpriority_process(thread).unwrap());
+        job.kill().unwrap();
+        job.wait().unwrap();
+        nice
+    }
+
+    #[test]
+    fn a_thread_keeps_nothing_of_a_loan_by_giving_up_a_part_or_by_taking_another_number() {
+        let gives_up_a_part = "os.nice(1); print(threading.get_native_id(), flush=True); input()";
+        let starts_a_program = "os.execlp('sh', 'sh', '-c', 'echo $$; read line')";
+        for acts in [gives_up_a_part, starts_a_program] {
+            match nice_after(acts) {
+                Some(nice) => assert_eq!(nice, 19, "{acts}"),
+                None => allmend_env::skipped("the loan, which takes CAP_SYS_NICE"),
+            }
         }
     }
 }

@@ -103,6 +103,11 @@ fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
     field(status, name)?.split_ascii_whitespace().map(|number| number.parse().ok()).collect()
 }
 
+/// The process to which `thread` belongs.
+pub(super) fn process_of(thread: u32) -> Option<u32> {
+    numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
+}
+
 /// How many threads on this machine are running, or waiting for a processor.
 pub fn runnable_threads() -> Option<usize> {
     let load = std::fs::read_to_string("/proc/loadavg").ok()?;
