@@ -45,6 +45,8 @@ pub(crate) struct Edit<'a> {
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
     pub is_owed: bool,
+    /// Whether it must be durable before any more of the file's data is written.
+    pub precedes_data: bool,
     /// How many pages the ledger had when this began.
     ledger_pages: usize,
     /// `None` for a file that this edit creates.
@@ -82,6 +84,7 @@ impl<'a> Edit<'a> {
             remover: None,
             entry_keys: Vec::new(),
             is_owed: false,
+            precedes_data: false,
             ledger_pages: fs.ledger.borrow().pages(),
             locked,
             _birth: None,
@@ -292,6 +295,9 @@ impl Fs {
                 changes.push(Change::Write(root.clone()));
                 locked.tenure.record(&edit.entry_keys, root.version(), lsn);
                 locked.set_block(root);
+                if edit.precedes_data {
+                    locked.shortened.set(Some(lsn));
+                }
                 locked.inode.clone()
             }
             None => {

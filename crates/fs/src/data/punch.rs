@@ -47,6 +47,8 @@ impl Fs {
     ) -> Result<()> {
         let (old_size, inner) = (locked.size(), inner_blocks(&bytes));
         let mut edit = Edit::new(self, locked, space);
+        // A write to one of these blocks brings zeros for the rest of it, which a crash must not leave among the old bytes.
+        edit.precedes_data = true;
         if !inner.is_empty() {
             // These two may have to be cut, which takes space.
             for index in [inner.start, inner.end - 1] {
@@ -119,6 +121,8 @@ impl Edit<'_> {
         }
         self.tree.fs.store_as_read(locked, edges(&bytes).map(|edge| edge.start / BLOCK)).await?;
         self.fields().hole = Hole::default();
+        // If a crash brought the record back, it would hide a part of a later write.
+        self.precedes_data = true;
         // An unlinked file stays listed until it is deleted.
         if self.fields().links != 0 {
             self.fate = Fate::Unlisted;

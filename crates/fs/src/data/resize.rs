@@ -113,10 +113,8 @@ impl Fs {
         edit.touch(now());
         finish(&mut edit).await?;
         failpoint("fs.truncate.before_commit").await;
-        let lsn = self.commit([edit]).await?;
-        if size < old_size && size > 0 {
-            locked.shortened.set(Some(lsn));
-        }
+        edit.precedes_data = size < old_size && size > 0;
+        self.commit([edit]).await?;
         failpoint("fs.truncate.after_commit").await;
         Ok(())
     }

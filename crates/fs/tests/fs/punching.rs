@@ -1,6 +1,7 @@
 //! A crash leaves all of a hole or of a zeroed range, or none.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
@@ -124,6 +125,39 @@ fn a_range_that_cannot_be_set_aside_on_a_full_volume_keeps_its_bytes() {
         });
         zero.await;
     });
+}
+
+/// What 8 blocks of ones read as after a `change` of `bytes`, a write of twos to `written`, and a crash just as that has landed.
+fn crash_in_a_write_after(change: Allocate, bytes: Range<u64>, written: Range<u64>) -> Vec<u8> {
+    let mut found = Vec::new();
+    on_volume(256 * MIB, async |rig| {
+        let (node, heir) = (rig.mount().await, rig.mount().await);
+        let file =
+            node.run(async |fs| put(fs, fs.root(), "file", &[1; 8 * BLOCK as usize]).await.unwrap()).await;
+        let trap = Trap::set("fs.write_back.before_map", Fault::Kill);
+        let _write = node.run(async move |fs| {
+            let (handle, twos) = (fs.open(file).await?.0, vec![2; (written.end - written.start) as usize]);
+            fs.allocate(&handle, change, bytes.start, bytes.end - bytes.start).await?;
+            fs.write(&handle, WriteAt::Offset(written.start), &twos).await?;
+            fs.flush(&handle).await
+        });
+        trap.sprung().await;
+        rig.kill(&node);
+        found = heir.run(async move |fs| contents(fs, file).await).await;
+    });
+    found
+}
+
+#[test]
+fn a_write_into_a_zeroed_range_leaves_no_part_of_the_zeros_in_a_crash() {
+    let found = crash_in_a_write_after(Allocate::Zero { keep_size: true }, 0..8 * BLOCK, 0..1);
+    assert!(found[1..].iter().all(|byte| *byte == found[1]), "a part of the range is zeroed");
+}
+
+#[test]
+fn a_finished_hole_does_not_come_back_over_a_later_write_in_a_crash() {
+    let found = crash_in_a_write_after(Allocate::Punch, 100..200, 0..512);
+    assert!(found[..512] == [2; 512] || !found.contains(&2), "the sector is neither old nor new");
 }
 
 /// Random changes to a file of hundreds of extents, by a node that is killed in some of them.
