@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use allmend_disk::control::Control;
-use common::{Farm, Process, Setup, Signal, in_parallel, wait_for, wait_until};
+use common::{Farm, Process, Setup, Signal, hangs, in_parallel, wait_for, wait_until};
 
 /// The promise is one second. This leaves room for a busy machine, and is still far less than the waits below.
 const EXIT_MAX: Duration = Duration::from_secs(10);
@@ -42,8 +42,10 @@ fn wait_until_in_a_call(pid: impl std::fmt::Display) {
 fn kill(job: &Process, signal: Signal) {
     let began = Instant::now();
     job.signal(signal);
+    wait_until("the job to die", || job.exit_status().is_some() || began.elapsed() >= EXIT_MAX);
+    let took = began.elapsed();
+    assert!(took < EXIT_MAX, "job {} has not died in {took:?}\n{}", job.pid(), hangs::children_in_mounts());
     assert_eq!(job.wait().signal(), Some(signal.as_raw()), "{}", job.log());
-    assert!(began.elapsed() < EXIT_MAX, "it took {:?} to die", began.elapsed());
 }
 
 fn start_hog() -> (Farm, Process) {

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
 const LOG_LINES: usize = 40;
-const STACK_FRAMES: usize = 8;
+const STACK_FRAMES: usize = 12;
 const THREADS_MAX: usize = 200;
 const SIGNAL_POLL: Duration = Duration::from_millis(100);
 
@@ -59,7 +59,7 @@ fn report_on_sigterm() {
 fn report(when: &str, scenes: &[Arc<Scene>]) {
     let tell =
         |scene: &Arc<Scene>| format!("==== {} is still running {when}\n{}", scene.test, logs(&scene.dir));
-    let text = scenes.iter().map(tell).collect::<String>() + &threads_in_mounts();
+    let text = scenes.iter().map(tell).collect::<String>() + &threads_in_mounts(["/proc/self".into()]);
     let _ = std::io::stderr().write_all(text.as_bytes());
 }
 
@@ -73,8 +73,15 @@ pub(super) fn logs(dir: &Path) -> String {
     entries(&dir.join("log")).into_iter().map(tail).collect()
 }
 
-/// The kernel's stack of each of this program's threads that is in a call on a mount, or waits for a lock.
-fn threads_in_mounts() -> String {
+/// Where the jobs and the nodes that this program has started wait. That shows each call that a node has yet to answer.
+pub fn children_in_mounts() -> String {
+    let parent = format!("\nPPid:\t{}\n", std::process::id());
+    let is_child = |it: &PathBuf| fs::read_to_string(it.join("status")).is_ok_and(|it| it.contains(&parent));
+    threads_in_mounts(entries(Path::new("/proc")).into_iter().filter(is_child))
+}
+
+/// The kernel's stack of each thread of these `processes` that is in a call on a mount, or waits for a lock.
+fn threads_in_mounts(processes: impl IntoIterator<Item = PathBuf>) -> String {
     let describe = |task: PathBuf| {
         let read = |name| fs::read_to_string(task.join(name)).unwrap_or_default();
         let stack = read("stack");
@@ -88,7 +95,8 @@ fn threads_in_mounts() -> String {
             )
         })
     };
-    let threads = entries(Path::new("/proc/self/task")).into_iter().filter_map(describe).take(THREADS_MAX);
+    let tasks = processes.into_iter().flat_map(|process| entries(&process.join("task")));
+    let threads = tasks.filter_map(describe).take(THREADS_MAX);
     format!("---- threads that wait in the kernel\n{}", threads.collect::<String>())
 }
 

@@ -12,7 +12,7 @@
 #![allow(unsafe_code, reason = "starting processes and mapping files")]
 
 mod farm;
-mod hangs;
+pub mod hangs;
 mod mapping;
 pub mod network;
 mod node;
