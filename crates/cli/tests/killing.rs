@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -189,6 +190,31 @@ fn a_writer_can_be_killed_behind_the_read_ahead_of_a_job_that_has_ended() {
     for name in endings {
         assert!(fs::read(farm.path(0, name)).unwrap() == [b'o'; 90000], "{name}");
     }
+    farm.finish();
+}
+
+/// The node follows a moved directory by a lookup on its own mount, for which the kernel locks the new parent.
+#[test]
+fn a_job_can_be_killed_behind_a_walk_of_its_nodes_own() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    farm.shell("mkdir -p 1/old/dir");
+    let dir = fs::File::open(node.path("old/dir")).unwrap();
+    let job = start(&farm, "", "os.rename('a', 'b')");
+    node.set_failpoints("fuse.follow.lookup hold\nfuse.lookup.begin hold");
+    fs::rename(farm.path(1, "old/dir"), farm.path(1, "dir")).unwrap();
+    node.wait_for_failpoint("fuse.follow.lookup");
+    job.resume();
+    let wchan = || fs::read_to_string(format!("/proc/{}/wchan", job.pid())).unwrap();
+    wait_until("the job to wait", || {
+        state_of(&job.pid().to_string()) == "D" || wchan().contains("request_wait")
+    });
+    kill(&job, Signal::KILL);
+
+    node.clear_failpoints();
+    let place = || fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd())).unwrap();
+    wait_until("the kernel to follow", || place() == node.path("dir"));
+    drop(dir);
     farm.finish();
 }
 

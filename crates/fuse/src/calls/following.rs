@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{failpoint, reached, sleep, spawn};
+use allmend_env::{failpoint, now, reached, sleep, spawn};
 use allmend_format::FileId;
 use allmend_fs::{Error, Place};
 use bytes::Bytes;
@@ -30,6 +30,9 @@ use crate::kernel::notification::Notification;
 
 /// The pauses between two tries at one inode double from the first to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
+
+/// How long a lookup of a walk may wait, beyond the time that it took to find the path. Killed jobs wait behind it.
+const PATIENCE: Duration = Duration::from_millis(200);
 
 /// Each walk has a thread.
 const WALKS_MAX: usize = 32;
@@ -83,6 +86,7 @@ struct Offer {
     inode: Rc<Inode>,
     /// The name under which it was last given.
     made: Option<Name>,
+    patience: Duration,
 }
 
 impl Default for Following {
@@ -95,6 +99,11 @@ impl Default for Following {
 impl Following {
     pub fn is_walking(&self, thread: u32) -> bool {
         self.offers.borrow().contains_key(&thread)
+    }
+
+    /// How long a lookup of `thread` may wait, if that is one of ours.
+    pub fn patience_of(&self, thread: u32) -> Option<Duration> {
+        self.offers.borrow().get(&thread).map(|offer| offer.patience)
     }
 
     pub fn is_followed(&self, inode: &Inode) -> bool {
@@ -235,6 +244,7 @@ impl Adapter {
             return Walk::Arrived;
         }
         failpoint("fuse.follow.begin").await;
+        let began = now();
         let path = match self.path_to(dir, round.guess.clone().or_else(|| self.place(inode))).await {
             Ok(Some((place, _))) if !round.must_walk && Some(&place) == self.place(inode).as_ref() => {
                 return Walk::Arrived;
@@ -247,6 +257,8 @@ impl Adapter {
             }
             _ => return Walk::Impossible,
         };
+        // The walk asks for the same names again. Where those are always slow to come, it must still get through.
+        let patience = PATIENCE + began.elapsed();
         let _turn = self.following.walks.acquire().await;
         let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
         // The walk could find the dentry where it is about to be taken from.
@@ -254,7 +266,8 @@ impl Adapter {
             return Walk::Thwarted;
         }
         let before = inode.name();
-        self.following.offers.borrow_mut().insert(thread, Offer { inode: inode.clone(), made: None });
+        let offer = Offer { inode: inode.clone(), made: None, patience };
+        self.following.offers.borrow_mut().insert(thread, offer);
         let end = walk.await;
         let made = self.following.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
         match made {

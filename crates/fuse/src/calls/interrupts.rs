@@ -11,6 +11,9 @@
 //! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
 //! as it dies, so the sender of every slow `FLUSH` is watched too. So is that of a `READ` into the page cache: nobody
 //! waits for a read-ahead, but its locked pages hold up a write or a truncation that no signal can end.
+//!
+//! A `LOOKUP` of the node's own walks (`following`) keeps its directory locked in the kernel, and no signal ends a wait
+//! for that lock either. Nobody kills a walk, so a slow one is abandoned in any case, and tried again.
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
@@ -62,6 +65,8 @@ pub struct Waiting {
     flush: Option<FlushIn>,
     fills_pages: bool,
     saves_pages: bool,
+    /// For a lookup of one of our own walks, when its time is up.
+    deadline: Cell<Option<Instant>>,
     pub interrupt: Interrupt,
     signalled: Notify,
     is_abandoned: Cell<bool>,
@@ -74,13 +79,14 @@ impl Waiting {
         let fills_pages = opcode == Opcode::Read && request.peek().is_ok_and(is_cached);
         let is_mapped = |write: TransferIn| write.flags & WRITE_CACHE != 0;
         let saves_pages = opcode == Opcode::Write && request.peek().is_ok_and(is_mapped);
-        let (interrupt, signalled, is_abandoned) = Default::default();
+        let (deadline, interrupt, signalled, is_abandoned) = Default::default();
         Self {
             opcode,
             header: request.header,
             flush,
             fills_pages,
             saves_pages,
+            deadline,
             interrupt,
             signalled,
             is_abandoned,
@@ -154,6 +160,12 @@ impl Adapter {
                 biased;
                 () = &mut call => {}
                 () = self.sender_killed(&waiting, header.thread) => {
+                    count(&self.interrupts.abandoned);
+                    self.interrupts.hurried_until.set(now() + self.cache.kernel.grace());
+                    self.abandon(&waiting);
+                    call.await;
+                }
+                () = self.walk_overdue(&waiting) => {
                     self.abandon(&waiting);
                     call.await;
                 }
@@ -188,6 +200,20 @@ impl Adapter {
         }
     }
 
+    /// Walks take a directory's lock one after another, so those in one directory have their patience in common.
+    async fn walk_overdue(&self, waiting: &Waiting) {
+        let InHeader { thread, node, .. } = waiting.header;
+        let patience = self.following.patience_of(thread).filter(|_| waiting.opcode == Opcode::Lookup);
+        let Some(patience) = patience else { return pending().await };
+        waiting.deadline.set(Some(now() + patience));
+        let first = {
+            let calls = self.interrupts.waiting.borrow();
+            calls.values().filter(|it| it.header.node == node).filter_map(|it| it.deadline.get()).min()
+        };
+        sleep_until(first.expect("this one has a deadline")).await;
+        allmend_env::reached("a walk was given up");
+    }
+
     /// The call may be held up until long after its caller has gone, with the file extended already.
     fn announce_size(&self, waiting: &Waiting) {
         let Ok(inode) = self.inode(NodeId(waiting.header.node)) else { return };
@@ -199,8 +225,6 @@ impl Adapter {
 
     fn abandon(&self, waiting: &Waiting) {
         allmend_env::reached("a call was abandoned");
-        count(&self.interrupts.abandoned);
-        self.interrupts.hurried_until.set(now() + self.cache.kernel.grace());
         waiting.is_abandoned.set(true);
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.

@@ -90,6 +90,10 @@ impl Adapter {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
+            if self.interrupts.is_abandoned(request) {
+                // The kernel will not hear of this, so no inode may gain or lose a name by it.
+                return Err(Errno::INTR);
+            }
             // What is found again was there together with the source.
             if let Some(before) = source.as_ref().filter(|_| !compared.contains(&found.entry.file)) {
                 compared.push(found.entry.file);

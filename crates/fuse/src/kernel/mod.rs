@@ -304,7 +304,7 @@ pub type Walker = (u32, LocalBoxFuture<'static, Walk>);
 pub enum Walk {
     /// Every name led to a directory.
     Arrived,
-    /// A name had changed, or a lock in the kernel was taken.
+    /// A name had changed or was slow to come, or a lock in the kernel was taken.
     Thwarted,
     /// Another would do no better.
     Impossible,

@@ -62,7 +62,9 @@ fn walk(mount: &Path, connection: u32, names: &[Bytes]) -> Option<Walk> {
         };
         match next {
             Ok(next) => dir = next,
-            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Some(Walk::Thwarted),
+            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::INTR) => {
+                return Some(Walk::Thwarted);
+            }
             Err(_) => return None,
         }
     }

@@ -216,7 +216,9 @@ impl allmend_fuse::Kernel for Machine {
         let walk = async move {
             match process.run(process.stat(path.as_str().into())).await {
                 Ok(_) => Walk::Arrived,
-                Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Walk::Thwarted,
+                Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::INTR) => {
+                    Walk::Thwarted
+                }
                 Err(_) => Walk::Impossible,
             }
         };
