@@ -5,6 +5,9 @@
 ## How it showed
 `allmend torture --controllers 2` saw a bystander wait 6.4 s, and once 11.6 s. The stand-in disk was then changed, so that a write that is past recall goes on while its controller hangs.
 
+It showed again on `9698559`, in the [18 minutes on 64 nodes](../docs/reliability.md#results): one `close` of 302,609 calls took 2.54 s, where 2.5 s are allowed. Its node took 0.9 s to give up the hung controller, and the disk took 1.4 s
+to end that path's writes, while eight nodes reset it. The machine was overloaded.
+
 ## Cause
 Such a write may land at any later time, so its place must not be written again until the array says that it has ended. If it is a commit, the node's later commits wait behind it,
 and other nodes wait for what that node has locked.

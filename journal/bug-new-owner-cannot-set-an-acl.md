@@ -24,7 +24,7 @@ A node that is dead or cut off misses the news too. Its kernel refuses without s
 Until the `chown` returns, one node can obey the new owner while another still refuses him. Holding the lock for longer would not close that: each kernel refuses all but one user, and no two can be given the new one at the same instant.
 The simulator excepts and counts these, and a `chown` whose caller was killed (`DEAD_OWNER` and `old_owner` in `sim/src/syscalls`).
 `allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files, just as the disk stalled.
-The `chown` then waited for only a second, and now waits for 30. That run now passes.
+The `chown` then waited for only a second. That run now passes, and the wait [has no limit](bug-a-chown-gave-up-in-a-long-stall.md).
 
 ## Test
 
@@ -37,7 +37,7 @@ and `a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right`.
 
 ## Cost
 
-A message in version 6 of the protocol. A `chown` of a file that other nodes have open takes a round trip to them, and waits for one that is silent until it is fenced, or for 30 s.
+A message in version 6 of the protocol. A `chown` of a file that other nodes have open takes a round trip to them, and waits for one that is silent until it is fenced.
 A `chown` of a directory that any other node has used sends a message to every node, and waits for a silent one that has the directory until its lease is void.
 So many messages go for a file too, if its user changes. Each node whose kernel has the file or the directory then fetches its lock.
 A `mkdir` or an exclusive create that meets another user's file, whose lock is withheld, keeps its directory locked on that machine for up to a second, once.

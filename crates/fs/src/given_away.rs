@@ -1,27 +1,24 @@
 //! Telling the other nodes that have a file open that it has another owner or group.
 //!
 //! Before a change through a descriptor, a kernel checks who owns the file, and never asks (`setattr_prepare`,
-//! `set_posix_acl`). It would refuse the new owner. Only that depends on the news, so it is not waited for without end: the
-//! former owner is refused under the lock.
+//! `set_posix_acl`). It would refuse the new owner. The former owner is refused under the lock, news or no news.
+//!
+//! No time limits the wait, since a node needs the disk to take the news in. It ends with that node, or with the caller.
 //!
 //! Nobody is known to have a directory open. So all nodes are told, as of a move, and those are waited for whose kernels
 //! have it, unless they have lost their leases. All are told of a file's new user too, for the sake of `O_PATH`, but
 //! only its openers are waited for.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_cluster::{Standing, View};
-use allmend_env::{failpoint, spawn, timeout};
+use allmend_env::{failpoint, spawn};
 use allmend_format::{FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::inode::Exclusive;
 use crate::{Fs, Lock, Result, SetAttr, peers};
-
-/// Long enough for a disk that stalls, and for a silent node to be fenced.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Fs {
     /// Whom to tell if `change` is made to `file`. It may repeat one that they have yet to hear of.
@@ -42,7 +39,7 @@ impl Fs {
         let tell = spawn(async move {
             join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::GIVEN_AWAY, &file))).await;
         });
-        _ = self.await_telling(file, timeout(PATIENCE, tell).map(|_| Ok(()))).await;
+        _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
     }
 
     /// Starts to tell all nodes but its `openers` that `file` has another user, if any can have seen it.
@@ -78,7 +75,7 @@ impl Fs {
             };
             fs.tell_those_present(dir, Protocols::NEW_OWNERS, tell).await
         });
-        _ = self.await_telling(dir, timeout(PATIENCE, telling).map(|_| Ok(()))).await;
+        _ = self.await_telling(dir, telling.map(|_| Ok(()))).await;
     }
 
     pub(crate) fn serve_new_owners(&self) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{sleep, timeout};
+use allmend_env::{now, sleep, timeout};
 use allmend_fs::{FileId, Fs, Rename, SetAttr, WriteAt};
 
 use crate::rig::{MIB, Node, Rig, Trap, contents, create, find, mkdir, noise, on_seeded_volume, put};
@@ -190,6 +190,34 @@ fn a_cut_between_two_other_nodes_holds_up_a_nodes_own_files_only_until_it_is_not
             assert!(waited < Duration::from_millis(1500), "seed {seed}: it waited {waited:?}");
             nodes[1..3].iter().for_each(|node| rig.kill(node));
             sleep(Duration::from_secs(10)).await;
+        });
+    }
+}
+
+#[test]
+fn a_chown_outwaits_a_stall_of_the_disk_that_keeps_another_node_from_taking_in_the_new_owner() {
+    const STALL: Duration = Duration::from_secs(90);
+    for is_directory in [false, true] {
+        on_seeded_volume(0, 256 * MIB, async |rig| {
+            let (opener, giver) = (rig.mount().await, rig.mount().await);
+            let make = async move |fs: &Fs| match is_directory {
+                true => mkdir(fs, fs.root(), "dir").await,
+                false => put(fs, fs.root(), "file", b"").await.unwrap(),
+            };
+            let file = opener.run(make).await;
+            let open =
+                async move |fs: &Fs| if is_directory { None } else { Some(fs.open(file).await.unwrap()) };
+            let handle = opener.run(open).await;
+
+            // The opener has no kernel here, so the failpoint stands for its wait for the file's lock, which ends after the stall.
+            let trap = Trap::set("fs.given_away.begin", Fault::Delay(STALL + 2 * LATE));
+            let change = SetAttr { uid: Some(7000), ..SetAttr::default() };
+            let chown = giver.run(async move |fs| fs.setattr(file, change).await.map(|_| now()).unwrap());
+            trap.sprung().await;
+            let began = now();
+            rig.disk.stall(STALL);
+            assert!(chown.await - began > STALL + LATE, "the chown returned before its news was taken in");
+            opener.run(async move |_| drop(handle)).await;
         });
     }
 }
