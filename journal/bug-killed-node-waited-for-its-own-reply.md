@@ -17,14 +17,15 @@ The lookups that lead to an inode are not, but each is answered in the turn in w
 A notification that waits for a locked page cannot do without the device. It is sent in the same way, through a clone (`FUSE_DEV_IOC_CLONE`). The kill then closes the device itself,
 which fails the requests that have been read, and so unlocks their pages. A node that was killed in that scene, beside a `sendfile`, then ended in 20 of 20 tries.
 
-**Still open if the notification needs a request that nobody has read:** it has further dirty pages to write, or the page's reader asks again and gets the page first.
+**Still open if the notification needs a request that nobody has read:** another reader asks again and gets the page first, or there are further dirty pages to write.
+On Linux 7.3 only the first remains, since a kill ends a drop's wait for dirty pages there (`fuse_launder_folio_killable`): a node that was killed in that wait ended.
 `fuse_dev_release` ends the connection only with the last clone, so only a process that survives can do that.
 
 ## Test
 
 `a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `crates/cli/tests/moving.rs`.
 `a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead`, in `crates/cli/tests/stale_pages.rs`.
-There, `a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits` has a reader, and may still fail by chance. No test has the dirty pages.
+There, `a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits` has 16 readers, and is expected to fail, as it does more often than not.
 
 ## Cost
 

@@ -281,6 +281,7 @@ fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_wai
     assert!(has_ended, "it is still there");
 }
 
+/// When the first read fails, another reader gets the page before the notification does, and nobody reads its request.
 #[test]
 fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits() {
     known_race("bug-killed-node-waited-for-its-own-reply", "it is still there", || {
@@ -289,8 +290,11 @@ fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits(
         fs::write(node.path("file"), "old").unwrap();
         let file = File::open(node.path("file")).unwrap();
         node.set_failpoints("fuse.read.begin hold");
-        let (_outlet, inlet) = std::io::pipe().unwrap();
-        std::thread::spawn(move || sendfile(&inlet, &file, Some(&mut 0), 3));
+        for _ in 0..16 {
+            // A `sendfile` holds its pipe's lock, so each needs a pipe of its own.
+            let (file, (outlet, inlet)) = (file.try_clone().unwrap(), std::io::pipe().unwrap());
+            std::thread::spawn(move || (sendfile(&inlet, &file, Some(&mut 0), 3), outlet));
+        }
         node.wait_for_failpoint("fuse.read.begin");
         // The notification of the new size waits for that page.
         farm.shell(&format!("echo more >>1/file; kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
