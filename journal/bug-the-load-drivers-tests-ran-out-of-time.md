@@ -16,6 +16,7 @@ Samples of the threads' kernel stacks showed up to 132 of them in the queue for 
 
 The tests take turns. Each also tells two things apart. What the driver must never do, such as to complain of a coherent file system, is asserted in every run.
 Whether the scene has come about at all depends on the machine: if it has not, it is played again for three times as long, then for eight times, and then the test fails.
+Three scenes show how soon the driver acts, and are played again at the same length. With more time, a driver that took a node back 2 s late passed.
 
 ## Test
 

@@ -32,6 +32,11 @@ fn play(scene: impl Fn(u64) -> Result<()>) {
     scene(1).or_else(|_| scene(3)).or_else(|_| scene(8)).unwrap()
 }
 
+/// The same for a scene that shows how soon the driver acts. More time would excuse a slow driver, so it gets none.
+fn play_in_time(scene: impl Fn() -> Result<()>) {
+    play(|_| scene())
+}
+
 fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
@@ -241,14 +246,12 @@ fn a_file_deleted_behind_its_back_is_caught() {
 
 #[test]
 fn nodes_go_down_and_come_back_as_marked() {
-    play(|stretch| {
+    play_in_time(|| {
         let dir = scratch();
-        let config = Config { rate: Some(5000.0), ..config(&dir, Kind::Farm, 3000 * stretch) };
+        let config = Config { rate: Some(5000.0), ..config(&dir, Kind::Farm, 3000) };
         let report = run_and(&config, |second| match second {
-            _ if second == stretch => ["kill 1", "kill 2"].iter().for_each(|event| mark(&dir, event)),
-            _ if second == 2 * stretch => {
-                ["up 1", "up 2", "note both back"].iter().for_each(|event| mark(&dir, event))
-            }
+            1 => ["kill 1", "kill 2"].iter().for_each(|event| mark(&dir, event)),
+            2 => ["up 1", "up 2", "note both back"].iter().for_each(|event| mark(&dir, event)),
             _ => {}
         });
         check_clean(&report)?;
@@ -262,14 +265,14 @@ fn nodes_go_down_and_come_back_as_marked() {
 
 #[test]
 fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
-    play(|stretch| {
+    play_in_time(|| {
         let dir = scratch();
-        let config = Config { rate: Some(3000.0), ..config(&dir, Kind::Farm, 3000 * stretch) };
+        let config = Config { rate: Some(3000.0), ..config(&dir, Kind::Farm, 3000) };
         // A lease makes every open of the file wait until it is given up.
         let (mut leased, mut operations_while_stuck) = (None, 0);
         let mut meddle = |progress| match progress {
             Progress::Measuring { second: 0, .. } => leased = Some(lease(&top_asset(&dir))),
-            Progress::Measuring { second, operations, .. } if second == 3 * stretch => {
+            Progress::Measuring { second: 3, operations, .. } => {
                 (operations_while_stuck, leased) = (operations, None)
             }
             _ => {}
@@ -287,14 +290,13 @@ fn steps_that_are_stuck_on_one_file_do_not_hold_up_the_others() {
 
 #[test]
 fn jobs_that_run_in_sequence_are_all_captured_by_one_stuck_file_and_lose_that_time() {
-    play(|stretch| {
+    play_in_time(|| {
         let dir = scratch();
-        let config =
-            Config { rate: Some(3000.0), sequential: true, ..config(&dir, Kind::Farm, 3000 * stretch) };
+        let config = Config { rate: Some(3000.0), sequential: true, ..config(&dir, Kind::Farm, 3000) };
         let (mut leased, mut operations_while_stuck) = (None, u64::MAX);
         let mut meddle = |progress| match progress {
             Progress::WarmingUp => leased = Some(lease(&top_asset(&dir))),
-            Progress::Measuring { second, operations, .. } if second == 3 * stretch => {
+            Progress::Measuring { second: 3, operations, .. } => {
                 (operations_while_stuck, leased) = (operations, None)
             }
             _ => {}
@@ -303,7 +305,7 @@ fn jobs_that_run_in_sequence_are_all_captured_by_one_stuck_file_and_lose_that_ti
         check_clean(&report)?;
         assert_eq!(report["peak_threads"], NODES);
         ensure!(operations_while_stuck == 0);
-        ensure!(report["job_time_lost_s"].as_f64() > Some((NODES as u64 * stretch) as f64));
+        ensure!(report["job_time_lost_s"].as_f64() > Some(NODES as f64));
         Ok(())
     });
 }
