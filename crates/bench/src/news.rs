@@ -56,6 +56,7 @@ pub struct News {
     part: Part,
     nodes_each: usize,
     drivers: Vec<Driver>,
+    last_listened: Mutex<Instant>,
     announcements: Mutex<Vec<Item>>,
     has_announcements: Condvar,
 }
@@ -63,8 +64,17 @@ pub struct News {
 struct Driver {
     address: SocketAddr,
     last_heard: Mutex<Option<Instant>>,
+    /// How long this driver has listened for it since. A stall of this one's is no silence of the other's.
+    unheard_for: Mutex<Duration>,
     rested: AtomicBool,
     finished: AtomicBool,
+}
+
+impl Driver {
+    fn at(address: SocketAddr) -> Driver {
+        let (last_heard, unheard_for, rested, finished) = Default::default();
+        Driver { address, last_heard, unheard_for, rested, finished }
+    }
 }
 
 impl News {
@@ -80,16 +90,14 @@ impl News {
         let socket = UdpSocket::bind(if is_literal { own } else { ([0, 0, 0, 0], 0).into() })?;
         socket.set_read_timeout(Some(HEARTBEAT))?;
         let addresses = meet(config, "address", &format!("{}:{}", config.host, socket.local_addr()?.port()))?;
-        let driver = |text: &String| {
-            let (rested, finished) = Default::default();
-            Ok(Driver { address: resolve(text)?, last_heard: None.into(), rested, finished })
-        };
+        let driver = |text: &String| resolve(text).map(Driver::at);
         Ok(News {
             socket,
             key: addresses.concat().bytes().fold(config.seed, |key, byte| mix(key, byte.into())),
             part: config.part,
             nodes_each: config.mounts.len(),
             drivers: addresses.iter().map(driver).collect::<Result<_>>()?,
+            last_listened: Instant::now().into(),
             announcements: Mutex::default(),
             has_announcements: Condvar::new(),
         })
@@ -148,10 +156,15 @@ impl News {
 
     /// Waits a little for the next datagram, and returns its items.
     pub fn receive(&self, buffer: &mut [u8]) -> Option<Vec<Item>> {
-        let length = self.socket.recv(buffer).ok()?;
-        let (key, from, items): (u64, usize, Vec<Item>) = postcard::from_bytes(&buffer[..length]).ok()?;
+        let length = self.socket.recv(buffer);
+        let now = Instant::now();
+        let listened = HEARTBEAT.min(now - std::mem::replace(&mut *self.last_listened.lock(), now));
+        self.drivers.iter().for_each(|driver| *driver.unheard_for.lock() += listened);
+        let (key, from, items): (u64, usize, Vec<Item>) =
+            postcard::from_bytes(&buffer[..length.ok()?]).ok()?;
         let driver = self.drivers.get(from).filter(|_| key == self.key)?;
-        *driver.last_heard.lock() = Some(Instant::now());
+        *driver.unheard_for.lock() = Duration::ZERO;
+        *driver.last_heard.lock() = Some(now);
         driver.rested.fetch_or(matches!(items.last(), Some(Item::Rested | Item::Finished)), Relaxed);
         driver.finished.fetch_or(matches!(items.last(), Some(Item::Finished)), Relaxed);
         Some(items)
@@ -183,6 +196,36 @@ impl News {
     /// When another driver was last heard, if it has fallen silent without finishing.
     pub fn silent_since(&self, driver: usize) -> Option<Instant> {
         let last_heard = *self.drivers[driver].last_heard.lock();
-        last_heard.filter(|at| at.elapsed() > SILENCE && !self.has_finished(driver))
+        last_heard
+            .filter(|_| *self.drivers[driver].unheard_for.lock() >= SILENCE && !self.has_finished(driver))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_driver_that_has_stalled_takes_no_other_for_silent_until_it_has_listened() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_read_timeout(Some(HEARTBEAT)).unwrap();
+        let news = News {
+            drivers: vec![Driver::at(socket.local_addr().unwrap())],
+            socket,
+            key: 0,
+            part: Part { index: 0, count: 1 },
+            nodes_each: 1,
+            last_listened: Instant::now().into(),
+            announcements: Mutex::default(),
+            has_announcements: Condvar::new(),
+        };
+        let listen = || news.receive(&mut [0; DATAGRAM_BYTES_MAX]);
+        news.tell(0, Item::Rested);
+        while listen().is_none() {}
+        std::thread::sleep(SILENCE);
+        listen();
+        assert_eq!(news.silent_since(0), None);
+        let falls_silent = (0..100).any(|_| listen().is_none() && news.silent_since(0).is_some());
+        assert!(falls_silent);
     }
 }
