@@ -296,7 +296,10 @@ fn a_chown_waits_neither_for_a_dead_node_nor_once_it_is_killed() {
     wait_until("the second chown", || changes() > before);
     farm.node(1).kill();
     assert!(chown.wait().success());
-    assert!(began.elapsed() < Duration::from_secs(30), "a chown has waited for longer than a recovery may take");
+    assert!(
+        began.elapsed() < Duration::from_secs(30),
+        "a chown has waited for longer than a recovery may take"
+    );
     drop(file);
     farm.mount(1);
     farm.finish();
