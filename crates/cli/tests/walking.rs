@@ -14,6 +14,17 @@ const WALKS: &str = r#"
     env -C $old ls; echo frame >$old/part; mv $old/part $old/frame; rm $old/frame
     if setpriv --reuid 7001 --regid 7001 --clear-groups cat $old/file; then exit 1; fi"#;
 
+/// Defines `stackless COMMAND...`, whose stack its node cannot read, as an ordinary user's can read none. The mount that
+/// covers it goes with the process.
+const STACKLESS: &str =
+    r#"stackless() { sh -ec 'mount --bind /proc/$$/clear_refs /proc/$$/stack; exec "$@"' - "$@"; }"#;
+
+/// Those walks that a node can tell from a `stat` by their system call.
+const READING_WALKS: &str = r#"
+    old=1/proj/old
+    [ "$(stackless cat $old/file)" = input ]; [ "$(stackless readlink $old/link)" = file ]
+    stackless $old/true; stackless env -C $old /bin/true; [ "$(stackless cat $old/../old/link)" = input ]"#;
+
 /// A farm in which node 0 owns `proj` and has just been paused. Node 1 has walked through it, but has not heard of its
 /// last change. With it comes what `stat` must show.
 fn with_a_silent_owner() -> (Farm, String) {
@@ -41,23 +52,33 @@ fn with_a_silent_owner() -> (Farm, String) {
 
 #[test]
 fn a_walk_does_not_wait_for_the_silent_owner_of_a_directory_on_its_way_and_a_stat_of_it_does() {
+    pass_a_silent_owner(WALKS, "stat");
+}
+
+#[test]
+fn a_node_that_cannot_read_its_callers_stack_lets_a_read_pass_and_no_stat() {
+    pass_a_silent_owner(READING_WALKS, "stackless stat");
+}
+
+/// The script `walks` must end before the owner's replay, and the command `stat` must show its last change.
+fn pass_a_silent_owner(walks: &str, stat: &str) {
     wait_until("a run in which the walker has kept its lease", || {
         let (farm, truth) = with_a_silent_owner();
         let start = |script: &str| {
             let mut command = std::process::Command::new("bash");
-            command.args(["-euc", script]).current_dir(farm.dir().join("mnt"));
+            command.args(["-euc", &format!("{STACKLESS}\n{script}")]).current_dir(farm.dir().join("mnt"));
             farm.start(command)
         };
         // A node that has stalled for longer than its lease has forgotten all that it knew.
         let has_stalled = || farm.node(1).counter("/cluster/leases_voided") > 0;
         let walk = || {
-            let walks = start(WALKS);
+            let walks = start(walks);
             let status =
                 wait_for("the walks", || walks.exit_status().map(Some).or(has_stalled().then_some(None)));
             assert!(status.is_none_or(|status| status.success()), "{}", walks.log());
         };
         let stats = ["1/proj", "1/proj/.", "1/proj/old/.."]
-            .map(|path| start(&format!("stat -c '%a %g %h %y %z' {path}")));
+            .map(|path| start(&format!("{stat} -c '%a %g %h %y %z' {path}")));
         walk();
         farm.node(1).wait_for_failpoint("cluster.recover.before_replay");
         walk();
