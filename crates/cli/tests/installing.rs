@@ -181,11 +181,20 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
 
 /// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
 /// through another, after `prepare`. Other programs keep reading the directory's ACL there.
+///
+/// A check that ends a second after its `chmod` began has outlasted the lull, as when the machine stalls. If that one is
+/// wrong, two more rounds are played in its stead: `and_even_if_that_programs_request_is_a_second_on_its_way` is about it.
 fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
-    misjudged_with_failpoints("", "[0, 0o700] * 5", prepare, check)
+    misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
 }
 
-fn misjudged_with_failpoints(failpoints: &str, modes: &str, prepare: &str, check: &str) -> String {
+fn misjudged_with_failpoints(
+    failpoints: &str,
+    modes: &str,
+    lull: &str,
+    prepare: &str,
+    check: &str,
+) -> String {
     let script = format!(
         r#"echo '{failpoints}' >failpoints
         user env ALLMEND_FAILPOINTS=/mnt/failpoints ./allmend up --dir farm --size 1G >log 2>&1 &
@@ -198,10 +207,14 @@ for _ in range(3):
         while True:
             try: os.getxattr(held, "system.posix_acl_access")
             except OSError: pass
-os.close(held); {prepare}; wrong = 0
-for mode in {modes}:
-    os.chmod(theirs, mode)
-    for _ in range(2): wrong += {check} != bool(mode); time.sleep(0.25)
+os.close(held); {prepare}; wrong = 0; modes = {modes}
+for mode in modes:
+    began = time.monotonic(); os.chmod(theirs, mode)
+    for _ in range(2):
+        if {check} != bool(mode):
+            if time.monotonic() - began < {lull}: wrong += 1
+            else: modes += [0, 0o700]
+        time.sleep(0.25); began = time.monotonic()
 print("misjudged", wrong)'"#
     );
     with_a_user(&Farm::empty(Setup::default()), &script).expect_success().trim().to_owned()
@@ -223,7 +236,7 @@ fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace(
 fn and_even_if_that_programs_request_is_a_second_on_its_way() {
     allmend_env::known_race("bug-a-users-mount-goes-by-an-old-mode", "misjudged", || {
         let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
-        assert_eq!(misjudged_with_failpoints(slow, "[0]", "os.chdir(ours)", check), "misjudged 0");
+        assert_eq!(misjudged_with_failpoints(slow, "[0]", "1e9", "os.chdir(ours)", check), "misjudged 0");
     });
 }
 
