@@ -86,14 +86,19 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     let before = node.counter("/fuse/calls/lookup");
     assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));
     // The kernel asks for the root's mode every 20 ms, and on a busy machine a hundred stats take longer.
+    // Each try begins with a stat of its own, since after a stall the pause between tries is longer than that.
     wait_until("a hundred stats that ask once for each name", || {
+        stat(1);
         let for_root = || node.counter("/fuse/root_getattrs");
         let (began, root_before, expected) = (Instant::now(), for_root(), asked() + stat(50));
         let (root, lapses) = (for_root() - root_before, began.elapsed().as_millis() as u64 / 20);
         asked() - root == expected && root <= lapses
     });
     for _ in 0..25 {
-        wait_until("four stats that ask once for each name", || asked() + stat(2) == asked());
+        wait_until("four stats that ask once for each name", || {
+            stat(1);
+            asked() + stat(2) == asked()
+        });
     }
     let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {
