@@ -21,6 +21,7 @@ A call that starts from a working directory or a descriptor sends only one reque
 ## What was tried
 
 A lull must end, since nobody may ever ask for the mode. The ACLs that have waited then cross a request that is just on its way.
+It ends by the clock, so a machine that stalls for a second in the middle of a check does the same, and then to any caller. The tests play such a round again.
 `ESTALE` would make a walk ask again, but the request looks like that of `fstat`, which would fail.
 Only calls that send no further request are let through: the node checks the others again.
 

@@ -8,6 +8,7 @@ though the table in [recovery.md](../docs/recovery.md) that it sums up has alway
 ## Cause
 
 A lease ends the kernel's names and attributes, but not its pages. So a change of contents does not [pass over a void node](void-leases.md).
+A file's `chown` waits as long, since it [must tell whoever may have the file open](bug-new-owner-cannot-set-an-acl.md).
 
 ## What was tried
 

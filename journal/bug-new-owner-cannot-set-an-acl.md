@@ -40,4 +40,5 @@ and `a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right`.
 A message in version 6 of the protocol. A `chown` of a file that other nodes have open takes a round trip to them, and waits for one that is silent until it is fenced.
 A `chown` of a directory that any other node has used sends a message to every node, and waits for a silent one that has the directory until its lease is void.
 So many messages go for a file too, if its user changes. Each node whose kernel has the file or the directory then fetches its lock.
+A `chown -R` of 41 directories and 200 files that three other kernels know took 1.5 to 2.2 s on a busy machine, and 0.1 s before.
 A `mkdir` or an exclusive create that meets another user's file, whose lock is withheld, keeps its directory locked on that machine for up to a second, once.
