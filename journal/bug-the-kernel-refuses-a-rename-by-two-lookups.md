@@ -13,7 +13,7 @@ the target while it ran. Nothing was changed.
 
 ## Fix
 
-A lookup that follows another of its thread, with no request between, and that finds a name which is new to the kernel, reads its caller's system call from `/proc`. If that is a rename which the kernel would refuse,
+A lookup that follows another of its thread, with no request between, and that finds a name which is new to the kernel, reads its caller's system call from `/proc`. If that is a rename between those two names, which the kernel would refuse,
 the source is looked at again. If it has changed, the lookup says `ESTALE`, and the kernel starts the call again (`fuse/src/calls/refusals.rs`).
 
 ## What was tried

@@ -212,7 +212,14 @@ fn a_claim_has_one_winner_though_the_file_was_put_back() {
 
 #[test]
 fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_target() {
-    for (make, is_open) in [("touch", true), ("touch", false), ("ln -s nowhere", true), ("mkdir", true)] {
+    // The kernel refuses by itself while it has the old name. It may forget an unused one, and a directory's follows it.
+    let cases: [(_, _, &[Errno]); 4] = [
+        ("touch", true, &[Errno::EXIST]),
+        ("touch", false, &[Errno::EXIST, Errno::NOENT]),
+        ("ln -s nowhere", true, &[Errno::EXIST]),
+        ("mkdir", true, &[Errno::NOENT]),
+    ];
+    for (make, is_open, due) in cases {
         let farm = Farm::new(2);
         farm.shell(&format!("{make} 0/taken; stat 1/taken"));
         let claim = |node| {
@@ -223,6 +230,10 @@ fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_t
         let flags = rustix::fs::OFlags::PATH | rustix::fs::OFlags::NOFOLLOW;
         let pin = is_open.then(|| rustix::fs::open(farm.path(1, "taken"), flags, 0.into()).unwrap());
         fs::rename(farm.path(0, "taken"), farm.path(0, "todo")).unwrap();
+        if let Some(dir) = pin.as_ref().filter(|_| make == "mkdir") {
+            let path = || fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd())).unwrap();
+            wait_until("the kernel to follow", || path().ends_with("todo"));
+        }
         farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
         let outcomes = thread::scope(|scope| {
             let slow = scope.spawn(|| claim(1));
@@ -231,7 +242,8 @@ fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_t
             farm.node(1).set_failpoints("");
             [quick, slow.join().unwrap()]
         });
-        assert!(outcomes[0].is_ok() && is_lost(outcomes[1]), "{make}: {outcomes:?}");
+        let is_due = |error: Errno| due.contains(&error);
+        assert!(outcomes[0].is_ok() && outcomes[1].is_err_and(is_due), "{make}: {outcomes:?}");
         drop(pin);
         farm.finish();
     }
@@ -426,6 +438,51 @@ fn a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_togethe
 fn a_rename_that_was_sent_back_for_its_source_is_not_sent_back_again_for_its_target() {
     let second = ("fuse.rename.begin hold", "mv target moved; mkdir target");
     assert_eq!(rename_beside("touch 0/source", "rm source; mkdir source target", Some(second)), Ok(()));
+}
+
+/// Node 1 opens the path of a file, which is then removed. Its next call is a rename. All paths start at `top`.
+fn rename_after_a_look_elsewhere(farm: &Farm, top: &File, [from, to]: [&str; 2]) -> Result<(), Errno> {
+    let look = |path| rustix::fs::openat(top, path, rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    // Then nothing but lookups comes between the two calls. To read the counter may count too.
+    let asked = || farm.node(1).counter("/fuse/calls/getattr");
+    wait_until("the directories to be cached", || {
+        let [first, second] = [asked(), asked()];
+        drop(["dir/.", "other/file"].map(look));
+        asked() - second == second - first
+    });
+    let _file = look("other/file");
+    fs::remove_file(farm.path(0, "top/other/file")).unwrap();
+    rustix::fs::renameat(top, from, top, to)
+}
+
+/// To send it back would cost `dir` its dentry, and with that its path and the mounts in it.
+#[test]
+fn a_rename_is_not_sent_back_for_a_file_that_an_earlier_call_has_looked_at() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/top/{dir,other}; touch 0/top/{dir/source,other/file}");
+    let top = File::open(farm.path(1, "top")).unwrap();
+    assert_eq!(rename_after_a_look_elsewhere(&farm, &top, ["dir/source", "dir/target"]), Ok(()));
+    assert_eq!(farm.node(1).counter("/fuse/callers_sent_back"), 0);
+    drop(top);
+    farm.finish();
+}
+
+#[test]
+fn a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_at_is_gone() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/top/{source,target,dir,other}; touch 0/top/other/file");
+    let top = File::open(farm.path(1, "top")).unwrap();
+    farm.node(1).set_failpoints("fuse.rename.begin hold");
+    let outcome = thread::scope(|scope| {
+        let rename = scope.spawn(|| rename_after_a_look_elsewhere(&farm, &top, ["source", "target"]));
+        farm.node(1).wait_for_failpoint("fuse.rename.begin");
+        farm.shell("cd 0/top; mv target moved; mkdir target");
+        farm.node(1).set_failpoints("");
+        rename.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    drop(top);
+    farm.finish();
 }
 
 #[test]

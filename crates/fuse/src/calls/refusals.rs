@@ -4,7 +4,8 @@
 //! Another node may have changed both in between. So before such a target is shown, the source is looked at again, and
 //! if that has changed the call is sent back.
 //!
-//! A request does not say which of its call's lookups it is. To take another for the target's costs only a second try.
+//! A request does not say which of its call's lookups it is, nor whether the one before was the same call's. To mistake them
+//! would use up the only second try, so both names must be those with which the call's paths end.
 
 use allmend_env::reached;
 use allmend_format::FileId;
@@ -13,6 +14,7 @@ use rustix::io::Errno;
 use super::Adapter;
 use crate::cache::inodes::Name;
 use crate::kernel::Purpose;
+use crate::kernel::purposes::ending;
 use crate::kernel::request::Request;
 
 impl Adapter {
@@ -36,8 +38,9 @@ impl Adapter {
         request: &Request,
     ) -> Result<bool, Errno> {
         let is_refused = match self.cache.kernel.purpose(request.header.thread).await {
-            Purpose::Rename { may_replace, .. } => {
-                !may_replace || file.is_directory() != found.is_directory()
+            Purpose::Rename { may_replace, endings, .. } => {
+                endings.is_none_or(|endings| endings == [ending(&source.1), ending(&target.1)])
+                    && (!may_replace || file.is_directory() != found.is_directory())
             }
             _ => false,
         };

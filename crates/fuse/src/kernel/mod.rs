@@ -253,6 +253,8 @@ pub enum Purpose {
         climbs: bool,
         /// Whether it has not asked for `RENAME_NOREPLACE`.
         may_replace: bool,
+        /// The [`purposes::ending`] of each path, if both are to be seen.
+        endings: Option<[u64; 2]>,
     },
     /// It removes a name.
     Remove {

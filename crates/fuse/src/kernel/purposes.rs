@@ -1,7 +1,10 @@
 //! What a caller's system call does with its paths, as far as `/proc` shows it.
 
 use std::fs::File;
+use std::hash::BuildHasher;
 use std::os::unix::fs::FileExt;
+
+use rustc_hash::FxBuildHasher;
 
 use super::Purpose;
 use super::callers::registers;
@@ -24,18 +27,15 @@ pub fn purpose(thread: u32) -> Purpose {
     let change = |path| Purpose::Change { climbs: climbs(&[path]) };
     let remove = |path| Purpose::Remove { climbs: climbs(&[path]) };
     let other = |paths| Purpose::Other { climbs: climbs(paths) };
-    let rename = |paths, flags: u32| Purpose::Rename {
-        climbs: climbs(paths),
-        may_replace: flags & libc::RENAME_NOREPLACE == 0,
-    };
+    let rename = |paths: [usize; 2], flags| rename(paths.map(|it| path_at(thread, arguments[it])), flags);
     match number {
         libc::SYS_openat | libc::SYS_openat2 | libc::SYS_newfstatat | libc::SYS_statx => look(1),
         libc::SYS_readlinkat | libc::SYS_faccessat | libc::SYS_faccessat2 => look(1),
         libc::SYS_chdir | libc::SYS_statfs | libc::SYS_getxattr | libc::SYS_lgetxattr => look(0),
         // The path of its interpreter is not to be seen.
         libc::SYS_execve => Purpose::Look { climbs: true },
-        libc::SYS_renameat => rename(&[1, 3], 0),
-        libc::SYS_renameat2 => rename(&[1, 3], arguments[4] as u32),
+        libc::SYS_renameat => rename([1, 3], 0),
+        libc::SYS_renameat2 => rename([1, 3], arguments[4] as u32),
         libc::SYS_fchmodat | SYS_FCHMODAT2 | libc::SYS_fchownat | libc::SYS_utimensat => change(1),
         libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_removexattr | libc::SYS_lremovexattr => {
             change(0)
@@ -49,7 +49,7 @@ pub fn purpose(thread: u32) -> Purpose {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => look(0),
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => rename(&[0, 1], 0),
+        libc::SYS_rename => rename([0, 1], 0),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_creat | libc::SYS_mkdir => other(&[0]),
         #[cfg(target_arch = "x86_64")]
@@ -65,6 +65,20 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_io_uring_enter => Purpose::Unknown,
         _ => Purpose::Other { climbs: true },
     }
+}
+
+fn rename([from, to]: [Option<Vec<u8>>; 2], flags: u32) -> Purpose {
+    let paths = from.zip(to);
+    Purpose::Rename {
+        climbs: paths.as_ref().is_none_or(|(from, to)| climbs(from) || climbs(to)),
+        may_replace: flags & libc::RENAME_NOREPLACE == 0,
+        endings: paths.map(|(from, to)| [ending(&from), ending(&to)]),
+    }
+}
+
+/// A hash of the last name in `path`.
+pub fn ending(path: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()))
 }
 
 /// See [`Kernel::is_checking`](super::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and

@@ -241,7 +241,7 @@ impl allmend_fuse::Kernel for Machine {
         let purpose = match self.kernel.call_of(thread) {
             Call::Stat | Call::Open => Purpose::Look { climbs: false },
             Call::Rename(flags) => {
-                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE }
+                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE, endings: None }
             }
             Call::Remove => Purpose::Remove { climbs: false },
             Call::Change => Purpose::Change { climbs: false },
