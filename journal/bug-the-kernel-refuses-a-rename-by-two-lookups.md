@@ -14,7 +14,7 @@ the target while it ran. Nothing was changed.
 ## Fix
 
 A lookup that follows another of its thread, with no request between, and that finds a name which is new to the kernel, reads its caller's system call from `/proc`. If that is a rename between those two names, which the kernel would refuse,
-the source is looked at again. If it has changed, the lookup says `ESTALE`, and the kernel starts the call again (`fuse/src/calls/refusals.rs`).
+the source is looked at again. If it has gone, or what has its name now would not be refused, the lookup says `ESTALE`, and the kernel starts the call again (`fuse/src/calls/refusals.rs`).
 
 ## What was tried
 
@@ -22,7 +22,7 @@ The kernel starts a call again only once, and takes `ESTALE` for a dentry that i
 
 - the second try meets the same race;
 - the kernel already has an inode under the target's name, and that is either the same file, which has left and come back, or has lost its dentry;
-- the source has left and come back;
+- both names are emptied and taken again while the node looks;
 - the caller may not be traced, or uses io_uring.
 
 To answer that the target is absent has the kernel send the rename, and needs no second try. That was built, and given up: to any other lookup the answer is false, the paths do not always tell which one it is,

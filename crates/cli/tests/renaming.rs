@@ -440,6 +440,33 @@ fn a_rename_that_was_sent_back_for_its_source_is_not_sent_back_again_for_its_tar
     assert_eq!(rename_beside("touch 0/source", "rm source; mkdir source target", Some(second)), Ok(()));
 }
 
+#[test]
+fn a_directory_that_was_in_the_way_of_a_rename_whose_source_was_replaced_has_a_path_for_who_enters_it() {
+    let cases = [
+        ("mkdir", RenameFlags::NOREPLACE, Errno::EXIST),
+        ("ln -s nowhere", RenameFlags::empty(), Errno::ISDIR),
+    ];
+    for (make, flags, error) in cases {
+        let farm = Farm::new(2);
+        farm.shell(&format!("{make} 0/source"));
+        let [from, to] = ["source", "target"].map(|name| farm.path(1, name));
+        let enter = || rustix::fs::open(&to, rustix::fs::OFlags::PATH, 0.into()).unwrap();
+        farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
+        let (outcome, entered) = thread::scope(|scope| {
+            let rename = scope.spawn(|| (renameat_with(CWD, &from, CWD, &to, flags), enter()));
+            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+            farm.shell(&format!("cd 0; {make} new; mv -T new source; mkdir target"));
+            farm.node(1).set_failpoints("");
+            rename.join().unwrap()
+        });
+        assert_eq!(outcome, Err(error));
+        assert!(to.exists());
+        assert_eq!(fs::read_link(format!("/proc/self/fd/{}", entered.as_raw_fd())).unwrap(), to);
+        drop(entered);
+        farm.finish();
+    }
+}
+
 /// Node 1 opens the path of a file, which is then removed. Its next call is a rename. All paths start at `top`.
 fn rename_after_a_look_elsewhere(farm: &Farm, top: &File, [from, to]: [&str; 2]) -> Result<(), Errno> {
     let look = |path| rustix::fs::openat(top, path, rustix::fs::OFlags::PATH, 0.into()).unwrap();
