@@ -36,4 +36,4 @@ For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writ
 A new message, in version 6 of the protocol. To open an executable file for writing waits for every node that has it open, and for a silent one until that is fenced.
 
 Another in version 7. A writer on an older node is not found. A node's first start of a program takes a round trip to the lock table, and so does the first handoff of one that is being written.
-A start waits for a silent writer until that is fenced, and is refused only after 0.25 s.
+A start waits for a silent writer until that is fenced, and is refused only after 0.25 s. The first start after the writer's close also waits if that node is silent and still has the file open for reading.

@@ -23,7 +23,8 @@ One more came with long stalls: [a `stat` beside a truncate](bug-a-stat-beside-a
 
 ## Fix
 
-In those files. Since then no wrong byte or size has shown in 8,000 seeds, nor in 3,000 with `ALLMEND_SIM=stalls,hot,new`. Three of the 8,000 failed over names or rights.
+In those files. Since then no wrong byte or size has shown in 8,000 seeds, nor in 3,000 with `ALLMEND_SIM=stalls,hot,new`. Three of the 8,000 failed over names or rights:
+a `rename` said `ESTALE`, [a lookup overtook a new owner](bug-a-lookup-overtook-a-new-owner.md), and a create in a removed directory was refused by [the mode that its node last saw](bug-a-removed-fifo-shows-old-attributes.md), which is an open bug.
 
 ## What was tried
 

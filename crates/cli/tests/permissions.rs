@@ -364,6 +364,34 @@ fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up()
 }
 
 #[test]
+fn the_owner_of_a_withheld_file_is_obeyed_while_the_kernel_is_being_told_of_him() {
+    let farm = Farm::new(2);
+    farm.shell("touch 0/file; stat 1/file; sync 0/");
+    let (path, node) = (farm.path(1, "file"), farm.node(1));
+    let _place = rustix::fs::open(&path, rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    node.set_failpoints("fuse.rights.before_store hold");
+    farm.shell("chown 7000 0/file");
+    node.wait_for_failpoint("fuse.rights.before_store");
+    farm.shell("sync 0/");
+    farm.node(0).set_failpoints("fs.commit.before hold");
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| rustix::fs::chmod(farm.path(0, "file"), 0o640.into()).unwrap());
+        farm.node(0).wait_for_failpoint("fs.commit.before");
+        let stores = || node.log().matches("failpoint fuse.rights.before_store\n").count();
+        let (before, path) = (stores(), &path);
+        let owner = scope.spawn(move || {
+            rustix::thread::set_thread_uid(Uid::from_raw(7000)).unwrap();
+            rustix::fs::chmod(path, 0o600.into())
+        });
+        wait_until("the owner's lookup", || owner.is_finished() || stores() > before);
+        node.clear_failpoints();
+        farm.node(0).clear_failpoints();
+        owner.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+}
+
+#[test]
 fn the_owner_of_a_withheld_directory_is_obeyed_though_another_user_has_looked_it_up() {
     let farm = Farm::new(2);
     farm.shell("mkdir 0/dir; chown 7000 0/dir; sync 0/");

@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
 use allmend_fs::{Attr, Permissions};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -137,12 +137,13 @@ pub(super) fn rights_in(attr: &abi::Attr) -> Rights {
 impl Cache {
     /// Gives the inode the mode and the owner that it was last told. False if it cannot, and no timeout
     /// is running then.
-    pub(super) async fn store_rights(&self, inode: &Inode) -> bool {
+    pub async fn store_rights(&self, inode: &Inode) -> bool {
         let state = &inode.attributes.rights;
         self.await_rights(inode).await;
         if !state.are_behind.get() {
             return true;
         }
+        failpoint("fuse.rights.before_store").await;
         inode.attributes.outlast_timeout().await;
         let is_open = || self.is_in_use(inode) && !inode.file.id.is_directory();
         // The time in line counts, or each of a crowd would wait for all before it.

@@ -207,19 +207,27 @@ impl Adapter {
     }
 
     /// The attributes of `file`, if the kernel has another owner or group for it, and might refuse `sender` for that. It
-    /// does not ask before it checks who owns a file (`setattr_prepare`, `check_sticky`).
+    /// does not ask before it checks who owns a file (`setattr_prepare`, `check_sticky`). An owner that is still being
+    /// stored there is waited for.
     async fn if_given_away(&self, name: &Name, file: FileId, sender: &Sender<'_>) -> Option<Attr> {
         let inode = self.cache.inodes.borrow().find(name, file)?;
         let (told, since) = (inode.attributes.told(), &inode.attributes.rights.withheld_since);
-        if sender.ids().0 == 0
-            || sender.ids() == (told.uid, told.gid)
-            || is_anothers_guess(&inode, sender.ids())
-        {
+        let is_told = sender.ids() == (told.uid, told.gid);
+        let is_on_its_way =
+            sender.ids().0 == told.uid && !file.is_directory() && inode.attributes.rights.may_differ();
+        if sender.ids().0 == 0 || is_told && !is_on_its_way || is_anothers_guess(&inode, sender.ids()) {
             return None;
         }
         let give_up = since.get().unwrap_or(now()) + OWNER_PATIENCE;
         since.set(Some(give_up - OWNER_PATIENCE));
         let learn = async {
+            if is_on_its_way {
+                self.cache.store_rights(&inode).await;
+            }
+            if is_told {
+                since.take();
+                return None;
+            }
             let is = self.fs.permissions(file).await.ok()?;
             since.take();
             match (is.uid, is.gid) == (told.uid, told.gid) {
