@@ -305,3 +305,45 @@ fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits(
         assert!(has_ended, "it is still there");
     });
 }
+
+/// The seekers share one processor with a spinner, so each reads the size long after it has been answered.
+#[test]
+fn while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end() {
+    let farm = Farm::new(2);
+    farm.shell("echo first >1/log");
+    let mut writer = Command::new("sh");
+    writer.args(["-c", "while echo more >>$0; do :; done"]).arg(farm.path(1, "log"));
+    let writer = farm.start(writer);
+    let seeking = "
+import os, sys
+os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+log, parent = os.open(sys.argv[1], 0), os.getpid()
+if os.fork() == 0:
+    os.close(log)
+    while os.getppid() == parent: pass
+    os._exit(0)
+seekers = []
+for _ in range(16):
+    seekers.append(os.fork())
+    if seekers[-1] == 0:
+        log = os.open(sys.argv[1], 0)
+        os.nice(19)
+        os.write(1, b'under way\\n')
+        try:
+            while os.lseek(log, 0, os.SEEK_END) < 1 << 40: pass
+        except OSError: os._exit(0)
+        os._exit(1)
+sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
+    for _ in 0..4 {
+        let mut seekers = Command::new("python3");
+        seekers.args(["-c", seeking]).arg(farm.path(0, "log"));
+        let seekers = farm.start(seekers);
+        seekers.wait_for_log("under way");
+        std::thread::sleep(Duration::from_millis(500));
+        farm.node(0).leave();
+        assert!(seekers.wait().success(), "a seek found an end that the file never had");
+        farm.mount(0);
+    }
+    writer.kill();
+    farm.finish();
+}
