@@ -272,6 +272,22 @@ fn a_node_is_recovered_though_the_full_disk_has_cached_more_than_the_survivors_r
 }
 
 #[test]
+fn a_refused_write_is_unmapped_at_once_but_not_where_it_overwrote_the_file() {
+    on_volume(64 << 30, async |rig| {
+        let (node, data) = (rig.mount().await, noise(1, 32 * MIB));
+        let old = data[..MIB as usize].to_vec();
+        let file = node.run(async move |fs| put(fs, fs.root(), "frame", &old).await.unwrap()).await;
+        sleep(SECOND).await;
+        let mapped_bytes = rig.disk.mapped_bytes();
+        rig.disk.set_backing_bytes(mapped_bytes + 16 * MIB);
+        let write = async move |fs: &Fs| fs.write(&fs.open(file).await?.0, WriteAt::Offset(0), &data).await;
+        expect_full(node.run(write).await);
+        assert!(rig.disk.mapped_bytes() < mapped_bytes + 8 * MIB, "the refused write is still mapped");
+        assert!(node.run(async move |fs| contents(fs, file).await).await == noise(1, MIB));
+    });
+}
+
+#[test]
 fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
     for seed in 0..8 {
         let plan = Plan { slots: Some(12), journal_bytes: Some(4 * MIB) };
