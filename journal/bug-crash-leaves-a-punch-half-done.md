@@ -22,4 +22,4 @@ Now the first transaction records the hole in the inode (`fs/src/data/punch.rs`)
 
 ## Cost
 
-The inode has four new fields, in bytes that were spare. A node of an earlier release does not know them, and can see a hole half punched as before. A punch with an edge in a block waits for a commit.
+The inode has four new fields, in bytes that were spare. A node of an earlier release does not know them, and can see a hole half punched as before. If it writes to the file then, the hole stays so. A punch with an edge in a block waits for a commit.

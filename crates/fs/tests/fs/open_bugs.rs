@@ -5,7 +5,7 @@ use std::time::Duration;
 use allmend_disk::ControllerState::{Hung, Optimized};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
-use allmend_fs::{Allocate, Plan, WriteAt, read_superblock};
+use allmend_fs::{Allocate, Plan, SetAttr, WriteAt, read_superblock};
 
 use crate::rig::*;
 
@@ -83,6 +83,25 @@ fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
                 }
             });
             assert!(timeout(Duration::from_secs(10), reserve).await.is_ok(), "the writer waited");
+        });
+    });
+}
+
+#[test]
+fn a_file_can_be_truncated_though_the_edge_of_its_hole_cannot_be_written() {
+    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the truncate failed", || {
+        on_volume(256 * MIB, async |rig| {
+            let (node, old) = (rig.mount().await, noise(1, 16 * 4096));
+            let sector = old[..512].to_vec();
+            let file = node.run(async move |fs| put(fs, fs.root(), "frame", &old).await.unwrap()).await;
+            let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
+            rig.refuse_writes(offset, 512);
+            rig.spoil_spares().await;
+            let truncate = node.run(async move |fs| {
+                _ = fs.allocate(&fs.open(file).await.unwrap().0, Allocate::Punch, 100, 100).await;
+                fs.setattr(file, SetAttr { size: Some(0), ..SetAttr::default() }).await
+            });
+            truncate.await.expect("the truncate failed");
         });
     });
 }
