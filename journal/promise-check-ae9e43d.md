@@ -19,16 +19,20 @@ All of it ran on Linux 7.3, on 32 cores with a load average of 100 to 2,900. **T
 | 6 | `fchmod` through an old descriptor is refused to a file's new owner on a node that is silent or dead. A dead mount says `EPERM` for it, not `ENOTCONN`. | 69 | 24 | [a new owner](bug-new-owner-cannot-set-an-acl.md) |
 | 7 | `flock` on a directory excludes nobody on another node. | 7 | 12 | [locks on directories](bug-locks-on-directories-stay-on-one-node.md) |
 | 8 | The old checker says that a log ends early by a mapping. | 402 | 403 | None: [it takes a dead mount's `SIGBUS` for an end](promise-check-d7d919c.md#row-9-is-the-checkers-mistake) |
+| 9 | **New.** A `splice` gave 8,192 of a file's 8,256 bytes, on a node that `allmend fence` stopped during that call. | 1 | 0 | None |
 
 Row 1 showed by chance in the old checker. When aimed at, it hit 4 of 120 programs in 20 leaves, and none in 7 kills; `fstat` was always right. The cause is by reading: a node that leaves raises the sizes of its open files
 (`hide_ends`, in `fuse/src/calls/leaving.rs`) without waiting for a seek that it has just answered, and `generic_file_llseek` reads `i_size` after the reply. Row 2 is the watchdog's raise to the same size, cut to an `int`.
+
+Row 9 may be a short transfer before an error, which POSIX allows, and the judge only for `read`. The node stopped 12 ms before the call returned, its other calls got `EIO` just then, and the program's next got `ENOTCONN`.
+The record cannot show which it was, so it is counted.
 
 Row 8 is in none of the counts below. All 402 on this commit were on a node that had been struck fatally, and whose mount answered no later call. The present checker, which tells a failure from an end, saw none.
 
 ## What has changed since d7d919c
 
 - **B13 has a verdict, and held.** The unchanged scene replayed 252 MiB twice on each build, slowed to 24 s, and no call waited for it.
-- No read by AIO or io_uring found an old end on a paused node (C4). **That fix is the one that `2481c873` has taken out, so C4 must be taken as broken again on later commits.**
+- No read by AIO or io_uring found an old end on a paused node (C4). **That fix is the one that `2481c873` has taken out, so expect that answer again on later commits.**
 - No save in a node's own directory waited (F9), and `fstat` of an `O_PATH` descriptor outlived the file (N3).
   No path was stale (C9). Each of these three promises still has a known issue: see below.
 - C3 and C11 are newly broken, by rows 1 and 2. The raise in a leave came with `d297961c`, and that in a pause with `bc0e1b7f`.
@@ -52,15 +56,15 @@ They were written for this check, and are not in `tests/promises`. None has been
 
 | Promise | Observations | Violations | On `9698559` | Rows above |
 |---|--:|--:|--:|---|
-| B9 | 1,846,235 | 31 | 7 | 0, 6 |
-| B10 | 146,917 | 31 | 7 | 0, 6 |
+| B9 | 1,846,235 | 31 | 7 | 6, 9 |
+| B10 | 146,917 | 31 | 7 | 6, 9 |
 | C3 | 108,332 | 4 | 0 | 1 |
-| C4 | 225,794 | 1 | 0 | 0 |
+| C4 | 225,794 | 1 | 0 | 9 |
 | C10 | 308,208 | 30 | 7 | 6 |
 | C11 | 709,610 | 1,772 | 1 | 1, 2 |
 | C13 | 126,444 | 3,162 | 1,237 | 3 |
 | F1 | 2,826,850 | 30 | 11 | 4 |
-| F2 | 57,274 | 31 | 7 | 0, 6 |
+| F2 | 57,274 | 31 | 7 | 6, 9 |
 | F3 | 145,908 | 39 | 17 | 6 |
 | F5 | 43,031 | 39 | 17 | 6 |
 | F7 | 2,385 | 15 | 2 | 5 |
@@ -80,7 +84,7 @@ The README's [known issues](../README.md#known-issues) break at least these of t
 | B1, C7, D3 | A read into a mapping from another file system; `RWF_APPEND` by a caller that cannot be traced; a store beside a punch; the bare directory after a leave; a write that LIO holds |
 | B6, B7 | A fencer's death on an array that refuses resets; a node that is killed with its watchdog; a full thin disk that cannot flush |
 | B8 | A write that is on its way when the array drops the reservation |
-| C4, C5 | The old end on a paused node; a killed extension; pages that stay after `umount -f` |
+| C5 | A killed extension; pages that stay after `umount -f` |
 | C8, C9, N1 | A `rename` that the kernel refuses by two lookups; `getcwd` on a paused node |
 | C12 | A `writev` of over 256 segments |
 | F9, F10 | A walk or a listing that waits for a silent owner; three dead keepers; a write that waits for a silent reader |
@@ -92,7 +96,7 @@ B14, A3, P6, S4, X1, X5, X7, X8, X10, K4, K5, O5, O6, O7, O8, O9, T1, T2, T3.
 
 ## The reproducers of 548bb41
 
-55 of the 87 cases ran on this commit, and 53 did not see their bug. `read_into_mapping.c` did, in its case with a source on another file system: **that loses synced data,** against B1, C7 and D3, and is a known issue.
+62 of the 87 cases ran on this commit, and 60 did not see their bug. `read_into_mapping.c` did, in its case with a source on another file system: **that loses synced data,** against B1, C7 and D3, and is a known issue.
 `killed_job_hangs.py` gave no verdict, as before. `killed_unlink.py --pause-owner` now could.
 
 ## Every run
@@ -131,5 +135,5 @@ The numbers under "Outcome" are the rows of the first table. The load is the mac
 | `ae9e43d` | `--scene bad-recovery --nodes 5 --seconds 40 --seed 1000` | 78,333 | 116 to 126 | fails: 3 |
 | `ae9e43d` | `--scene bad-sectors --nodes 5 --seconds 40 --seed 1000` | 74,510 | 111 to 136 | fails: 3 |
 | `ae9e43d` | `--scene corrupt --nodes 5 --seconds 40 --seed 1000` | 71,067 | 111 to 133 | fails: 3 |
-| `ae9e43d` | `--scene operator --nodes 5 --seconds 40 --seed 1000` | 73,118 | 126 to 136 | fails: 0, 3 |
+| `ae9e43d` | `--scene operator --nodes 5 --seconds 40 --seed 1000` | 73,118 | 126 to 136 | fails: 3, 9 |
 | `ae9e43d` | `--scene lost-disk --nodes 5 --seconds 40 --seed 1000` | 24,916 | 136 to 133 | passes |
