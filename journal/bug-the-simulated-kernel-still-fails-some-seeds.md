@@ -1,6 +1,6 @@
 # The simulated kernel failed about one seed in 4,000
 
-Fixed for a file's bytes and size, except [just after a writer's node has died](bug-killed-extension-is-announced-late.md).
+Fixed for a file's bytes and size, except [just after a writer's node has died](bug-killed-extension-is-announced-late.md), and [after a writer has slept for seconds](bug-a-writer-woke-and-raised-the-size-unseen.md).
 
 ## How it showed
 
@@ -25,6 +25,7 @@ One more came with long stalls: [a `stat` beside a truncate](bug-a-stat-beside-a
 
 In those files. Since then no wrong byte or size has shown in 8,000 seeds, nor in 3,000 with `ALLMEND_SIM=stalls,hot,new`. Three of the 8,000 failed over names or rights:
 a `rename` said `ESTALE`, [a lookup overtook a new owner](bug-a-lookup-overtook-a-new-owner.md), and a create in a removed directory was refused by [the mode that its node last saw](bug-a-removed-fifo-shows-old-attributes.md), which is an open bug.
+Of 3,000 more seeds, one showed [zeros past the end](bug-a-writer-woke-and-raised-the-size-unseen.md), which is open too.
 
 ## What was tried
 

@@ -176,6 +176,25 @@ fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_siz
 }
 
 #[test]
+fn the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds() {
+    allmend_env::known_bug("bug-a-writer-woke-and-raised-the-size-unseen", "it passes for exact", || {
+        play(async |kernel, cache, inode| {
+            cache.written_by(inode, 8192..8200, 7).await;
+            let _read_ahead = cache.begin_fill(inode, 0..16384, 1);
+            for _ in 0..4 {
+                cache.would_be_spoilt(inode, &(0..16384), &[], now());
+                sleep(WAIT_MAX).await;
+            }
+            assert_eq!(cache.measure(inode).await, Some(0));
+            kernel.has_let_all_run.set(true);
+            sleep(WAIT_MAX).await;
+            cache.would_be_spoilt(inode, &(0..16384), &[], now());
+            assert!(!inode.size.is_up_to(0, true), "it passes for exact");
+        });
+    });
+}
+
+#[test]
 fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
