@@ -260,6 +260,8 @@ fn a_forced_unmount_leaves_no_pages() {
 fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead() {
     let farm = Farm::new(2);
     let (node, pid) = (farm.node(0), farm.node(0).pid());
+    // It goes first. After a stall of the node, it would leave a child that waits for the page, with the device open.
+    farm.shell(&format!("kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
     fs::write(node.path("file"), "old").unwrap();
     let file = File::open(node.path("file")).unwrap();
     node.set_failpoints("fuse.read.begin hold");
@@ -270,7 +272,7 @@ fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_wai
         node.log().contains("failpoint fuse.read.begin")
     });
     // The notification of the new size waits for that page.
-    farm.shell(&format!("echo more >>1/file; kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
+    farm.shell("echo more >>1/file");
     node.signal(common::Signal::KILL);
     let began = Instant::now();
     while node.exit_status().is_none() && began.elapsed() < Duration::from_secs(30) {
