@@ -58,6 +58,8 @@ pub struct Truncator {
     is_own: bool,
     is_watched: Cell<bool>,
     is_overtaken: Cell<bool>,
+    /// Whether it is a writer for whom fills have stopped waiting. It may still raise the size when it wakes.
+    is_passed: Cell<bool>,
     /// When the last look began that found it asleep.
     seen_asleep: Cell<Option<Instant>>,
     change: Notify,
@@ -93,6 +95,7 @@ impl Truncator {
             Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
             Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
+            Clears::Written(_) if self.is_passed.get() => false,
             Clears::Written(written) => {
                 // If it waits for this very page, it drops that before it raises the size.
                 let is_dropped = locked_since.is_some_and(|since| self.seen_asleep.get() > Some(since))
@@ -165,11 +168,21 @@ impl Cache {
     /// Notes that `thread` is being sent a reply after which it may clear pages.
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
-        let (receipt, (is_watched, seen_asleep, change)) = (self.receipts.expect(thread), Default::default());
+        let (receipt, (is_watched, is_passed, seen_asleep, change)) =
+            (self.receipts.expect(thread), Default::default());
         let is_overtaken = matches!(clears, Clears::Written(_)).into();
         let is_own = self.kernel.is_own_stat(thread);
-        let truncator =
-            Truncator { receipt, clears, holds_lock, is_own, is_watched, is_overtaken, seen_asleep, change };
+        let truncator = Truncator {
+            receipt,
+            clears,
+            holds_lock,
+            is_own,
+            is_watched,
+            is_overtaken,
+            is_passed,
+            seen_asleep,
+            change,
+        };
         inode.size.truncators.borrow_mut().push(Rc::new(truncator));
     }
 
@@ -312,7 +325,7 @@ impl Cache {
             // Some kernels raise the size first, and drop other pages after an append than it has written.
             if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
             {
-                return;
+                truncator.is_passed.set(true);
             }
             let is_behind_a_call = async || {
                 let may_wait_for_page = timeout(WAIT_MAX, self.kernel.may_wait_for_page(receipt.thread()));

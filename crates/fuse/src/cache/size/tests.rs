@@ -175,22 +175,33 @@ fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_siz
     });
 }
 
+/// Expects a doubt about the size, so long `after` a writer has woken that slept for seconds.
+fn expect_doubt(after: Duration) {
+    play(async |kernel, cache, inode| {
+        cache.written_by(inode, 8192..8200, 7).await;
+        let _read_ahead = cache.begin_fill(inode, 0..16384, 1);
+        let is_spoilt = || cache.would_be_spoilt(inode, &(0..16384), &[], now());
+        assert!(is_spoilt());
+        sleep(4 * WAIT_MAX).await;
+        assert!(!is_spoilt(), "it may be asleep on one of these pages");
+        assert_eq!(cache.measure(inode).await, Some(0));
+        kernel.has_let_all_run.set(true);
+        if !after.is_zero() {
+            sleep(after).await;
+        }
+        assert!(is_spoilt() || !inode.size.is_up_to(0, true), "it passes for exact");
+    });
+}
+
 #[test]
 fn the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds() {
+    expect_doubt(WAIT_MAX);
+}
+
+#[test]
+fn the_size_is_in_doubt_at_the_very_moment_when_such_a_writer_wakes() {
     allmend_env::known_bug("bug-a-writer-woke-and-raised-the-size-unseen", "it passes for exact", || {
-        play(async |kernel, cache, inode| {
-            cache.written_by(inode, 8192..8200, 7).await;
-            let _read_ahead = cache.begin_fill(inode, 0..16384, 1);
-            for _ in 0..4 {
-                cache.would_be_spoilt(inode, &(0..16384), &[], now());
-                sleep(WAIT_MAX).await;
-            }
-            assert_eq!(cache.measure(inode).await, Some(0));
-            kernel.has_let_all_run.set(true);
-            sleep(WAIT_MAX).await;
-            cache.would_be_spoilt(inode, &(0..16384), &[], now());
-            assert!(!inode.size.is_up_to(0, true), "it passes for exact");
-        });
+        expect_doubt(Duration::ZERO);
     });
 }
 
