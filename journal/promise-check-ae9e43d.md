@@ -1,38 +1,41 @@
 # The promises, checked on ae9e43d
 
 [`check.py`](../tests/promises) made 2,908,951 calls on this commit, beside 612 faults: five rounds with every load and fault, the scenes, and loads that aim at the latest fixes.
-It made 1,035,362 more on `9698559`, thirteen commits earlier. Of the 114 [promises](../docs/promises.md), **15 are broken, 80 held, and 19 were not checked.**
-On [`d7d919c`](promise-check-d7d919c.md) it was 16, 78 and 20.
+It made 1,035,362 more on `9698559`, thirteen commits earlier, and 2,213,991 on `2cad9d9`, 23 commits later. Of the 114 [promises](../docs/promises.md), **15 are broken, 80 held, and 19 were not checked.**
+A promise counts as broken if it broke on any of the three. On [`d7d919c`](promise-check-d7d919c.md) it was 16, 78 and 20.
 
 These runs lost no confirmed data, read no wrong byte, gained no right, and cost no healthy node its mount. One [old reproducer](#the-reproducers-of-548bb41) still loses data.
-All of it ran on Linux 7.3, on 32 cores with a load average of 100 to 2,900. **There was no run on an idle machine, none of `allmend torture`, and none on a later commit.**
+All of it ran on Linux 7.3, on 32 cores with a load average of 25 to 2,900. **There was no run on an idle machine, none of `allmend torture`, and none on a commit after `2cad9d9`.**
 
 ## What clients got
 
-| | | Times | On `9698559` | Its known issue |
-|--:|---|--:|--:|---|
-| 1 | **New.** On a node that is leaving cleanly, a seek to the end of a file returns 2^62. | 4 | 1 | None. [Fixed](bug-a-seek-found-the-hidden-end.md) since, in `208d26d1` |
-| 2 | **New.** From half a second into a pause, `FIONREAD` says 0 of a file that has bytes to read, and that nobody changes. | 1,768 | not tried | None. Its cause was [taken out](bug-a-hidden-end-killed-appenders.md) since, in `2481c873` |
-| 3 | The offset after an `O_APPEND` write is not that write's end. | 3,162 | 1,237 | [the offset](bug-append-went-by-an-old-size.md) |
-| 4 | In a working directory that another node moves, `getcwd` says `ENOENT`. | 30 | 11 | [`getcwd`](bug-getcwd-on-a-paused-node-shows-the-old-path.md) |
-| 5 | A killed client lives on for up to 3.5 s during a fault. The causes were not traced. | 15 | 2 | presumably [behind another's call](bug-killed-job-waits-behind-anothers-call.md) |
-| 6 | `fchmod` through an old descriptor is refused to a file's new owner on a node that is silent or dead. A dead mount says `EPERM` for it, not `ENOTCONN`. | 69 | 24 | [a new owner](bug-new-owner-cannot-set-an-acl.md) |
-| 7 | `flock` on a directory excludes nobody on another node. | 7 | 12 | [locks on directories](bug-locks-on-directories-stay-on-one-node.md) |
-| 8 | The old checker says that a log ends early by a mapping. | 402 | 403 | None: [it takes a dead mount's `SIGBUS` for an end](promise-check-d7d919c.md#row-9-is-the-checkers-mistake) |
-| 9 | **New.** A `splice` gave 8,192 of a file's 8,256 bytes, on a node that `allmend fence` stopped during that call. | 1 | 0 | None |
+| | | `9698559` | `ae9e43d` | `2cad9d9` | Its known issue |
+|--:|---|--:|--:|--:|---|
+| 1 | **New.** On a node that is leaving cleanly, a seek to the end of a file returns 2^62. | 1 | 4 | 0 | None. [Fixed](bug-a-seek-found-the-hidden-end.md) since, in `208d26d1` |
+| 2 | **New.** From half a second into a pause, `FIONREAD` says 0 of a file that has bytes to read, and that nobody changes. | not tried | 1,768 | 0 | None. Its cause was [taken out](bug-a-hidden-end-killed-appenders.md) since, in `2481c873` |
+| 3 | The offset after an `O_APPEND` write is not that write's end. | 1,237 | 3,162 | 1,993 | [the offset](bug-append-went-by-an-old-size.md) |
+| 4 | In a working directory that another node moves, `getcwd` says `ENOENT`. | 11 | 30 | 6 | [`getcwd`](bug-getcwd-on-a-paused-node-shows-the-old-path.md) |
+| 5 | A killed client lives on for up to 3.5 s during a fault. The causes were not traced. | 2 | 15 | 11 | presumably [behind another's call](bug-killed-job-waits-behind-anothers-call.md) |
+| 6 | `fchmod` through an old descriptor is refused to a file's new owner on a node that is silent or dead. A dead mount says `EPERM` for it, not `ENOTCONN`. | 24 | 69 | 21 | [a new owner](bug-new-owner-cannot-set-an-acl.md) |
+| 7 | `flock` on a directory excludes nobody on another node. | 12 | 7 | 0 | [locks on directories](bug-locks-on-directories-stay-on-one-node.md) |
+| 8 | The old checker says that a log ends early by a mapping. | 403 | 402 | 404 | None: [it takes a dead mount's `SIGBUS` for an end](promise-check-d7d919c.md#row-9-is-the-checkers-mistake) |
+| 9 | **New.** A `splice` or `sendfile` that is under way as its node stops gives only a file's first pages. | 0 | 1 | 1 | None |
+| 10 | A read by AIO or io_uring finds a log's old end on a node that is paused and fenced. | 0 | 0 | 315 | [the old end](bug-pages-stay-behind-a-busy-one.md) |
 
 Row 1 showed by chance in the old checker. When aimed at, it hit 4 of 120 programs in 20 leaves, and none in 7 kills; `fstat` was always right. The cause is by reading: a node that leaves raises the sizes of its open files
 (`hide_ends`, in `fuse/src/calls/leaving.rs`) without waiting for a seek that it has just answered, and `generic_file_llseek` reads `i_size` after the reply. Row 2 is the watchdog's raise to the same size, cut to an `int`.
 
-Row 9 may be a short transfer before an error, which POSIX allows, and the judge only for `read`. The node stopped 12 ms before the call returned, its other calls got `EIO` just then, and the program's next got `ENOTCONN`.
-The record cannot show which it was, so it is counted.
+On `2cad9d9` neither showed, in 75 aimed leaves and 24 aimed pauses. They were all that broke C3 and C11.
 
-Row 8 is in none of the counts below. All 402 on this commit were on a node that had been struck fatally, and whose mount answered no later call. The present checker, which tells a failure from an end, saw none.
+Row 9 is probably a short transfer before an error, which POSIX allows, and the judge only for `read`. It gave 8,192 of 8,256 bytes in a fence, and 12,288 of at least 14,192 in a kill.
+Both times the node stopped during the call, and the program's next call got `ENOTCONN`. The record cannot prove that cause, so it is counted.
+
+Row 8 is in none of the counts below. All 806 on `ae9e43d` and `2cad9d9` were on a node that had been struck fatally, and whose mount answered no later call. The present checker, which tells a failure from an end, saw none.
 
 ## What has changed since d7d919c
 
 - **B13 has a verdict, and held.** The unchanged scene replayed 252 MiB twice on each build, slowed to 24 s, and no call waited for it.
-- No read by AIO or io_uring found an old end on a paused node (C4). **That fix is the one that `2481c873` has taken out, so expect that answer again on later commits.**
+- No read by AIO or io_uring found an old end on a paused node (C4). **That fix is the one that `2481c873` has taken out, and on `2cad9d9` that answer is back: row 10.**
 - No save in a node's own directory waited (F9), and `fstat` of an `O_PATH` descriptor outlived the file (N3).
   No path was stale (C9). Each of these three promises still has a known issue: see below.
 - C3 and C11 are newly broken, by rows 1 and 2. The raise in a leave came with `d297961c`, and that in a pause with `bc0e1b7f`.
@@ -42,7 +45,7 @@ Row 8 is in none of the counts below. All 402 on this commit were on a node that
 They were written for this check, and are not in `tests/promises`. None has been run against a build without its fix.
 **They missed two bugs of this commit,** which a review found: [appenders that the raise in a pause killed](bug-a-hidden-end-killed-appenders.md), and [a crash that undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md), against B2 and A3.
 
-| Load or scene | What it does | Outcome |
+| Load or scene | What it does | Outcome on `ae9e43d` |
 |---|---|---|
 | `walks` | Three nodes keep changing the directories through which others walk, while the right to search one comes and goes. Its count of links is judged too. Waits are judged only by B7's 30 s. | Only row 6 |
 | `--jobs ends` | More readers by `sendfile`, `splice`, AIO, io_uring and mappings, of logs and of files that are saved, beside 29 short pauses, and then beside fences and leaves. | No wrong byte or end |
@@ -54,23 +57,23 @@ They were written for this check, and are not in `tests/promises`. None has been
 
 ## Broken
 
-| Promise | Observations | Violations | On `9698559` | Rows above |
+| Promise | Observations on `ae9e43d` | Violations | On the other two | Rows above |
 |---|--:|--:|--:|---|
-| B9 | 1,846,235 | 31 | 7 | 6, 9 |
-| B10 | 146,917 | 31 | 7 | 6, 9 |
+| B9 | 1,846,235 | 31 | 330 | 6, 9, 10 |
+| B10 | 146,917 | 31 | 330 | 6, 9, 10 |
 | C3 | 108,332 | 4 | 0 | 1 |
-| C4 | 225,794 | 1 | 0 | 9 |
-| C10 | 308,208 | 30 | 7 | 6 |
+| C4 | 225,794 | 1 | 316 | 9, 10 |
+| C10 | 308,208 | 30 | 14 | 6 |
 | C11 | 709,610 | 1,772 | 1 | 1, 2 |
-| C13 | 126,444 | 3,162 | 1,237 | 3 |
-| F1 | 2,826,850 | 30 | 11 | 4 |
-| F2 | 57,274 | 31 | 7 | 6, 9 |
-| F3 | 145,908 | 39 | 17 | 6 |
-| F5 | 43,031 | 39 | 17 | 6 |
-| F7 | 2,385 | 15 | 2 | 5 |
-| N4 | 107,796 | 30 | 11 | 4 |
+| C13 | 126,444 | 3,162 | 3,230 | 3 |
+| F1 | 2,826,850 | 30 | 17 | 4 |
+| F2 | 57,274 | 31 | 330 | 6, 9, 10 |
+| F3 | 145,908 | 39 | 31 | 6 |
+| F5 | 43,031 | 39 | 31 | 6 |
+| F7 | 2,385 | 15 | 13 | 5 |
+| N4 | 107,796 | 30 | 17 | 4 |
 | N6 | 20,075 | 7 | 12 | 7 |
-| X3 | 190,315 | 30 | 7 | 6 |
+| X3 | 190,315 | 30 | 14 | 6 |
 
 ## Held, with the number of observations on ae9e43d
 
@@ -96,7 +99,7 @@ B14, A3, P6, S4, X1, X5, X7, X8, X10, K4, K5, O5, O6, O7, O8, O9, T1, T2, T3.
 
 ## The reproducers of 548bb41
 
-62 of the 87 cases ran on this commit, and 60 did not see their bug. `read_into_mapping.c` did, in its case with a source on another file system: **that loses synced data,** against B1, C7 and D3, and is a known issue.
+All 87 cases ran on this commit, and 85 did not see their bug. `read_into_mapping.c` did, in its case with a source on another file system: **that loses synced data,** against B1, C7 and D3, and is a known issue.
 `killed_job_hangs.py` gave no verdict, as before. `killed_unlink.py --pause-owner` now could.
 
 ## Every run
@@ -137,3 +140,13 @@ The numbers under "Outcome" are the rows of the first table. The load is the mac
 | `ae9e43d` | `--scene corrupt --nodes 5 --seconds 40 --seed 1000` | 71,067 | 111 to 133 | fails: 3 |
 | `ae9e43d` | `--scene operator --nodes 5 --seconds 40 --seed 1000` | 73,118 | 126 to 136 | fails: 3, 9 |
 | `ae9e43d` | `--scene lost-disk --nodes 5 --seconds 40 --seed 1000` | 24,916 | 136 to 133 | passes |
+| `2cad9d9` | `--scene seeks --faults restart,restart,restart,kill --calm 0.05 --nodes 4 --seconds 50 --seed 3000` (aimed) | 7,942 | 32 to 27 | passes |
+| `2cad9d9` | `--scene ends --calm 0.1 --nodes 4 --seconds 50 --seed 3000` (aimed) | 14,076 | 28 to 47 | passes |
+| `2cad9d9` | `--jobs ends,logs,saves,submitted,maps,probes --faults pause,long-pause,restart,kill,long-cut --calm 0.4 --nodes 5 --seconds 80 --seed 3001` (aimed) | 252,874 | 47 to 58 | fails: 3, 5, 9, 10 |
+| `2cad9d9` | `--scene punches --calm 0.1 --nodes 4 --seconds 50 --seed 3000` (aimed) | 12,098 | 58 to 56 | passes |
+| `2cad9d9` | `--jobs moves,names,bursts,publish --pace 0.3 --client-kills 4 --nodes 5 --seconds 70 --seed 3000` | 96,264 | 60 to 51 | passes |
+| `2cad9d9` | `--jobs walks,attributes,rights,probes,moves --faults pause,pause,kill,long-pause,cut --calm 0.5 --nodes 5 --seconds 60 --seed 3000` (aimed) | 87,051 | 56 to 44 | fails: 4, 6 |
+| `2cad9d9` | `--scene unseen --nodes 5 --seconds 60 --seed 1000` | 84,116 | 44 to 45 | fails: 3, 6 |
+| `2cad9d9` | `--scene seeks --faults restart --calm 0.05 --nodes 4 --seconds 100 --seed 3001` (aimed) | 13,226 | 51 to 40 | passes |
+| `2cad9d9` | `--jobs programs --faults pause,kill,cut,long-pause,restart --client-kills 0 --calm 2 --nodes 4 --seconds 50 --seed 3000` (aimed) | 4,572 | 45 to 30 | passes |
+| `2cad9d9` | `--nodes 6 --seconds 120 --rounds 3 --seed 2000` (old) | 1,641,772 | 27 to 87 | fails: 3, 4, 5, 8 |
