@@ -17,7 +17,7 @@ All of it ran on Linux 7.3, on 32 cores with a load average of 25 to 2,900. **Th
 | 4 | In a working directory that another node moves, `getcwd` says `ENOENT`. | 11 | 30 | 6 | [`getcwd`](bug-getcwd-on-a-paused-node-shows-the-old-path.md) |
 | 5 | A killed client lives on for up to 3.5 s during a fault. The causes were not traced. | 2 | 15 | 11 | presumably [behind another's call](bug-killed-job-waits-behind-anothers-call.md) |
 | 6 | `fchmod` through an old descriptor is refused to a file's new owner on a node that is silent or dead. A dead mount says `EPERM` for it, not `ENOTCONN`. | 24 | 69 | 21 | [a new owner](bug-new-owner-cannot-set-an-acl.md) |
-| 7 | `flock` on a directory excludes nobody on another node. | 12 | 7 | 0 | [locks on directories](bug-locks-on-directories-stay-on-one-node.md) |
+| 7 | `flock` on a directory excludes nobody on another node. | 12 | 7 | not tried | [locks on directories](bug-locks-on-directories-stay-on-one-node.md) |
 | 8 | The old checker says that a log ends early by a mapping. | 403 | 402 | 404 | None: [it takes a dead mount's `SIGBUS` for an end](promise-check-d7d919c.md#row-9-is-the-checkers-mistake) |
 | 9 | **New.** A `splice` or `sendfile` that is under way as its node stops gives only a file's first pages. | 0 | 1 | 1 | None |
 | 10 | A read by AIO or io_uring finds a log's old end on a node that is paused and fenced. | 0 | 0 | 315 | [the old end](bug-pages-stay-behind-a-busy-one.md) |
