@@ -90,40 +90,36 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Open
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
+- [A hole whose edge cannot be written stops every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
-- [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
-- [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
-- [A walk waits for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
-- [A crash can leave a hole half punched](bug-crash-leaves-a-punch-half-done.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
-- [Space set aside past a file's size cannot always be written](bug-keep-size-space-says-enospc.md)
-- [A killed program's extension reached mappings and `splice` late](bug-killed-extension-is-announced-late.md)
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
-- [Files that are opened just as they lose their names stop all deleting on a node](bug-late-opens-stop-deleting.md)
 - [A lease is believed after a pause that the clock did not see](bug-lease-outlives-a-hidden-pause.md)
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
-- [A save in a node's own directory waits for seconds](bug-own-saves-wait-for-seconds.md)
-- [`syncfs` returns with nothing durable](bug-syncfs-makes-nothing-durable.md)
-- [The kernel refuses a rename for two files that never existed together](bug-the-kernel-refuses-a-rename-by-two-lookups.md)
+- [One slow write stops the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
-- [The simulated kernel still fails about one seed in 4,000](bug-the-simulated-kernel-still-fails-some-seeds.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
 
 ### Fixed in part
 
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
+- [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
+- [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
+- [A walk waited for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
 - [A plain write by a busy io_uring was refused](bug-a-write-by-a-busy-ring-is-refused.md)
+- [A writer woke after seconds, and raised the kernel's size unseen](bug-a-writer-woke-and-raised-the-size-unseen.md)
 - [`RWF_APPEND` overwrote another node's appends, or left a hole](bug-append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bug-append-went-by-an-old-size.md)
 - [A caller from outside the node's container is refused what its groups allow](bug-caller-from-outside-has-no-groups.md)
 - [A user could take a dead stand-in disk's port](bug-disk-does-not-prove-itself.md)
 - [A call that had failed with its mount took effect afterwards](bug-failed-call-of-a-dead-node-can-land-late.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bug-fill-waits-for-a-truncate-that-waits-for-it.md)
+- [A killed program's extension reached mappings and `splice` late](bug-killed-extension-is-announced-late.md)
 - [A node that was killed along with its watchdog never ended](bug-killed-node-waited-for-its-own-reply.md)
 - [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
 - [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
@@ -136,13 +132,17 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A small `writev` of many segments was not atomic](bug-scattered-write-is-torn.md)
 - [A silent owner froze a directory that it had never seen](bug-silent-owner-freezes-another-directory.md)
 - [A store to a file's last page turned another node's synced write into zeros](bug-stores-zeroed-a-synced-write.md)
+- [`syncfs` returns with nothing durable](bug-syncfs-makes-nothing-durable.md)
+- [The kernel refuses a rename for two files that never existed together](bug-the-kernel-refuses-a-rename-by-two-lookups.md)
 - [A write that was on the wire lands after the fence, if the reservation goes too](bug-write-on-the-wire-outlives-the-fence.md)
 
 ### Fixed
 
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
+- [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
+- [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
@@ -150,28 +150,41 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
 - [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
+- [Hiding a paused node's old ends killed appenders on a healthy one](bug-a-hidden-end-killed-appenders.md)
+- [A job could keep the priority that it was lent](bug-a-job-kept-a-lent-priority.md)
 - [A job stood still in a moved directory, or got ESTALE for its own files](bug-a-job-stood-still-in-a-moved-directory.md)
 - [A killed program's change reached its own kernel late](bug-a-killed-change-reaches-its-own-kernel-late.md)
 - [Other nodes never heard of an extension whose call was killed](bug-a-killed-extension-was-never-announced.md)
+- [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
+- [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
 - [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
 - [Writes that had returned were lost when a thin disk filled](bug-a-leave-fails-on-a-full-thin-disk.md)
 - [A node that left gave up on a slow disk, and lost a file](bug-a-leave-gave-up-on-a-slow-disk.md)
 - [A ledger that could not be adopted hung a full volume](bug-a-ledger-that-could-not-be-adopted-hung-a-full-volume.md)
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
+- [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
+- [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
+- [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
+- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
 - [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
 - [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
 - [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
 - [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
+- [A stall kept a test from ever finding the root cached](bug-a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
+- [A load driver that had stalled took the others for dead](bug-a-stalled-load-driver-took-the-others-for-dead.md)
+- [A `stat` beside an extending truncate showed a size of long ago](bug-a-stat-beside-a-truncate-showed-an-old-size.md)
 - [A `stat` through a moved directory and its child said `ESTALE`](bug-a-stat-through-two-moved-directories-said-estale.md)
+- [A test killed a job that was already exiting](bug-a-test-killed-a-job-that-was-already-exiting.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
@@ -179,9 +192,12 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
+- [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
+- [Calls went by the dentry of a directory that another node had removed](bug-calls-went-by-a-removed-directorys-dentry.md)
 - [A change waited for a dead owner that could not be recovered](bug-change-waits-for-an-unrecoverable-owner.md)
+- [A crash could leave a hole half punched](bug-crash-leaves-a-punch-half-done.md)
 - [A create and a write waited for each other](bug-create-and-write-deadlocked.md)
 - [open(O_CREAT) said ENOENT in a directory that exists](bug-create-said-enoent.md)
 - [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bug-ctrl-c-left-a-node-without-its-disk.md)
@@ -193,6 +209,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [After a blackout with a full table of registrations, nothing could mount](bug-full-table-of-registrations-locks-everybody-out.md)
 - [A garbled read made a sound volume count as damaged](bug-garbled-read-counts-as-damage.md)
 - [An interrupted repair did not say what it had removed](bug-interrupted-repair-hides-loss.md)
+- [Space set aside past a file's size could not always be written](bug-keep-size-space-says-enospc.md)
 - [The kernel allowed some calls without asking the node](bug-kernel-allows-without-asking.md)
 - [A killed call took effect after its process had been reaped](bug-killed-call-took-effect-late.md)
 - [A killed caller waited for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md)
@@ -200,6 +217,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job's `flock` stayed for as long as its call ran on](bug-killed-jobs-flock-stayed.md)
 - [A killed writer hung behind a read-ahead while the disk was away](bug-killed-writer-hangs-behind-a-read-ahead.md)
 - [A node that lost its last registration stopped, and said that it had been fenced](bug-last-registration-is-taken-for-a-fence.md)
+- [Files that are opened just as they lose their names stop all deleting on a node](bug-late-opens-stop-deleting.md)
 - [A node does not leave while a job follows a log by `sendfile`](bug-leaving-hangs-beside-a-followed-log.md)
 - [A node that left lost stores to mappings, and exited with 0](bug-leaving-lost-stores.md)
 - [link said ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
@@ -217,6 +235,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
+- [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)
 - [A slow node showed old bytes through a mapping, after another node's write had returned](bug-page-is-filled-without-a-lease.md)
 - [A preemption could return while its victim still had a key](bug-preemption-returns-before-the-key-is-gone.md)
 - [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bug-protected-symlinks-do-nothing.md)
@@ -250,7 +269,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [Stores to a mapping were not durable within a second](bug-stores-were-not-durable-within-a-second.md)
 - [A disk that stalled for 2.2 s in every 4 prevented all recovery](bug-stuttering-disk-prevents-recovery.md)
 - [Moves of directories starved when all nodes tangled the same few](bug-tangled-moves-starve.md)
+- [The load driver's tests ended before their scenes had begun](bug-the-load-drivers-tests-ran-out-of-time.md)
 - [The simulator's search for an order gives up on a history that seems right](bug-the-search-gives-up-on-a-right-history.md)
+- [The simulated kernel failed about one seed in 4,000](bug-the-simulated-kernel-still-fails-some-seeds.md)
 - [The simulator blamed a fenced node for `EIO`](bug-the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bug-the-simulator-logged-in-during-a-failover.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bug-tools-take-a-mounted-volume.md)
