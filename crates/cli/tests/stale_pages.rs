@@ -329,8 +329,8 @@ for _ in range(16):
     seekers.append(os.fork())
     if seekers[-1] == 0:
         log = os.open(sys.argv[1], 0)
-        os.nice(19)
         os.write(1, b'under way\\n')
+        os.nice(19)
         try:
             while os.lseek(log, 0, os.SEEK_END) < 1 << 40: pass
         except OSError: os._exit(0)
@@ -340,7 +340,7 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
         let mut seekers = Command::new("python3");
         seekers.args(["-c", seeking]).arg(farm.path(0, "log"));
         let seekers = farm.start(seekers);
-        seekers.wait_for_log("under way");
+        wait_until("every seeker to have the file open", || seekers.log().matches("under way").count() == 16);
         std::thread::sleep(Duration::from_millis(500));
         farm.node(0).leave();
         assert!(seekers.wait().success(), "a seek found an end that the file never had");
