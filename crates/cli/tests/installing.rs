@@ -182,8 +182,9 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
 /// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
 /// through another, after `prepare`. Other programs keep reading the directory's ACL there.
 ///
-/// A check that ends a second after its `chmod` began has outlasted the lull, as when the machine stalls. If that one is
-/// wrong, two more rounds are played in its stead: `and_even_if_that_programs_request_is_a_second_on_its_way` is about it.
+/// A stall of the machine can make a check outlast the lull: `and_even_if_that_programs_request_is_a_second_on_its_way` is
+/// about that. So a wrong one that ends a second after its `chmod` began gives way to two more rounds, but only if a
+/// witness on some processor was held up too. A node that is slow by itself has no such excuse.
 fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
     misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
 }
@@ -199,7 +200,7 @@ fn misjudged_with_failpoints(
         r#"echo '{failpoints}' >failpoints
         user env ALLMEND_FAILPOINTS=/mnt/failpoints ./allmend up --dir farm --size 1G >log 2>&1 &
         until grep -qs Ctrl-C log; do kill -0 $! || {{ cat log; exit 1; }}; sleep 0.05; done
-        python3 -c 'import ctypes, os, time
+        python3 -c 'import ctypes, os, threading, time
 os.setgid(65534); os.setuid(65534); theirs, ours = "/mnt/farm/mnt/0/dir", "/mnt/farm/mnt/1/dir"
 os.mkdir(theirs); held = os.open(ours, 0)
 for _ in range(3):
@@ -207,13 +208,20 @@ for _ in range(3):
         while True:
             try: os.getxattr(held, "system.posix_acl_access")
             except OSError: pass
-os.close(held); {prepare}; wrong = 0; modes = {modes}
+os.close(held); {prepare}; wrong = stalled = 0; modes = {modes}
+def witness(processor, woke):
+    global stalled; os.sched_setaffinity(0, [processor])
+    while True:
+        time.sleep(0.05); before, woke = woke, time.monotonic()
+        if woke - before > 0.25: stalled = woke
+for it in os.sched_getaffinity(0): threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
 for mode in modes:
     began = time.monotonic(); os.chmod(theirs, mode)
     for _ in range(2):
         if {check} != bool(mode):
-            if time.monotonic() - began < {lull}: wrong += 1
-            else: modes += [0, 0o700]
+            is_late = time.monotonic() - began >= {lull}; time.sleep(1)
+            if is_late and stalled > began: modes += [0, 0o700]
+            else: wrong += 1
         time.sleep(0.25); began = time.monotonic()
 print("misjudged", wrong)'"#
     );
