@@ -23,3 +23,4 @@ An abandoned lookup no longer gives a name to any inode.
 ## Cost
 
 A walk that meets a stall is repeated. A killed job may wait 200 ms more for each directory in which one is held up, and longer if that walk's path had been slow to find.
+If every lookup took over 200 ms while the path was quickly found, the move would not be followed until that ended. Only a failpoint has brought that about.
