@@ -1,6 +1,6 @@
 # An ordinary user's mount went by an old mode
 
-**Open for a moment in each second, for a caller that the node may not trace and that starts from the file itself.**
+**Open for a moment in each second, for a caller that the node may not trace and that starts from the file itself. Open for any caller whose check stalls for a second.**
 
 ## How it showed
 

@@ -184,7 +184,7 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
 ///
 /// A stall of the machine can make a check outlast the lull: `and_even_if_that_programs_request_is_a_second_on_its_way` is
 /// about that. So a wrong one that ends a second after its `chmod` began gives way to two more rounds, but only if a
-/// witness on some processor was held up too. A node that is slow by itself has no such excuse.
+/// witness on some processor lost half of that second too, and at most three times.
 fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
     misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
 }
@@ -208,19 +208,23 @@ for _ in range(3):
         while True:
             try: os.getxattr(held, "system.posix_acl_access")
             except OSError: pass
-os.close(held); {prepare}; wrong = stalled = 0; modes = {modes}
+os.close(held); {prepare}; wrong = excused = 0; modes = {modes}
+stalls = {{processor: [] for processor in os.sched_getaffinity(0)}}
 def witness(processor, woke):
-    global stalled; os.sched_setaffinity(0, [processor])
+    os.sched_setaffinity(0, [processor])
     while True:
         time.sleep(0.05); before, woke = woke, time.monotonic()
-        if woke - before > 0.25: stalled = woke
-for it in os.sched_getaffinity(0): threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
+        stalls[processor].append((before + 0.05, woke))
+def stalled(began, ended):
+    return max(sum(max(0, min(b, ended) - max(a, began)) for a, b in it) for it in stalls.values())
+for it in stalls: threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
 for mode in modes:
     began = time.monotonic(); os.chmod(theirs, mode)
     for _ in range(2):
         if {check} != bool(mode):
-            is_late = time.monotonic() - began >= {lull}; time.sleep(1)
-            if is_late and stalled > began: modes += [0, 0o700]
+            ended = time.monotonic(); time.sleep(1)
+            if ended - began >= {lull} and stalled(began, ended) >= 0.5 and excused < 3:
+                excused += 1; modes += [0, 0o700]; os.write(2, b"a stall has excused a check\n")
             else: wrong += 1
         time.sleep(0.25); began = time.monotonic()
 print("misjudged", wrong)'"#
