@@ -41,18 +41,29 @@ pub struct Args {
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
     /// First read, on every node, what ten minutes of work would have left in its caches.
+    // It gains the steady state: 107,000 to 118,000 operations a second on `ab92d23`, against 70,000 to 86,000 from
+    // cold. Off, since it lengthens the run and hides cold misses. Turn it on to predict a night's work. See
+    // `journal/bench-realism.md`.
     #[arg(long)]
     warm: bool,
     /// Keep every core busy, as renderers do.
+    // It shows the waits on a machine that is rendering; no figure is recorded. Off, since the load driver is
+    // starved too. Turn it on to judge a change of threads or priorities. It has no entry in the journal.
     #[arg(long)]
     busy: bool,
     /// With --rate, run a fixed number of jobs that each wait for their calls, and report the job time lost.
+    // It shows what a stall costs real jobs: with two nodes stopped, the worst second had 3,300 to 4,500
+    // operations, against 37,300 without it. Off, since nobody is then left to show that untouched files are
+    // served. Turn it on to price a fault. See `journal/bench-realism.md`.
     #[arg(long, requires = "rate")]
     sequential: bool,
     /// Jobs at once on each node, flat out or with --sequential. [default: by workload, mostly 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Make every call as the caller. Otherwise root runs jobs as ordinary users, who do not own the assets.
+    // It gains a run without other users. Off, since root's calls flatter: 2.75 FUSE requests an operation on
+    // `ab92d23`, against 3.9. Turn it on for a file system that admits only one user. See
+    // `journal/bench-realism.md`.
     #[arg(long)]
     one_user: bool,
     /// Multiplies the numbers of jobs and files, and the size of stream's frames.
@@ -65,6 +76,8 @@ pub struct Args {
     #[arg(long)]
     name: Option<String>,
     /// Leave the files behind.
+    // It gains files to look at; there is nothing to measure. Off, since they fill the volume. Turn it on after a
+    // wrong answer. It has no entry in the journal.
     #[arg(long)]
     keep: bool,
     /// Follow this file for faults: lines of `UNIX_SECONDS kill|stop|leave|up|resume NODE`.

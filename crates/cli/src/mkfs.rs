@@ -26,6 +26,8 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     journal_size: Option<u64>,
     /// Destroy what is on the disk. An Allmend volume that is mounted is still refused.
+    // It lets a used disk be formatted; there is nothing to measure. Off, so that a wrong URL destroys nothing.
+    // Turn it on once you have checked the URL. See `journal/bug-tools-take-a-mounted-volume.md`.
     #[arg(long)]
     force: bool,
 }

@@ -62,6 +62,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     listen: Vec<SocketAddr>,
     /// Have the disk demand the secret in this file, which holds one line: USER:SECRET.
+    // It lets nodes on other machines in, and nobody else; its cost was not measured. Off, since every tool then
+    // needs the file too. Turn it on with a --listen that others can reach. See `journal/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
     /// More options for every `allmend mount`.

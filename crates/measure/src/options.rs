@@ -54,6 +54,8 @@ pub struct Options {
     #[arg(long = "case", value_name = "WORKLOAD OPTIONS")]
     cases: Vec<String>,
     /// Run every workload, and farm under each condition.
+    // It gains every row of a comparison. Off, since each case is a cluster and a run of its own; the total was not
+    // measured. Turn it on before a release. It has no entry in the journal.
     #[arg(long, conflicts_with = "cases")]
     all: bool,
     /// How many times to run each case on each system.
@@ -100,13 +102,19 @@ pub struct Options {
     )]
     pub(crate) mount_args: String,
     /// Add this much to every disk command and peer message.
+    // It shows how many round trips a load waits for; `docs/performance.md` has figures at 1 ms. Off, since it only
+    // slows the cluster. Turn it on to predict a real network. See `journal/hot-directories.md`.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
     pub(crate) latency: Option<Duration>,
     /// First preallocate this much of the volume.
+    // It shows the speed of a nearly full volume; nothing else is gained. Off, since most volumes have room. Turn
+    // it on after a change of allocation. It has no entry in the journal.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "The cluster")]
     pub(crate) fill: Option<u64>,
 
     /// What to do to some nodes, again and again.
+    // It gains the waits that a death costs: up to 0.73 s in the README's plot. Off, since they would hide the
+    // steady rate. Turn it on after a change of recovery. See `journal/bench-driver.md`.
     #[arg(long, help_heading = "Faults")]
     pub(crate) fault: Option<Fault>,
     /// How many nodes are hit at once. They are taken in turn.
@@ -119,6 +127,8 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", help_heading = "Faults")]
     pub(crate) down: Option<u64>,
     /// Have each victim first fill this much of its journal.
+    // It gains the longest replay, 0.2 to 1 s for 256 MiB. Off, since nodes checkpoint long before that. Turn it on
+    // after a change of replay. See `journal/redo-journal.md`.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "Faults")]
     pub(crate) fill_journals: Option<u64>,
 

@@ -28,24 +28,41 @@ pub struct Options {
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
     /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate
+    // It gains the rate: on the code of that day, 64 nodes went from 11,500 calls a second to 34,800, and to 40,006
+    // with a cheaper checker. Off, since a few nodes reach the default rate alone. Turn it on for a high --rate.
+    // See `journal/torture-checker.md`.
     #[arg(long)]
     pub top_up: bool,
     /// Add clients that check permissions, moved directories and link counts through deep cached paths
+    // Its first two minutes found a permission check that used an old mode. Off, to keep a plain run light. Turn it
+    // on after a change of lookups or rights, and before a release. See `journal/torture-checker.md`.
     #[arg(long)]
     pub deep_paths: bool,
     /// Add clients that make the directories of those paths hot, one after another
+    // It meets cached paths with changing owners; what it alone finds was not measured. Off, to keep a plain run
+    // light. Turn it on after a change of directory owners, and before a release. See
+    // `journal/bug-a-stat-through-two-moved-directories-said-estale.md`.
     #[arg(long, requires = "deep_paths")]
     pub crowd: bool,
     /// Add clients that check inode numbers, files' permissions, byte-range locks, holes and extended
     /// attributes, and the faults `link`, `blip` and `fence`
+    // It checks more promises; what it alone finds was not measured. Off, to keep a plain run short, which goes on
+    // until it has had each fault. Turn it on before a release. It has no entry of its own in the journal: see
+    // `docs/reliability.md`.
     #[arg(long)]
     pub fine_print: bool,
     /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
     /// have no name
+    // It checks more promises; what it alone finds was not measured. Off, to keep a plain run light. Turn it on
+    // after a change of `crates/fuse`, and before a release. It has no entry of its own in the journal: see
+    // `docs/reliability.md`.
     #[arg(long)]
     pub corners: bool,
     /// Add clients that race at the kernel's edge: mappings beside writes, io_uring, claims by rename, saves
     /// under a reader, and users who fight over a file
+    // It found zeros in the middle of a read, in 3 of 2,752 scripts on `31a40de` (`docs/reliability.md`). Off, to
+    // keep a plain run light. Turn it on after a change of `crates/fuse`, and before a release. See
+    // `journal/outside-judges.md`.
     #[arg(long)]
     pub races: bool,
     /// Decides the faults, their victims and each client's choices
@@ -65,6 +82,8 @@ pub struct Options {
     #[arg(long, default_value = "/dev/shm")]
     pub dir: PathBuf,
     /// Keep the history and logs even if the run passes
+    // It gains a record for --recheck; there is nothing to measure. Off, since the record stays in memory, in
+    // /dev/shm. Turn it on to work on the checker. It has no entry in the journal.
     #[arg(long)]
     pub keep: bool,
     /// The allmend program to test [default: this one]
@@ -72,6 +91,9 @@ pub struct Options {
     pub binary: Option<PathBuf>,
     /// How many controllers the disk has. With several, the faults `failover`, `slow-failover` and
     /// `deadly-failover` are added
+    // A second one gains the failovers, where bystanders have waited for up to 11.6 s. Off, to keep a plain run
+    // short. Turn it on after a change of `crates/iscsi`, and before a release. See
+    // `journal/bug-a-hung-controller-held-up-bystanders.md`.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4))]
     pub controllers: u16,
     /// How the disk behaves between faults, as for `allmend disk serve --preset`
