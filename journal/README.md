@@ -143,6 +143,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
 - [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
+- [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bug-a-deleter-never-knew-that-the-disk-was-full.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
@@ -197,6 +198,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
 - [Calls went by the dentry of a directory that another node had removed](bug-calls-went-by-a-removed-directorys-dentry.md)
 - [A change waited for a dead owner that could not be recovered](bug-change-waits-for-an-unrecoverable-owner.md)
+- [Overwrites or a large `rm` hung a node for good on a full thin disk](bug-commits-spent-the-reserve-of-a-full-thin-disk.md)
 - [A crash could leave a hole half punched](bug-crash-leaves-a-punch-half-done.md)
 - [A create and a write waited for each other](bug-create-and-write-deadlocked.md)
 - [open(O_CREAT) said ENOENT in a directory that exists](bug-create-said-enoent.md)

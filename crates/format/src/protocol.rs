@@ -41,6 +41,9 @@ impl Protocols {
     /// The first version in which a node can be asked to make room on a thin disk.
     pub const RESERVES: u16 = 5;
 
+    /// The first version in which a node says that it finds a thin disk full.
+    pub const FULL_DISKS: u16 = 7;
+
     /// The first version in which nodes tell each other of the directories that they move.
     pub const MOVES: u16 = 5;
 

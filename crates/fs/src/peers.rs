@@ -98,6 +98,9 @@ pub const RATION: Channel = Channel(42);
 /// Not a question: the thin disk is full, so unmap some of your reserve.
 pub const ROOM: Channel = Channel(49);
 
+/// Not a question: I find the thin disk full, so unmap at once whatever you free.
+pub const FULL: Channel = Channel(57);
+
 impl Fs {
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(

@@ -239,7 +239,7 @@ impl Journal {
         self.shared().note_disk_full();
     }
 
-    /// Waits until [`Journal::is_disk_full`]. It is for one task.
+    /// Waits until [`Journal::is_disk_full`].
     pub async fn disk_full(&self) {
         while !self.is_disk_full() {
             self.shared().found_full.notified().await;

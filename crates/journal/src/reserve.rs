@@ -9,7 +9,9 @@
 //!
 //! When such a write finds the disk full, a piece of the reserve is unmapped and the write is sent again. From then on
 //! the disk counts as full, and the layer above takes no new work that needs space, until there has been room for the
-//! whole reserve and as much again. A write for which no reserve is left waits, and has the other nodes asked for theirs.
+//! whole reserve and as much again. Meanwhile only a checkpoint refills the reserve, with the commits that it passes, so
+//! transactions wait for one before the reserve is spent. A write for which no reserve is left waits, and has the other
+//! nodes asked for theirs.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -131,18 +133,22 @@ impl Shared {
         }
         self.promised_bytes.update(|sum| sum + bytes);
         let promise = Promise { shared: self.clone(), bytes };
-        self.until(&self.made_room, |state| self.seek_cover(state) || state.phase != Phase::Open).await?;
+        let settled = |state: &mut State| {
+            state.reserve.full_at.is_some() || self.seek_cover(state) || state.phase != Phase::Open
+        };
+        self.until(&self.made_room, settled).await?;
         let is_full = self.state.borrow().reserve.full_at.is_some();
         Ok(if is_full { Cover::Refused } else { Cover::Promised(promise) })
     }
 
-    /// Whether the reserve covers all that is owed, or cannot because the disk is full. If not, this sets off what will
+    /// Whether the reserve covers all that is owed, or as much as it can on a full disk. If not, this sets off what will
     /// bring that about, and `made_room` is signalled at each step.
     pub(crate) fn seek_cover(&self, state: &mut State) -> bool {
-        if state.reserve.from.is_none() || state.reserve.full_at.is_some() {
+        if state.reserve.from.is_none() {
             return true;
         }
-        if self.lacks_reserve(state) {
+        let is_full = state.reserve.full_at.is_some();
+        if !is_full && self.lacks_reserve(state) {
             self.reserve_wanted.notify_one();
         }
         if self.outgrows_reserve(state) {
@@ -150,16 +156,18 @@ impl Shared {
             self.checkpoint_wanted.notify_one();
             return false;
         }
-        self.next_piece(state, self.needed_reserve_bytes(state).min(self.largest_reserve_bytes())).is_none()
+        let bytes = self.needed_reserve_bytes(state).min(self.largest_reserve_bytes());
+        is_full || self.next_piece(state, bytes).is_none()
     }
 
     /// Whether it takes a checkpoint for the reserve to cover what is owed. Not if those are put off on purpose.
     pub(crate) fn outgrows_reserve(&self, state: &State) -> bool {
+        let Some(from) = state.reserve.from else { return false };
         let free = self.free_part(state);
-        let reach_bytes = free.end.saturating_sub(free.start).min(self.largest_reserve_bytes());
-        state.reserve.from.is_some()
-            && state.reserve.full_at.is_none()
-            && self.config.checkpoint_at_percent < 100
+        // A full disk maps no more, so the reserve reaches only as far as it does now.
+        let start = if state.reserve.full_at.is_some() { free.start.max(from) } else { free.start };
+        let reach_bytes = free.end.saturating_sub(start).min(self.largest_reserve_bytes());
+        self.config.checkpoint_at_percent < 100
             && state.end() > state.tail
             && self.needed_reserve_bytes(state) > reach_bytes
     }
@@ -217,7 +225,7 @@ impl Shared {
                  is enlarged"
             );
             self.reserve_wanted.notify_one();
-            self.found_full.notify_one();
+            self.found_full.notify_waiters();
             self.made_room.notify_waiters();
         }
     }

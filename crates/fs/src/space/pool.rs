@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, Notify};
 use super::extent_set::ExtentSet;
 use super::mapped::{Mapped, Places};
 use super::runs::Runs;
+use super::thin::FullElsewhere;
 use super::waiters::Waiters;
 use crate::{Error, Result};
 
@@ -52,6 +53,7 @@ pub(crate) struct Pool {
     pub(super) home_group: Cell<GroupId>,
     pub(super) runs: Runs,
     pub(super) mapped: RefCell<Mapped>,
+    pub(super) full_elsewhere: FullElsewhere,
     /// Signalled when the pool may need tending.
     pub(super) stirred: Notify,
     pub(super) waiters: Waiters,
@@ -84,6 +86,7 @@ impl Pool {
             home_group: Cell::new(home_group),
             runs,
             mapped: RefCell::default(),
+            full_elsewhere: FullElsewhere::default(),
             stirred: Notify::new(),
             waiters: Waiters::default(),
         })

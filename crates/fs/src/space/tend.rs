@@ -41,7 +41,7 @@ impl Fs {
 
     async fn tend_once(&self) -> Result<()> {
         let _tending = self.pool.tending.lock().await;
-        match self.journal.is_disk_full() {
+        match self.is_room_wanted() {
             true => self.end_quarantine().await?,
             false => self.ease_quarantine().await?,
         }

@@ -2,21 +2,86 @@
 //!
 //! What has been committed must still be written, and the journals' reserves see to that (`reserve` in the journal's
 //! crate). They last because nothing new is taken on meanwhile, and they fill again because whatever is deleted is
-//! unmapped at once (`unmap`).
+//! unmapped at once (`unmap`). A node that only deletes may never be refused a write, so those that are tell the others.
 //!
 //! A disk may keep a refused write in its volatile cache, and then fails every flush, without which no node joins, leaves
 //! or is recovered. So a writer unmaps the place of such a write at once. If it dies first, the others' reserves make room.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
+use allmend_cluster::Channel;
 use allmend_device::Error as DiskError;
+use allmend_env::{self as env, Instant};
 use allmend_format::{BLOCK_BYTES, Extent, NodeId, Protocols};
 use bytes::Bytes;
+use tokio::sync::Notify;
 
-use crate::peers::ROOM;
+use crate::peers::{FULL, ROOM};
 use crate::{Error, Fs, Result};
 
+/// How often the others are told that the disk is full, and for how long they believe it.
+const TELL_EVERY: Duration = Duration::from_millis(500);
+const BELIEVE_FOR: Duration = Duration::from_secs(3);
+
+/// What this node has heard from those that find the disk full.
+#[derive(Default)]
+pub(super) struct FullElsewhere {
+    heard_at: Cell<Option<Instant>>,
+    heard: Notify,
+}
+
+impl FullElsewhere {
+    fn was_heard_within(&self, time: Duration) -> bool {
+        self.heard_at.get().is_some_and(|at| at.elapsed() < time)
+    }
+}
+
 impl Fs {
+    /// Whether this node or another finds the disk full.
+    pub(super) fn is_room_wanted(&self) -> bool {
+        self.journal.is_disk_full() || self.pool.full_elsewhere.was_heard_within(BELIEVE_FOR)
+    }
+
+    /// Waits until [`Self::is_room_wanted`]. It is for one task.
+    pub(super) async fn room_wanted(&self) {
+        while !self.is_room_wanted() {
+            tokio::select! {
+                biased;
+                () = self.journal.disk_full() => {}
+                () = self.pool.full_elsewhere.heard.notified() => {}
+            }
+        }
+    }
+
+    /// Tells the others for as long as this node finds the disk full, unless one of them has just told everybody.
+    async fn tell_while_full(&self) -> ! {
+        loop {
+            self.journal.disk_full().await;
+            if !self.pool.full_elsewhere.was_heard_within(TELL_EVERY) {
+                self.send_to_others(FULL, Protocols::FULL_DISKS);
+            }
+            env::sleep(TELL_EVERY).await;
+        }
+    }
+
+    fn hear_that_disk_is_full(&self) {
+        self.pool.full_elsewhere.heard_at.set(Some(env::now()));
+        self.pool.full_elsewhere.heard.notify_one();
+        self.pool.stirred.notify_one();
+    }
+
+    /// Sends an empty message to each node that speaks `version`.
+    fn send_to_others(&self, channel: Channel, version: u16) {
+        let understands = |node: &NodeId| {
+            *node != self.cluster.me() && self.cluster.protocol_with(*node).is_none_or(|it| it >= version)
+        };
+        for node in self.members().into_iter().filter(understands) {
+            self.cluster.send(node, channel, Bytes::new());
+        }
+    }
+
     /// Fails while the disk is full. It comes before all work that would write where nothing has been written.
     pub(crate) fn expect_room_on_disk(&self) -> Result<()> {
         if self.journal.is_disk_full() { Err(Error::Disk(DiskError::NoSpace)) } else { Ok(()) }
@@ -33,13 +98,7 @@ impl Fs {
     /// Has every node unmap a part of its reserve.
     pub(crate) fn ask_for_room_on_disk(&self) {
         self.journal.share_reserve();
-        let can_help = |node: &NodeId| {
-            *node != self.cluster.me()
-                && self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::RESERVES)
-        };
-        for node in self.members().into_iter().filter(can_help) {
-            self.cluster.send(node, ROOM, Bytes::new());
-        }
+        self.send_to_others(ROOM, Protocols::RESERVES);
     }
 
     /// Has the journal keep a reserve and share it, and asks for the others' when it is used up. Runs for as long as the
@@ -48,9 +107,12 @@ impl Fs {
         self.journal.keep_reserve();
         let fs = self.this.clone();
         self.cluster.on_message(ROOM, move |_, _| _ = fs.upgrade().inspect(|fs| fs.journal.share_reserve()));
+        let fs = self.this.clone();
+        self.cluster.on_message(FULL, move |_, _| _ = fs.upgrade().inspect(|fs| fs.hear_that_disk_is_full()));
         tokio::select! {
             biased;
             _ = self.ask_while_starved() => {}
+            _ = self.tell_while_full() => {}
             _ = self.ask_for_flushes() => {}
         }
     }

@@ -119,10 +119,10 @@ impl Fs {
         let (mut surveyed_view, mut last_change) = (0, None);
         loop {
             match config.bytes_per_second {
-                0 => self.journal.disk_full().await,
-                _ => _ = env::timeout(config.period, self.journal.disk_full()).await,
+                0 => self.room_wanted().await,
+                _ => _ = env::timeout(config.period, self.room_wanted()).await,
             }
-            let config = if self.journal.is_disk_full() {
+            let config = if self.is_room_wanted() {
                 env::sleep(WHEN_FULL.period).await;
                 WHEN_FULL
             } else {

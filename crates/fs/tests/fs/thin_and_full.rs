@@ -151,6 +151,37 @@ fn small_files_alone_fill_the_disk_and_can_be_deleted() {
     });
 }
 
+#[test]
+fn overwrites_go_on_though_their_commits_are_many_times_the_reserve() {
+    on_thin_disk(2, async |rig, nodes| {
+        let small =
+            nodes[0].run(async |fs| put(fs, fs.root(), "small", &noise(0, 3000)).await.unwrap()).await;
+        fill(rig, &nodes[0]).await;
+        let overwrite = async move |fs: &Fs| {
+            let file = fs.open(small).await.unwrap().0;
+            for turn in 1..=3000 {
+                fs.write(&file, WriteAt::Offset(0), &noise(turn, 3000)).await.unwrap();
+                fs.flush(&file).await.unwrap();
+            }
+        };
+        nodes[0].run(overwrite).await;
+        assert!(nodes[1].run(async move |fs| contents(fs, small).await).await == noise(3000, 3000));
+        delete_and_go_on(&nodes[0]).await;
+    });
+}
+
+#[test]
+fn a_deletion_makes_room_at_once_though_its_node_has_never_found_the_disk_full() {
+    on_thin_disk(2, async |_, nodes| {
+        nodes[0].run(async |fs| save(fs, "old", 16 * MIB).await.unwrap()).await;
+        nodes[1].run(async |fs| put(fs, fs.root(), "note", b"").await.unwrap()).await;
+        nodes[0].run(async |fs| expect_full(save(fs, "big", 64 * MIB).await)).await;
+        nodes[1].run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
+        sleep(5 * SECOND).await;
+        nodes[0].run(async |fs| save(fs, "new", 4 * MIB).await.unwrap()).await;
+    });
+}
+
 /// A node makes 200 files while a write to its reserve takes `delay_ms`. Then the disk is full, and the node dies.
 fn mount_after_a_burst(delay_ms: u32) {
     on_volume(256 * MIB, async |rig| {
