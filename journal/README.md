@@ -180,6 +180,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
 - [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
 - [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
+- [A low `--unmap-rate` kept a thin disk full after everything was deleted](bug-a-slow-round-of-unmapping-kept-a-disk-full.md)
 - [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
 - [A stall kept a test from ever finding the root cached](bug-a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
 - [A load driver that had stalled took the others for dead](bug-a-stalled-load-driver-took-the-others-for-dead.md)

@@ -15,9 +15,14 @@ By then the reserve was spent. A checkpoint begins by waiting for the last commi
 
 The rule holds on a full disk too. There the reserve reaches only as far as it is mapped, and a transaction for which that is too little waits for a checkpoint (`outgrows_reserve`, in `journal/src/reserve.rs`).
 
+That was enough for one node, and three still hung, for two more reasons:
+
+- A write takes room that any node has just made, so a node's own reserve does not say how much it has taken. Now it also checkpoints once its commits have taken half of its least reserve. Together the nodes then leave half of their room untied.
+- A reserve that was used to its end was unmapped up to the middle of a page, and the next command began there. A disk frees no part of a page, so each such checkpoint leaked one until the next lap. Commands now begin with a page.
+
 ## Test
 
-`overwrites_go_on_though_their_commits_are_many_times_the_reserve`, in `fs/tests/fs/thin_and_full.rs`.
+`overwrites_go_on_though_their_commits_are_many_times_the_reserve` and `so_they_do_on_several_nodes_at_once`, in `fs/tests/fs/thin_and_full.rs`.
 
 ## Cost
 

@@ -165,11 +165,19 @@ impl Shared {
         let Some(from) = state.reserve.from else { return false };
         let free = self.free_part(state);
         // A full disk maps no more, so the reserve reaches only as far as it does now.
-        let start = if state.reserve.full_at.is_some() { free.start.max(from) } else { free.start };
+        let is_full = state.reserve.full_at.is_some();
+        let start = if is_full { free.start.max(from) } else { free.start };
         let reach_bytes = free.end.saturating_sub(start).min(self.largest_reserve_bytes());
         self.config.checkpoint_at_percent < 100
             && state.end() > state.tail
-            && self.needed_reserve_bytes(state) > reach_bytes
+            && (self.needed_reserve_bytes(state) > reach_bytes || (is_full && self.ties_up_too_much(state)))
+    }
+
+    /// Whether the commits since the last checkpoint have taken over half of this node's share of a full disk. Its own
+    /// reserve does not tell, since a write takes room that any node has just made. Were all the room in such commits, no
+    /// node could end its last one, and so none could checkpoint.
+    fn ties_up_too_much(&self, state: &State) -> bool {
+        state.durable - state.tail + self.owed_by_journal(state) > self.least_reserve_bytes() / 2
     }
 
     /// The storage that the journal may yet need: a home for every dirty block, and the commits that have not landed.
@@ -301,6 +309,8 @@ impl Shared {
             if start >= end {
                 return Ok(false);
             }
+            // The last command may have had to end within one, which would otherwise stay mapped for a whole lap.
+            let start = self.ring.page_at_or_before(start).max(self.ring.sector_at_or_after(free.start));
             state.spent.busy_from = Some(start);
             (start, end)
         };

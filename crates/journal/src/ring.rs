@@ -164,6 +164,12 @@ impl Ring {
         position + offset.next_multiple_of(BLOCK_BYTES as u64).min(self.area.end) - offset
     }
 
+    /// The last such position up to `position`, or else the start of the lap.
+    pub fn page_at_or_before(&self, position: u64) -> u64 {
+        let offset = self.offset(position);
+        position - (offset % BLOCK_BYTES as u64).min(offset - self.area.start)
+    }
+
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
         let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));

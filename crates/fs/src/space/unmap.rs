@@ -42,7 +42,7 @@ const COMMANDS_A_HOLD: usize = 8;
 const WHEN_FULL: Unmapping = Unmapping { period: Duration::from_millis(200), bytes_per_second: 16 << 30 };
 
 /// When free space goes back to a thin disk.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unmapping {
     /// Space goes back when it has been free for between one and two periods.
     pub period: Duration,
@@ -77,6 +77,7 @@ impl Pace<'_> {
             self.turn = guard.map(|guard| (env::now(), guard, running));
             if self.turn.is_none() {
                 env::sleep(self.config.period / 64 * (1 + env::random() as u32 % 16)).await;
+                self.hurry_if_room_is_wanted();
             }
         }
         Ok(())
@@ -99,12 +100,20 @@ impl Pace<'_> {
         self.owed += Duration::from_secs_f64(bytes as f64 / self.config.bytes_per_second as f64).max(COMMAND);
     }
 
+    /// Gives up the configured rate for the rest of the round, and the debt from it, if the disk is full.
+    fn hurry_if_room_is_wanted(&mut self) {
+        if self.config != WHEN_FULL && self.fs.is_room_wanted() {
+            (self.config, self.owed) = (WHEN_FULL, COMMAND);
+        }
+    }
+
     /// Sleeps off what is owed, unless the node is going.
     async fn pay(&mut self) {
         while !self.owed.is_zero() && self.fs.background_turn().is_some() {
             let step = self.owed.min(TURN);
             env::sleep(step).await;
             self.owed -= step;
+            self.hurry_if_room_is_wanted();
         }
     }
 

@@ -8,7 +8,7 @@ use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::Host;
 use allmend_env::{sleep, timeout};
 use allmend_format::Slot;
-use allmend_fs::{Allocate, Config, Error, Fs, Plan, Result, WriteAt, read_superblock};
+use allmend_fs::{Allocate, Config, Error, Fs, Plan, Result, Unmapping, WriteAt, read_superblock};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -170,6 +170,32 @@ fn overwrites_go_on_though_their_commits_are_many_times_the_reserve() {
     });
 }
 
+/// Each node's commits also take the room that the others have just made for their own.
+#[test]
+fn so_they_do_on_several_nodes_at_once() {
+    on_thin_disk(3, async |rig, nodes| {
+        let mut files = Vec::new();
+        for number in 0..48 {
+            let make =
+                async move |fs: &Fs| put(fs, fs.root(), &number.to_string(), &[0; 3000]).await.unwrap();
+            files.push(nodes[number % 3].run(make).await);
+        }
+        fill(rig, &nodes[0]).await;
+        let overwrite = |(number, file)| {
+            let node: &Node = &nodes[number % 3];
+            node.run(async move |fs| {
+                let file = fs.open(file).await.unwrap().0;
+                for turn in 1..=400 {
+                    fs.write(&file, WriteAt::Offset(0), &noise(turn, 3000)).await.unwrap();
+                    fs.flush(&file).await.unwrap();
+                }
+            })
+        };
+        join_all(files.into_iter().enumerate().map(overwrite)).await;
+        delete_and_go_on(&nodes[0]).await;
+    });
+}
+
 #[test]
 fn a_deletion_makes_room_at_once_though_its_node_has_never_found_the_disk_full() {
     on_thin_disk(2, async |_, nodes| {
@@ -179,6 +205,24 @@ fn a_deletion_makes_room_at_once_though_its_node_has_never_found_the_disk_full()
         nodes[1].run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
         sleep(5 * SECOND).await;
         nodes[0].run(async |fs| save(fs, "new", 4 * MIB).await.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_slow_round_of_unmapping_hurries_when_the_disk_fills() {
+    on_volume(64 << 30, async |rig| {
+        let unmapping = Unmapping { period: SECOND, bytes_per_second: 64 << 10 };
+        let node = rig.mount_with(Config { unmapping, ..Config::default() }).await;
+        let churn = async |fs: &Fs| {
+            save(fs, "old", 16 * MIB).await.unwrap();
+            fs.unlink(fs.root(), b"old").await.unwrap();
+            put(fs, fs.root(), "kept", &noise(0, MIB)).await.unwrap();
+        };
+        node.run(churn).await;
+        sleep(5 * SECOND).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+        fill(rig, &node).await;
+        timeout(5 * SECOND, delete_and_go_on(&node)).await.expect("a deletion makes room at once");
     });
 }
 
