@@ -37,7 +37,8 @@ impl Fs {
     pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
-            join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::GIVEN_AWAY, &file))).await;
+            let tell = |node| fs.ask_since::<()>(Protocols::NEW_OWNERS, node, peers::GIVEN_AWAY, &file);
+            join_all(nodes.into_iter().map(tell)).await;
         });
         _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
     }

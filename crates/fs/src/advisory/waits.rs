@@ -81,9 +81,9 @@ impl Fs {
         let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
         spawn(async move {
             _ = left.await;
-            fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
+            fs.ask_since::<()>(Protocols::LINES, node, LEAVE_LINE, &ticket).await;
         });
-        self.ask::<()>(node, JOIN_LINE, &question).await;
+        self.ask_since::<()>(Protocols::LINES, node, JOIN_LINE, &question).await;
         Some(place)
     }
 

@@ -175,7 +175,8 @@ impl Fs {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
             let news = (file, size);
-            join_all(nodes.into_iter().map(|node| fs.ask::<()>(node, peers::SHRUNK, &news))).await;
+            let tell = |node| fs.ask_since::<()>(Protocols::SHRINKING, node, peers::SHRUNK, &news);
+            join_all(nodes.into_iter().map(tell)).await;
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
         if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {

@@ -30,9 +30,9 @@ impl Inode {
 impl Fs {
     /// Fails if another node runs `file`. Those that are asked need no lock for their answer.
     pub(crate) async fn expect_not_running(&self, file: &Exclusive) -> Result<()> {
-        let mut nodes = self.locks.pinners(file.guard()).await?;
-        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::PROGRAMS));
-        let answers = join_all(nodes.into_iter().map(|node| self.ask::<bool>(node, peers::RUNS, &file.id)));
+        let nodes = self.locks.pinners(file.guard()).await?;
+        let runs = |node| self.ask_since::<bool>(Protocols::PROGRAMS, node, peers::RUNS, &file.id);
+        let answers = join_all(nodes.into_iter().map(runs));
         tokio::select! {
             biased;
             answers = answers => if answers.contains(&Some(true)) { Err(Error::Running) } else { Ok(()) },
@@ -45,11 +45,10 @@ impl Fs {
         if self.locks.is_unheard_of(Lock::File(file.id).key()) {
             return Ok(());
         }
-        let mut nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
-        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= Protocols::WRITERS));
+        let nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
         let writes = async |node| {
-            let answer = self.unless_unrecoverable(node, self.ask(node, peers::WRITES, &file.id));
-            matches!(answer.await, Ok(Some(true)))
+            let answer = self.ask_since(Protocols::WRITERS, node, peers::WRITES, &file.id);
+            matches!(self.unless_unrecoverable(node, answer).await, Ok(Some(true)))
         };
         let answers = tokio::select! {
             biased;

@@ -140,6 +140,7 @@ impl Fs {
             tokio::select! {
                 biased;
                 has_heard = tell(node) => has_heard,
+                () = self.proves_older(node, version) => true,
                 false = is_present(node) => true,
             }
         };

@@ -76,11 +76,9 @@ impl Fs {
 
     async fn ask_how_it_ended(&self, file: FileId) -> Option<Bytes> {
         let view = self.cluster.view();
-        let others = view.members.iter().map(|member| member.node).filter(|node| {
-            *node != self.cluster.me()
-                && self.cluster.protocol_with(*node).is_none_or(|version| version >= Protocols::FREED_FILES)
-        });
-        let mut answers = FuturesUnordered::from_iter(others.map(|node| self.ask(node, peers::FREED, &file)));
+        let others = view.members.iter().map(|member| member.node).filter(|node| *node != self.cluster.me());
+        let ask = |node| self.ask_since(Protocols::FREED_FILES, node, peers::FREED, &file);
+        let mut answers = FuturesUnordered::from_iter(others.map(ask));
         while let Some(answer) = answers.next().await {
             if let Some(Some(fields)) = answer {
                 return Some(fields);

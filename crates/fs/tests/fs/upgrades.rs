@@ -1,10 +1,16 @@
 //! A release meets volumes and peers from other releases.
 
-use allmend_format::{BLOCK_BYTES, Features, Superblock, SuperblockError};
-use allmend_fs::{Config, Fs, VolumeError};
-use allmend_fsck::Target;
+use std::future::pending;
+use std::time::Duration;
 
-use crate::rig::{MIB, Rig, connect, on_volume, put};
+use allmend_cluster::Channel;
+use allmend_env::timeout;
+use allmend_format::{BLOCK_BYTES, Features, Protocols, Superblock, SuperblockError};
+use allmend_fs::{Config, Fs, SetAttr, VolumeError};
+use allmend_fsck::Target;
+use futures::FutureExt;
+
+use crate::rig::{MIB, Rig, connect, mkdir, on_volume, on_volume_with_slots, put};
 
 const UNKNOWN: u64 = 1 << 63;
 
@@ -55,5 +61,32 @@ fn a_volume_with_an_unknown_compatible_feature_is_used_and_keeps_the_flag() {
         rig.disk.enlarge(512 * MIB);
         node.run(async |fs| fs.grow(None).await.unwrap()).await;
         assert_eq!(Superblock::decode(&rig.disk.peek(0, BLOCK_BYTES)).unwrap().features, features);
+    });
+}
+
+/// With a slot for each node, the newcomer shares no part of the lock table with some, and has no connection to them.
+#[test]
+fn a_call_does_not_wait_for_an_older_node_whose_version_was_not_yet_known() {
+    const NODES: u16 = 32;
+    const GIVEN_AWAY: Channel = Channel(62);
+    on_volume_with_slots(1, NODES, 4 << 30, async |rig| {
+        let (mut older, mut dir) = (Vec::new(), None);
+        for _ in 1..NODES {
+            let mut config = Config::default();
+            config.cluster.protocols.newest = Protocols::NEW_OWNERS - 1;
+            let node = rig.mount_with(config).await;
+            // That release keeps a call on a channel that it does not know.
+            node.run(async |fs| fs.cluster().serve(GIVEN_AWAY, |_, _| pending().boxed_local())).await;
+            if dir.is_none() {
+                dir = Some(node.run(async |fs| mkdir(fs, fs.root(), "shots").await).await);
+            }
+            older.push(node);
+        }
+        let give_away = async move |fs: &Fs| {
+            let view = fs.cluster().view();
+            assert!(view.members.iter().any(|member| fs.cluster().protocol_with(member.node).is_none()));
+            fs.setattr(dir.unwrap(), SetAttr { uid: Some(7000), ..SetAttr::default() }).await.unwrap();
+        };
+        timeout(Duration::from_secs(1), rig.mount().await.run(give_away)).await.expect("the call ends");
     });
 }
