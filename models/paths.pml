@@ -21,6 +21,7 @@
  *   -DNO_DRAIN          a write in doubt is sent again at once
  *   -DNO_FENCER_NOTE    a fencer trusts its preemption though another has begun
  *   -DNO_RESET          a missing key is taken for proof
+ *   -DNO_NEED_FOR_GOOD  a drain sends its writes again after any answer to a preemption
  * and with -DSLOT:
  *   -DNO_EARLY_NOTE     a fencer leaves its note only after it has preempted
  *   -DNO_VETTING        a path carries writes as soon as it has the key
@@ -137,6 +138,13 @@ inline admit() {
     is_admitted[p] = !is_cut; is_draining[p] = false
 }
 
+/* There is only one other path, so a preemption that is answered GOOD has taken its key, whatever came before. */
+#ifdef NO_NEED_FOR_GOOD
+#define IS_PROOF_BY_ITSELF true
+#else
+#define IS_PROOF_BY_ITSELF good
+#endif
+
 #define NEEDS_ADMISSION(p) (is_up[p] && !is_fenced && !is_admitted[p] && !is_draining[p])
 #define MAY_DRAIN(p)       (is_up[p] && !is_fenced && (is_draining[p] || is_admitted[p] && !is_unvetted[p] && !is_up[1 - p]))
 
@@ -180,7 +188,8 @@ next:
         do
         :: atomic { victim != NONE && (is_cut || key[p] != DRAINING(p)) -> is_draining[p] = false; goto next }
         :: atomic { victim != NONE && !is_cut && key[p] == DRAINING(p) -> preempt(victim) };
-            atomic { is_proved = is_proved && victim < DRAINING(0); was_gone = was_gone || !good;
+            atomic { if :: IS_PROOF_BY_ITSELF && !is_up[OTHER] -> pass_over(OTHER) :: else fi;
+                     is_proved = is_proved && victim < DRAINING(0); was_gone = was_gone || !good;
                      good = false; victim = key[OTHER] }
         :: victim == NONE -> break
         od;

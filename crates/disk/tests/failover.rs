@@ -76,10 +76,14 @@ struct Load {
 
 impl Load {
     fn start(array: &SimDisk, disk: &Disk, on: Host) -> Load {
+        Load::start_in(0, array, disk, on)
+    }
+
+    fn start_in(area: u64, array: &SimDisk, disk: &Disk, on: Host) -> Load {
         let longest_wait = Rc::new(Cell::new(Duration::ZERO));
         let lane = |number: u64| {
             let (array, disk, longest_wait) = (array.clone(), disk.clone(), longest_wait.clone());
-            let offset = number * LANE_BYTES as u64;
+            let offset = (area * LANES + number) * LANE_BYTES as u64;
             on.spawn(async move {
                 for round in 1u64.. {
                     let (began, new) = (sim::elapsed(), round.to_le_bytes().repeat(LANE_BYTES / 8));
@@ -363,6 +367,50 @@ fn a_farm_that_resets_all_at_once_settles() {
         sleep(ms(3000)).await;
         load.assert_running();
         assert!(array.counters().resets < 48, "there were {} resets", array.counters().resets);
+    });
+}
+
+/// Nodes that all keep writing, on an array that is slow to clear away the writes of a connection that has ended.
+async fn busy_farm(nodes: u64) -> (SimDisk, Vec<Load>) {
+    let (array, mut disks) = (new_array(2, Faults::default()), Vec::new());
+    for key in 1..=nodes {
+        disks.push(registered(&array, key).await);
+    }
+    let slow = Faults { latency_us: 5000, jitter_us: 20_000, ..Faults::default() };
+    array.set_faults(Faults { unabortable_writes: true, late_writes_ms: 2000, ..slow });
+    let start = |(area, disk)| Load::start_in(area, &array, disk, Host::current());
+    let loads = (0..).zip(&disks).map(start).collect();
+    sleep(ms(200)).await;
+    (array, loads)
+}
+
+fn longest_wait(loads: &[Load]) -> Duration {
+    loads.iter().for_each(Load::assert_running);
+    loads.iter().map(|load| load.longest_wait.get()).max().unwrap()
+}
+
+#[test]
+fn a_reset_makes_nobody_hang_up_on_a_write_that_is_about_to_end() {
+    simulate(4, async || {
+        let (array, loads) = busy_farm(8).await;
+        connect(&array).await.drain().await.unwrap();
+        sleep(ms(2500)).await;
+        assert!(longest_wait(&loads) < ms(500), "a write took {:?}", longest_wait(&loads));
+    });
+}
+
+#[test]
+fn one_reset_in_the_midst_of_a_farms_failover_leads_to_no_other() {
+    simulate(12, async || {
+        let (array, loads) = busy_farm(16).await;
+        let resetter = connect(&array).await;
+        array.set_controller(1, Hung);
+        until("the first has drained its path", || array.counters().preempted > 0).await;
+        sleep(ms(random() % 100)).await;
+        resetter.drain().await.unwrap();
+        sleep(ms(3000)).await;
+        assert_eq!(array.counters().resets, 1);
+        assert!(longest_wait(&loads) < ms(1300), "a write took {:?}", longest_wait(&loads));
     });
 }
 

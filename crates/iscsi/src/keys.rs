@@ -79,6 +79,11 @@ pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, vi
     Ok(proof)
 }
 
+pub(crate) fn is_preemption(request: &Request) -> bool {
+    let preemption = (op::PERSISTENT_RESERVE_OUT, action::PREEMPT_AND_ABORT);
+    request.cdb.is_some_and(|cdb| (cdb.op(), cdb.action()) == preemption)
+}
+
 /// Changes the path's key, if it is `old`. To change it to zero is to unregister.
 pub(crate) fn change_key(old: u64, new: u64) -> Request {
     reserve_out(action::REGISTER, old, new)

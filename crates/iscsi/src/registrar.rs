@@ -17,7 +17,7 @@ use allmend_env::{Instant, failpoint, now, reached, sleep, timeout};
 use crate::alua::Access;
 use crate::keys::Proof;
 use crate::path::{Path, State};
-use crate::queue::Request;
+use crate::queue::{Reply, Request};
 use crate::session::Session;
 use crate::{Error, Result, keys};
 
@@ -330,7 +330,8 @@ impl Registrar {
         };
         let are_covered = others().all(is_covered);
         let began = now();
-        let evicted = keys::evict(async |request| session.ask(path, request).await, draining, key).await;
+        let evicted =
+            keys::evict(async |request| self.ask_in_drain(path, request).await, draining, key).await;
         let proof = evicted.inspect_err(|_| path.question_registration(false))?;
         let proof = if are_covered { proof } else { Proof::None };
         failpoint("iscsi.drain.after_preempt").await;
@@ -361,6 +362,25 @@ impl Registrar {
         };
         note_as_of(path, login, registration);
         Ok(())
+    }
+
+    /// Sends one command of the drain by `path`, and ends the doubts if its answer is a proof by itself.
+    ///
+    /// With only one other path, a preemption that is answered GOOD has taken that path's registration. And a path
+    /// cannot have registered anew since its writes were sent, for that takes a login, which would have ended them.
+    /// So it does not matter how often the drain was cut short before, or is afterwards.
+    async fn ask_in_drain(&self, path: &Path, request: Request) -> Reply {
+        let is_preemption = keys::is_preemption(&request);
+        let reply = self.session.ask(path, request).await;
+        let mut others = self.session.paths.borrow().clone();
+        others.retain(|other| other.number != path.number);
+        if let [other] = &others[..]
+            && is_preemption
+            && reply.result.is_ok()
+        {
+            other.end_doubts(&self.session);
+        }
+        reply
     }
 
     /// Lets `path` carry on under its draining key after each new login, which a reset calls for. It changes no
