@@ -636,3 +636,55 @@ fn writes_that_a_hung_controller_holds_delay_only_their_own_callers() {
         assert!(waits.iter().all(|wait| *wait < ms(2000)), "writes elsewhere took {waits:?}");
     });
 }
+
+#[test]
+fn a_straggler_holds_up_only_changes_of_its_own_place() {
+    simulate(12, async || {
+        let held = Faults { unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
+        let slow_ranges = vec![SlowRange { offset: 4096, bytes: 4096, delay_ms: 900 }];
+        let array = new_array(2, Faults { slow_ranges, ..held.clone() });
+        let disk = registered(&array, WRITER).await.urgent().leaving_stragglers();
+        let hang = async {
+            sleep(ms(100)).await;
+            array.set_faults(held);
+            array.set_controller(0, Hung);
+        };
+        let beside = async {
+            for offset in [4096, 0, 8192] {
+                disk.write(offset, filled(1, 4096)).await.unwrap();
+            }
+        };
+        allmend_env::timeout(ms(2000), futures::future::join(beside, hang)).await.expect("it has waited");
+
+        let change = async {
+            match random() % 4 {
+                0 => disk.write(8192 - 512, filled(2, 1024)).await,
+                1 => disk.unmap(0, 1 << 20).await,
+                2 => disk.compare_and_write(4096, &[1; 512], &[2; 512]).await.map(drop),
+                _ => disk.await_stragglers().await,
+            }
+        };
+        let mut change = std::pin::pin!(change);
+        assert!(allmend_env::timeout(ms(10_000), &mut change).await.is_err(), "it has not waited");
+        array.set_controller(0, Optimized);
+        change.await.unwrap();
+        let changed = array.peek(0, AREA_BYTES);
+        sleep(ms(2000)).await;
+        assert!(array.peek(0, AREA_BYTES) == changed, "the straggler has landed on it");
+    });
+}
+
+#[test]
+fn a_straggler_never_lands_on_a_later_write() {
+    simulate(40, async || {
+        let controllers = pick(&[2, 2, 3]);
+        let array = new_array(controllers, late_writes(pick(&[300, 3000])));
+        let disk = registered(&array, WRITER).await.leaving_stragglers();
+        let load = Load::start(&array, &disk, Host::current());
+        for _ in 0..8 {
+            restart_controller(&array, random() as usize % usize::from(controllers)).await;
+        }
+        sleep(ms(3000)).await;
+        load.assert_running();
+    });
+}

@@ -119,6 +119,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             flush_lacks_room: Default::default(),
         }),
         urgent: false,
+        leaves_stragglers: false,
     }))
 }
 

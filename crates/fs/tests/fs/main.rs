@@ -9,6 +9,7 @@ mod forgery;
 mod formatting;
 mod full_volume;
 mod growth;
+mod held_commits;
 mod hindsight;
 mod ledger;
 mod losses;
