@@ -27,13 +27,16 @@ The second of silence stays. A shorter one would have a busy array's controllers
 
 ## What is left
 
-A drain still needs a reset if the answer to its preemption is lost, or the array has lost the registration. With three paths or more, it also does after any new login.
+A drain still needs a reset if the answer to its preemption is lost, or the array has lost the registration, in which case every node with a write in doubt sends one. With three paths or more, it also does after any new login.
 If the array drops the one connection that works, and then holds a write of it, the node waits for that on top of the failover.
 
 ## Test
 
 `disk/tests/failover.rs`: `one_reset_in_the_midst_of_a_farms_failover_leads_to_no_other`, which fails without any one of the three, and `a_reset_makes_nobody_hang_up_on_a_write_that_is_about_to_end`.
 The longest wait in the first is now under 1.3 s.
+
+With real processes and the `nasty` preset, 46 hangs on 8 and 16 nodes led to 11 resets before the fix, and to 2 after it. The machine was too loaded for the waits to be compared.
+`torture` passed with the same seed on 12 nodes, with failovers alone. The run on 64 nodes has not been repeated.
 
 ## Cost
 
