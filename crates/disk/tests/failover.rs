@@ -76,10 +76,14 @@ struct Load {
 
 impl Load {
     fn start(array: &SimDisk, disk: &Disk, on: Host) -> Load {
+        Load::start_in(0, array, disk, on)
+    }
+
+    fn start_in(area: u64, array: &SimDisk, disk: &Disk, on: Host) -> Load {
         let longest_wait = Rc::new(Cell::new(Duration::ZERO));
         let lane = |number: u64| {
             let (array, disk, longest_wait) = (array.clone(), disk.clone(), longest_wait.clone());
-            let offset = number * LANE_BYTES as u64;
+            let offset = (area * LANES + number) * LANE_BYTES as u64;
             on.spawn(async move {
                 for round in 1u64.. {
                     let (began, new) = (sim::elapsed(), round.to_le_bytes().repeat(LANE_BYTES / 8));
@@ -366,6 +370,50 @@ fn a_farm_that_resets_all_at_once_settles() {
     });
 }
 
+/// Nodes that all keep writing, on an array that is slow to clear away the writes of a connection that has ended.
+async fn busy_farm(nodes: u64) -> (SimDisk, Vec<Load>) {
+    let (array, mut disks) = (new_array(2, Faults::default()), Vec::new());
+    for key in 1..=nodes {
+        disks.push(registered(&array, key).await);
+    }
+    let slow = Faults { latency_us: 5000, jitter_us: 20_000, ..Faults::default() };
+    array.set_faults(Faults { unabortable_writes: true, late_writes_ms: 2000, ..slow });
+    let start = |(area, disk)| Load::start_in(area, &array, disk, Host::current());
+    let loads = (0..).zip(&disks).map(start).collect();
+    sleep(ms(200)).await;
+    (array, loads)
+}
+
+fn longest_wait(loads: &[Load]) -> Duration {
+    loads.iter().for_each(Load::assert_running);
+    loads.iter().map(|load| load.longest_wait.get()).max().unwrap()
+}
+
+#[test]
+fn a_reset_makes_nobody_hang_up_on_a_write_that_is_about_to_end() {
+    simulate(4, async || {
+        let (array, loads) = busy_farm(8).await;
+        connect(&array).await.drain().await.unwrap();
+        sleep(ms(2500)).await;
+        assert!(longest_wait(&loads) < ms(500), "a write took {:?}", longest_wait(&loads));
+    });
+}
+
+#[test]
+fn one_reset_in_the_midst_of_a_farms_failover_leads_to_no_other() {
+    simulate(12, async || {
+        let (array, loads) = busy_farm(16).await;
+        let resetter = connect(&array).await;
+        array.set_controller(1, Hung);
+        until("the first has drained its path", || array.counters().preempted > 0).await;
+        sleep(ms(random() % 100)).await;
+        resetter.drain().await.unwrap();
+        sleep(ms(3000)).await;
+        assert_eq!(array.counters().resets, 1);
+        assert!(longest_wait(&loads) < ms(1300), "a write took {:?}", longest_wait(&loads));
+    });
+}
+
 /// The turns of `scripts/fail-over`, and some that leave a path too little time to come back.
 #[test]
 fn controllers_that_die_in_quick_turns_hold_up_no_write_for_a_second() {
@@ -586,5 +634,57 @@ fn writes_that_a_hung_controller_holds_delay_only_their_own_callers() {
     simulate(8, async || {
         let waits = waits_beside_held_writes().await;
         assert!(waits.iter().all(|wait| *wait < ms(2000)), "writes elsewhere took {waits:?}");
+    });
+}
+
+#[test]
+fn a_straggler_holds_up_only_changes_of_its_own_place() {
+    simulate(12, async || {
+        let held = Faults { unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
+        let slow_ranges = vec![SlowRange { offset: 4096, bytes: 4096, delay_ms: 900 }];
+        let array = new_array(2, Faults { slow_ranges, ..held.clone() });
+        let disk = registered(&array, WRITER).await.urgent().leaving_stragglers();
+        let hang = async {
+            sleep(ms(100)).await;
+            array.set_faults(held);
+            array.set_controller(0, Hung);
+        };
+        let beside = async {
+            for offset in [4096, 0, 8192] {
+                disk.write(offset, filled(1, 4096)).await.unwrap();
+            }
+        };
+        allmend_env::timeout(ms(2000), futures::future::join(beside, hang)).await.expect("it has waited");
+
+        let change = async {
+            match random() % 4 {
+                0 => disk.write(8192 - 512, filled(2, 1024)).await,
+                1 => disk.unmap(0, 1 << 20).await,
+                2 => disk.compare_and_write(4096, &[1; 512], &[2; 512]).await.map(drop),
+                _ => disk.await_stragglers().await,
+            }
+        };
+        let mut change = std::pin::pin!(change);
+        assert!(allmend_env::timeout(ms(10_000), &mut change).await.is_err(), "it has not waited");
+        array.set_controller(0, Optimized);
+        change.await.unwrap();
+        let changed = array.peek(0, AREA_BYTES);
+        sleep(ms(2000)).await;
+        assert!(array.peek(0, AREA_BYTES) == changed, "the straggler has landed on it");
+    });
+}
+
+#[test]
+fn a_straggler_never_lands_on_a_later_write() {
+    simulate(40, async || {
+        let controllers = pick(&[2, 2, 3]);
+        let array = new_array(controllers, late_writes(pick(&[300, 3000])));
+        let disk = registered(&array, WRITER).await.leaving_stragglers();
+        let load = Load::start(&array, &disk, Host::current());
+        for _ in 0..8 {
+            restart_controller(&array, random() as usize % usize::from(controllers)).await;
+        }
+        sleep(ms(3000)).await;
+        load.assert_running();
     });
 }
