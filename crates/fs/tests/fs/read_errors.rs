@@ -142,7 +142,7 @@ async fn work_through_an_outage(rig: &Rig, farm: &Farm, fails: Option<u64>) {
         farm.assert_frames_are_whole(node).await;
         node.run(async move |fs| put(fs, fs.root(), name, &noise(0, 4 * MIB)).await.unwrap()).await;
     };
-    futures::join!(outage, work("a", &farm.nodes[0]), work("b", &farm.nodes[1]));
+    tokio::join!(outage, work("a", &farm.nodes[0]), work("b", &farm.nodes[1]));
     sleep(10 * SECOND).await;
     farm.assert_frames_are_whole(&farm.nodes[0]).await;
 }
