@@ -99,7 +99,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
 - [A lease is believed after a pause that the clock did not see](bug-lease-outlives-a-hidden-pause.md)
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
-- [One slow write stops the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
 
@@ -233,6 +232,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
+- [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)

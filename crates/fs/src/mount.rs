@@ -189,6 +189,7 @@ impl Fs {
         }
         self.life.tasks.borrow_mut().extend([
             env::spawn(self.clone().tend_pool()),
+            env::spawn(self.clone().tend_quarantine()),
             env::spawn(self.clone().feed_waiters()),
             env::spawn(self.clone().lead_call_ins()),
             env::spawn(self.clone().sweep_orphans()),

@@ -33,7 +33,9 @@ pub(crate) struct Pool {
     data_quarantine: RefCell<VecDeque<(Lsn, Extent)>>,
     /// How many extents are in quarantine, those being let out included.
     quarantined: Cell<usize>,
-    /// Held while extents are being let out of quarantine.
+    /// Signalled when an extent goes into quarantine.
+    pub(super) quarantine_grew: Notify,
+    /// Held while metadata is being let out of quarantine.
     pub(super) quarantine_turn: Mutex<()>,
     /// Held while the pool is tended. Blocks may then be on their way to or from a group.
     pub(super) tending: Mutex<()>,
@@ -74,6 +76,7 @@ impl Pool {
             quarantine: RefCell::default(),
             data_quarantine: RefCell::default(),
             quarantined: Cell::new(0),
+            quarantine_grew: Notify::new(),
             quarantine_turn: Mutex::new(()),
             tending: Mutex::new(()),
             target_blocks,
@@ -133,7 +136,7 @@ impl Pool {
     pub fn quarantine(&self, extent: Extent, tombstone: Option<Owner>) {
         self.quarantine.borrow_mut().push(Freed { extent, tombstone });
         self.quarantined.update(|count| count + 1);
-        self.stirred.notify_one();
+        self.quarantine_grew.notify_one();
     }
 
     /// The same for blocks of data, which transaction `lsn` frees.
@@ -141,6 +144,7 @@ impl Pool {
         self.data_quarantine.borrow_mut().push_back((lsn, extent));
         self.quarantined.update(|count| count + 1);
         self.stirred.notify_one();
+        self.quarantine_grew.notify_one();
     }
 
     /// The first and the last transaction whose data is in quarantine.

@@ -1,8 +1,8 @@
 //! What a call does when its node's pool is short.
 //!
 //! The call has dropped all its locks by then, so whatever it waits for here cannot be waiting for it. It
-//! joins the node's waiters, and one task looks for space for them all: among the node's own frees, and in
-//! the groups that are to be had at once. Those that are left are for `call_in` to serve or refuse.
+//! joins the node's waiters, and one task looks for space for them all: in the groups that are to be had at
+//! once, and then among the node's own frees. Those that are left are for `call_in` to serve or refuse.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use allmend_env as env;
 
 use super::Reservation;
 use super::groups::is_stalled;
+use super::ration::Ticket;
 use crate::{Error, Fs, Result};
 
 /// How soon the groups are searched again while a dead node holds up the rounds. Each pause doubles the last.
@@ -81,7 +82,7 @@ impl Fs {
                 is_news && env::now() >= self.pool.scarce_until.get()
             };
             let first_latecomer = waiters.next_ticket();
-            if let Err(error) = self.gather_nearby(searches).await {
+            if let Err(error) = self.gather_nearby(searches, first_latecomer).await {
                 waiters.fail_all(&error);
             }
             if is_news && waiters.searched_below(first_latecomer) {
@@ -92,17 +93,20 @@ impl Fs {
         }
     }
 
-    /// Serves the waiters from this node's own frees and, if it `searches`, from the groups.
-    async fn gather_nearby(&self, searches: bool) -> Result<()> {
+    /// Serves the waiters from the groups, if it `searches`, and then from this node's own frees.
+    ///
+    /// Those from `first_latecomer` on are left to the next search. This one tries each group only once, so a stream of
+    /// them would make it come up short on an empty volume, and would keep the pool from being refilled meanwhile.
+    async fn gather_nearby(&self, searches: bool, first_latecomer: Ticket) -> Result<()> {
         let _turn = self.trading_turn().ok_or(Error::Stopped)?;
         let _gathering = self.pool.gathering.lock().await;
         let basket = Reservation::empty(&self.pool);
-        let wanted = || self.pool.waiters.serve(&basket, |_| true);
-        if wanted() > 0 {
-            self.ease_quarantine().await?;
-        }
+        let wanted = || self.pool.waiters.serve(&basket, |ticket| ticket < first_latecomer);
         if wanted() > 0 && searches {
             self.borrow_any(wanted).await?;
+        }
+        if wanted() > 0 {
+            self.ease_quarantine().await?;
         }
         // This comes last, since it takes a checkpoint.
         if wanted() > 0 && self.pool.data_in_quarantine().is_some() {

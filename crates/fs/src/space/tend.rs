@@ -1,4 +1,7 @@
 //! Keeping the pool fit for use: near its target size, and in few pieces.
+//!
+//! To let blocks out of quarantine can take as long as the disk's slowest write. So that has a task of its own, and
+//! nobody waits for it who can get blocks from the groups.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,14 +25,7 @@ impl Fs {
     /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
     pub(crate) async fn tend_pool(self: Rc<Self>) {
         loop {
-            match self.pool.data_in_quarantine() {
-                None => self.pool.stirred.notified().await,
-                Some((first, _)) => tokio::select! {
-                    biased;
-                    () = self.pool.stirred.notified() => {}
-                    Ok(()) = self.journal.checkpointed(first) => {}
-                },
-            }
+            self.pool.stirred.notified().await;
             let Some(turn) = self.background_turn() else { return };
             if let Err(error) = self.tend_once().await {
                 tracing::debug!("tending the pool: {error}");
@@ -39,11 +35,32 @@ impl Fs {
         }
     }
 
+    /// Lets freed blocks out of quarantine as soon as they may be used. Runs for as long as the node does.
+    pub(crate) async fn tend_quarantine(self: Rc<Self>) {
+        loop {
+            match self.pool.data_in_quarantine() {
+                None => self.pool.quarantine_grew.notified().await,
+                Some((first, _)) => tokio::select! {
+                    biased;
+                    () = self.pool.quarantine_grew.notified() => {}
+                    Ok(()) = self.journal.checkpointed(first) => {}
+                },
+            }
+            let Some(turn) = self.background_turn() else { return };
+            if let Err(error) = self.ease_quarantine().await {
+                tracing::debug!("easing the quarantine: {error}");
+            }
+            drop(turn);
+            self.pool.stirred.notify_one();
+            env::sleep(ROUND).await;
+        }
+    }
+
     async fn tend_once(&self) -> Result<()> {
         let _tending = self.pool.tending.lock().await;
-        match self.journal.is_disk_full() {
-            true => self.end_quarantine().await?,
-            false => self.ease_quarantine().await?,
+        // Blocks from the groups are of no use then. Only what is freed and unmapped makes room.
+        if self.journal.is_disk_full() {
+            self.end_quarantine().await?;
         }
         self.shed_surplus().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
@@ -96,8 +113,8 @@ impl Fs {
 
     /// The same, but for the data that no checkpoint has passed yet.
     pub(super) async fn ease_quarantine(&self) -> Result<()> {
-        let _turn = self.pool.quarantine_turn.lock().await;
         self.pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));
+        let _turn = self.pool.quarantine_turn.lock().await;
         let freed = self.pool.take_quarantine();
         if freed.is_empty() {
             return Ok(());

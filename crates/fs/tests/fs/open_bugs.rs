@@ -62,32 +62,6 @@ fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
 }
 
 #[test]
-fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
-    known_bug("bug-one-slow-write-stops-the-refilling-of-a-pool", "the writer waited", || {
-        // The journal is so large that nothing waits for a checkpoint.
-        let plan = Plan { slots: Some(4), journal_bytes: Some(256 * MIB) };
-        on_planned_volume(1, plan, 16 << 30, async |rig| {
-            let maker = rig.mount().await;
-            let old = maker.run(async |fs| put(fs, fs.root(), "old", b"").await.unwrap()).await;
-            // That takes the inode home, so its deletion has to be written there too.
-            rig.unmount(&maker).await;
-            let node = rig.mount().await;
-            node.run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
-            let slow = SlowRange { offset: old.block().offset(), bytes: 4096, delay_ms: 20_000 };
-            rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
-            sleep(Duration::from_secs(2)).await;
-            let reserve = node.run(async move |fs| {
-                for number in 0..2000 {
-                    let small = create(fs, fs.root(), &number.to_string()).await.unwrap();
-                    fs.allocate(&small, Allocate::Reserve { keep_size: false }, 0, MIB / 2).await.unwrap();
-                }
-            });
-            assert!(timeout(Duration::from_secs(10), reserve).await.is_ok(), "the writer waited");
-        });
-    });
-}
-
-#[test]
 fn a_file_can_be_truncated_though_the_edge_of_its_hole_cannot_be_written() {
     known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the truncate failed", || {
         on_volume(256 * MIB, async |rig| {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use allmend_disk::{Faults, SlowRange};
 use allmend_env as env;
 use allmend_format::GroupId;
-use allmend_fs::{Allocate, Error, Fs, WriteAt};
+use allmend_fs::{Allocate, Error, Fs, Plan, WriteAt};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -165,5 +166,49 @@ fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
         for (file, due) in files {
             assert!(heir.run(async move |fs| contents(fs, file).await).await == due);
         }
+    });
+}
+
+/// Runs `test` on a node whose write of a deleted inode takes 20 s.
+fn beside_a_slow_deletion(volume_bytes: u64, test: impl AsyncFnOnce(&Node)) {
+    // The journal is so large that nothing waits for a checkpoint.
+    let plan = Plan { slots: Some(4), journal_bytes: Some(volume_bytes / 64) };
+    on_planned_volume(1, plan, volume_bytes, async |rig| {
+        let maker = rig.mount().await;
+        let old = maker.run(async |fs| put(fs, fs.root(), "old", b"").await.unwrap()).await;
+        // That takes the inode home, so its deletion has to be written there too.
+        rig.unmount(&maker).await;
+        let node = rig.mount().await;
+        node.run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
+        let slow = SlowRange { offset: old.block().offset(), bytes: 4096, delay_ms: 20_000 };
+        rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
+        env::sleep(Duration::from_secs(2)).await;
+        rig.disk.set_faults(Faults::default());
+        test(&node).await;
+    });
+}
+
+#[test]
+fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
+    beside_a_slow_deletion(16 << 30, async |node| {
+        let reserve = node.run(async move |fs| {
+            for number in 0..2000 {
+                let small = create(fs, fs.root(), &number.to_string()).await.unwrap();
+                fs.allocate(&small, Allocate::Reserve { keep_size: false }, 0, MIB / 2).await.unwrap();
+            }
+        });
+        assert!(env::timeout(Duration::from_secs(10), reserve).await.is_ok(), "the writer waited");
+    });
+}
+
+#[test]
+fn a_full_volume_waits_for_the_block_of_a_slowly_deleted_inode_before_it_refuses() {
+    beside_a_slow_deletion(256 * MIB, async |node| {
+        node.run(async |fs| crate::set_aside::fill(fs).await).await;
+        env::sleep(Duration::from_secs(30)).await;
+        assert!(matches!(
+            node.run(async |fs| put(fs, fs.root(), "one more", b"").await).await,
+            Err(Error::NoSpace)
+        ));
     });
 }
