@@ -90,7 +90,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Open
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
-- [A hole whose edge cannot be written stops every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
@@ -105,6 +104,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Fixed in part
 
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
+- [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
@@ -191,6 +191,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
+- [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)

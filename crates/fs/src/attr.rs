@@ -74,7 +74,7 @@ impl Fs {
     pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
         let set = self.with_space(async |space| {
             let (locked, _access) = match change {
-                SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
+                SetAttr { size: Some(size), .. } => (self.resizable(file, size).await?, None),
                 SetAttr { permissions: None, uid: None, gid: None, .. } => {
                     (self.exclusive(file).await?, None)
                 }

@@ -15,7 +15,7 @@ use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
 
 use crate::inode::{Exclusive, Inode};
-use crate::space::{Claim, Ledger, Reservation};
+use crate::space::{Claim, Ledger, Reservation, has_unfinished_work};
 use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result, interrupt};
 
@@ -131,6 +131,14 @@ impl<'a> Edit<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Has the ledger stop listing the file, unless the edit leaves the sweep something to do.
+    pub fn unlist_if_done(&mut self) {
+        let fields = self.fields();
+        if fields.links != 0 && !has_unfinished_work(fields) {
+            self.fate = Fate::Unlisted;
+        }
     }
 
     /// Gives the file the blocks of `claim`.

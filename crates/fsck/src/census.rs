@@ -38,6 +38,7 @@ pub(crate) struct File {
     pub kind: Option<FileKind>,
     pub links: u32,
     pub trimming: bool,
+    pub has_unfinished_hole: bool,
     /// Whether a ledger has it as an orphan.
     pub listed: bool,
 }
@@ -86,7 +87,14 @@ impl Census {
     /// The number of `id`. A file that is new to the census is read by the next [`Census::read_all`].
     pub fn enrol(&mut self, id: FileId) -> FileNumber {
         *self.numbers.entry(id).or_insert_with(|| {
-            self.files.push(File { id, kind: None, links: 0, trimming: false, listed: false });
+            self.files.push(File {
+                id,
+                kind: None,
+                links: 0,
+                trimming: false,
+                has_unfinished_hole: false,
+                listed: false,
+            });
             FileNumber(self.files.len() as u32 - 1)
         })
     }
@@ -162,6 +170,7 @@ impl Census {
         let (inode, file) = (block.inode(), &mut self[number]);
         (file.kind, file.links) = (Some(inode.kind()), inode.links.get());
         file.trimming = inode.has(Flag::Trimming);
+        file.has_unfinished_hole = inode.unfinished_hole().is_some();
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
         }

@@ -115,11 +115,9 @@ impl Edit<'_> {
     /// Marks the file as having written blocks past its size, or as no longer having any.
     pub fn set_trimming(&mut self, trimming: bool) {
         self.fields().set(Flag::Trimming, trimming);
-        // An unlinked file stays listed until it is deleted.
-        if trimming {
-            self.fate = Fate::Listed;
-        } else if self.fields().links != 0 {
-            self.fate = Fate::Unlisted;
+        match trimming {
+            true => self.fate = Fate::Listed,
+            false => self.unlist_if_done(),
         }
     }
 

@@ -4,6 +4,9 @@
 //! than that can free, and the blocks at its edges are zeroed in place. So the inode records it as *unfinished*. Readers
 //! then see zeros there, and whoever would change the contents finishes it first, which needs no space. A ledger lists the
 //! file, so that the blocks come back even if nobody does.
+//!
+//! A hole that cannot be finished would stop every write to its file. So none is recorded before the disk has taken a write
+//! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it.
 
 use std::ops::{ControlFlow, Range};
 
@@ -15,7 +18,7 @@ use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
-use crate::{Fs, Result};
+use crate::{Error, Fs, Result};
 
 impl Fs {
     /// Makes a hole of `bytes`, which may be left unfinished.
@@ -79,14 +82,28 @@ impl Fs {
             has_edge |= self.has_data(locked, edge).await?;
         }
         let is_cleared = edit.clear_blocks(inner_blocks(&bytes), keeps_blocks).await?;
+        let is_unfinished = has_edge || !is_cleared;
+        if is_unfinished {
+            self.expect_writable_edges(locked, &bytes).await?;
+        }
         edit.touch(now());
         let fields = edit.fields();
-        if has_edge || !is_cleared {
+        if is_unfinished {
             let (start, end, keeps_blocks) = (bytes.start.into(), bytes.end.into(), keeps_blocks.into());
             fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks };
             edit.fate = Fate::Listed;
         }
         self.commit([edit]).await.map(drop)
+    }
+
+    /// Fails if the disk will not write the blocks at the edges of `bytes`. They are written with what they hold, so
+    /// even a write that fails changes nothing.
+    async fn expect_writable_edges(&self, locked: &Exclusive, bytes: &Range<u64>) -> Result<()> {
+        match self.store_as_read(locked, edges(bytes).map(|edge| edge.start / BLOCK)).await {
+            // That passes, and the hole may be what makes room.
+            Err(Error::Disk(allmend_device::Error::NoSpace)) => Ok(()),
+            stored => stored,
+        }
     }
 
     async fn has_data(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<bool> {
@@ -123,10 +140,7 @@ impl Edit<'_> {
         self.fields().hole = Hole::default();
         // If a crash brought the record back, it would hide a part of a later write.
         self.precedes_data = true;
-        // An unlinked file stays listed until it is deleted.
-        if self.fields().links != 0 {
-            self.fate = Fate::Unlisted;
-        }
+        self.unlist_if_done();
         Ok(())
     }
 
@@ -166,6 +180,13 @@ impl Edit<'_> {
         }
         self.unmap_next(part.index..part.end()).await?;
         self.map(unwritten).await
+    }
+}
+
+impl Exclusive {
+    /// Whether a truncate to `size` would shorten the file and leave nothing of its unfinished hole.
+    pub(super) fn is_hole_cut_off_at(&self, size: u64) -> bool {
+        size < self.size() && self.fields().unfinished_hole().is_some_and(|hole| size <= hole.start)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use allmend_env::failpoint;
-use allmend_format::inode::{Flag, SIZE_MAX};
+use allmend_env::{self as env, failpoint};
+use allmend_format::inode::{Flag, Hole, SIZE_MAX};
 use allmend_format::item::Mapping;
 
 use super::{BLOCK, blocks_of};
@@ -103,6 +103,10 @@ impl Fs {
             self.write_back(locked).await?;
         }
         let mut edit = Edit::new(self, locked, space);
+        if locked.is_hole_cut_off_at(size) {
+            env::reached("a truncate cut off an unfinished hole");
+            edit.fields().hole = Hole::default();
+        }
         if size < old_size && edit.fields().has(Flag::Inline) {
             let bytes = edit.tree.inline_bytes().await?;
             edit.set_inline_bytes(&bytes[..size as usize]).await?;

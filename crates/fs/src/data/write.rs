@@ -112,12 +112,17 @@ impl Fs {
 
     /// Locks a regular file, and sees to it that no old contents lie past its size, or in a hole.
     pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
+        self.resizable(file, u64::MAX).await
+    }
+
+    /// The same for a caller of [`Fs::resize`]. A hole that the new `size` cuts off is left for that to drop.
+    pub(crate) async fn resizable(&self, file: FileId, size: u64) -> Result<Exclusive> {
         loop {
             let locked = self.exclusive_contents(file).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
-            let hole = locked.fields().unfinished_hole();
+            let hole = locked.fields().unfinished_hole().filter(|_| !locked.is_hole_cut_off_at(size));
             if !locked.fields().has(Flag::Trimming) && hole.is_none() {
                 return Ok(locked);
             }

@@ -31,7 +31,7 @@ mod waiters;
 pub(crate) use freed::Freed;
 pub(crate) use ledger::Ledger;
 pub(crate) use lock_waits::{LockWaits, Prize};
-pub(crate) use orphan::Orphans;
+pub(crate) use orphan::{Orphans, has_unfinished_work};
 pub(crate) use pool::{Claim, Pool, Reservation};
 pub use unmap::Unmapping;
 pub(crate) use usage::Census;

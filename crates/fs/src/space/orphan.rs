@@ -101,8 +101,13 @@ impl Orphans {
 
 /// Whether all that is left to do for a file is to delete it once it is closed.
 pub(super) fn is_only_nameless(fields: &Inode) -> bool {
-    fields.links == 0
-        && ![Flag::Trimming, Flag::PreparedLink, Flag::Deleting].iter().any(|it| fields.has(*it))
+    fields.links == 0 && !has_unfinished_work(fields)
+}
+
+/// Whether a change of several transactions is under way in a file. A ledger must list it until that has ended.
+pub(crate) fn has_unfinished_work(fields: &Inode) -> bool {
+    [Flag::Trimming, Flag::PreparedLink, Flag::Deleting].iter().any(|it| fields.has(*it))
+        || fields.unfinished_hole().is_some()
 }
 
 /// How a look at an orphan ended.
@@ -242,7 +247,9 @@ impl Fs {
         let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
             edit.trim().await?;
-        } else if let Some(bytes) = fields.unfinished_hole().filter(|_| fields.links != 0) {
+        } else if let Some(bytes) = fields.unfinished_hole()
+            && (fields.links != 0 || self.is_open_anywhere(locked).await?)
+        {
             edit.finish_hole(locked, bytes).await?;
         } else if fields.links != 0 {
             edit.fate = Fate::Unlisted;

@@ -5,8 +5,9 @@ use std::time::Duration;
 use allmend_disk::ControllerState::{Hung, Optimized};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
-use allmend_fs::{Allocate, Plan, SetAttr, WriteAt, read_superblock};
+use allmend_fs::{Plan, WriteAt, read_superblock};
 
+use crate::punching::with_a_hole_that_cannot_be_finished;
 use crate::rig::*;
 
 #[test]
@@ -62,20 +63,12 @@ fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
 }
 
 #[test]
-fn a_file_can_be_truncated_though_the_edge_of_its_hole_cannot_be_written() {
-    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the truncate failed", || {
-        on_volume(256 * MIB, async |rig| {
-            let (node, old) = (rig.mount().await, noise(1, 16 * 4096));
-            let sector = old[..512].to_vec();
-            let file = node.run(async move |fs| put(fs, fs.root(), "frame", &old).await.unwrap()).await;
-            let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
-            rig.refuse_writes(offset, 512);
-            rig.spoil_spares().await;
-            let truncate = node.run(async move |fs| {
-                _ = fs.allocate(&fs.open(file).await.unwrap().0, Allocate::Punch, 100, 100).await;
-                fs.setattr(file, SetAttr { size: Some(0), ..SetAttr::default() }).await
-            });
-            truncate.await.expect("the truncate failed");
+fn a_file_can_be_appended_to_though_the_edge_of_its_hole_went_bad_during_the_punch() {
+    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the append failed", || {
+        with_a_hole_that_cannot_be_finished(async |node, file, _| {
+            let append =
+                node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::End, b"more").await);
+            append.await.expect("the append failed");
         });
     });
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
-use allmend_fs::{Allocate, Error, SetAttr, WriteAt};
+use allmend_format::Slot;
+use allmend_fs::{Allocate, Error, FileId, Fs, Interrupt, Rename, SetAttr, WriteAt, read_superblock};
 
+use crate::owners::owned_directory;
 use crate::rig::*;
 use crate::set_aside::fill;
 
@@ -65,14 +67,14 @@ fn crash_in(change: Allocate, extents: u64, step: &'static str, nth: u32) {
 #[test]
 fn a_hole_is_punched_whole_or_not_at_all_in_a_crash() {
     for extents in [1, 8] {
-        crash_in_a_punch(extents, "fs.write_back.before_data", 1);
+        (1..=2).for_each(|nth| crash_in_a_punch(extents, "fs.write_back.before_data", nth));
         (1..=2).for_each(|nth| crash_in_a_punch(extents, "fs.commit.before", nth));
     }
 }
 
 #[test]
 fn a_hole_over_hundreds_of_extents_is_punched_whole_or_not_at_all_in_a_crash() {
-    crash_in_a_punch(500, "fs.write_back.before_data", 1);
+    (1..=2).for_each(|nth| crash_in_a_punch(500, "fs.write_back.before_data", nth));
     (1..=4).for_each(|nth| crash_in_a_punch(500, "fs.commit.before", nth));
 }
 
@@ -106,7 +108,7 @@ fn the_blocks_of_a_hole_come_back_though_its_node_dies_after_the_first_step() {
 fn a_range_is_zeroed_and_its_file_grows_together_or_not_at_all_in_a_crash() {
     let zero = Allocate::Zero { keep_size: false };
     for extents in [1, 3] {
-        (1..=2).for_each(|nth| crash_in(zero, extents, "fs.write_back.before_data", nth));
+        (1..=3).for_each(|nth| crash_in(zero, extents, "fs.write_back.before_data", nth));
         (1..=5).for_each(|nth| crash_in(zero, extents, "fs.commit.before", nth));
     }
 }
@@ -221,4 +223,183 @@ fn holes_and_zeroed_ranges_read_as_a_model_says() {
             }
         });
     }
+}
+
+/// Makes a file of 16 blocks. Returns it, its bytes, and where its third block lies on the disk.
+async fn file_with_known_place(rig: &Rig, node: &Node) -> (FileId, Vec<u8>, u64) {
+    let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 16 * BLOCK)).await.unwrap()).await;
+    let bytes = noise(1, 16 * BLOCK);
+    let is_third = |at: &u64| rig.disk.peek(*at, 512) == bytes[2 * BLOCK as usize..][..512];
+    let place = (0..256 * MIB).step_by(BLOCK as usize).find(is_third).unwrap();
+    (file, bytes, place)
+}
+
+#[test]
+fn a_hole_whose_edge_cannot_be_written_is_refused_and_leaves_its_file_in_use() {
+    for change in [Allocate::Punch, Allocate::Zero { keep_size: true }] {
+        for hole in [2 * BLOCK + 100..2 * BLOCK + 200, 2 * BLOCK + 100..6 * BLOCK + 100, 100..2 * BLOCK + 100]
+        {
+            on_volume(256 * MIB, async |rig| {
+                let node = rig.mount().await;
+                let (file, mut expected, place) = file_with_known_place(rig, &node).await;
+                rig.refuse_writes(place, 512);
+                rig.spoil_spares().await;
+                let calls = node.run(async move |fs| {
+                    let handle = fs.open(file).await.unwrap().0;
+                    let refused = fs.allocate(&handle, change, hole.start, hole.end - hole.start).await;
+                    fs.write(&handle, WriteAt::End, b"more").await.unwrap();
+                    expected.extend(b"more");
+                    fs.allocate(&handle, change, 8 * BLOCK + 1, BLOCK).await.unwrap();
+                    expected[8 * BLOCK as usize + 1..][..BLOCK as usize].fill(0);
+                    assert!(matches!(refused, Err(Error::Disk(_))) && contents(fs, file).await == expected);
+                    for size in [12 * BLOCK, 0] {
+                        fs.setattr(file, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+                    }
+                    fs.fsync(&handle).await.unwrap();
+                });
+                calls.await;
+            });
+        }
+    }
+}
+
+/// Runs `test` on a file whose third block has gone bad while a hole was punched from there on. It is also given what
+/// the file reads as.
+pub fn with_a_hole_that_cannot_be_finished(test: impl AsyncFnOnce(&Node, FileId, Vec<u8>)) {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let (file, mut bytes, place) = file_with_known_place(rig, &node).await;
+        rig.spoil_spares().await;
+        let trap = Trap::set("fs.commit.before", Fault::Delay(Duration::from_millis(10)));
+        let punch = node.run(async move |fs| {
+            fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 2 * BLOCK + 100, 4 * BLOCK).await
+        });
+        trap.sprung().await;
+        rig.refuse_writes(place, 512);
+        punch.await.unwrap();
+        bytes[2 * BLOCK as usize + 100..][..4 * BLOCK as usize].fill(0);
+        assert!(node.run(async move |fs| contents(fs, file).await).await == bytes);
+        test(&node, file, bytes).await;
+    });
+}
+
+#[test]
+fn a_hole_that_cannot_be_finished_can_be_cut_off_and_hides_no_later_write() {
+    for size in [0, 100, 2 * BLOCK] {
+        with_a_hole_that_cannot_be_finished(async |node, file, mut expected| {
+            let calls = node.run(async move |fs| {
+                fs.setattr(file, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+                let handle = fs.open(file).await.unwrap().0;
+                fs.write(&handle, WriteAt::Offset(3 * BLOCK), b"new").await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+                expected.truncate(size as usize);
+                expected.resize(3 * BLOCK as usize, 0);
+                expected.extend(b"new");
+                assert!(contents(fs, file).await == expected);
+            });
+            calls.await;
+        });
+    }
+}
+
+/// Makes a file of 500 extents.
+async fn scattered_file(node: &Node) -> FileId {
+    let make = node.run(async |fs| {
+        let handle = create(fs, fs.root(), "file").await.unwrap();
+        for number in 0..500 {
+            fs.write(&handle, WriteAt::Offset(2 * number * BLOCK), &[1]).await.unwrap();
+        }
+        fs.flush(&handle).await.map(|()| handle.file()).unwrap()
+    });
+    make.await
+}
+
+/// Punches all but the first byte of `file`, and interrupts the call after its first step.
+async fn begin_a_long_punch(fs: &Fs, file: FileId) {
+    let (interrupt, commits) = (Interrupt::default(), Cell::new(0));
+    let raiser = interrupt.clone();
+    sim::on_failpoint(move |_, name| {
+        if name == "fs.commit.before" && commits.replace(commits.get() + 1) > 0 {
+            raiser.raise();
+        }
+        None
+    });
+    let handle = fs.open(file).await.unwrap().0;
+    interrupt.scope(fs.allocate(&handle, Allocate::Punch, 1, 1 << 30)).await.unwrap();
+    assert!((200..500).contains(&fs.getattr(file).await.unwrap().blocks));
+}
+
+/// Requires that the sweep leaves `file` with only its first block.
+async fn expect_hole_to_be_finished(fs: &Fs, file: FileId) {
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(fs.getattr(file).await.unwrap().blocks, 1, "blocks were not freed");
+}
+
+#[test]
+fn an_unfinished_hole_that_is_cut_off_in_several_steps_hides_no_later_write() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let file = scattered_file(&node).await;
+        let rewrite = node.run(async move |fs| {
+            begin_a_long_punch(fs, file).await;
+            fs.setattr(file, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+            let handle = fs.open(file).await.unwrap().0;
+            fs.write(&handle, WriteAt::End, &noise(1, 4 * BLOCK)).await.unwrap();
+            fs.fsync(&handle).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            assert!(contents(fs, file).await == noise(1, 4 * BLOCK));
+        });
+        rewrite.await;
+    });
+}
+
+#[test]
+fn the_blocks_of_a_hole_come_back_though_its_file_is_moved_into_another_nodes_directory() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, node, dir) = owned_directory(rig).await;
+        let file = scattered_file(&node).await;
+        owner.run(async move |fs| put(fs, dir, "c", b"").await.unwrap()).await;
+        let calls = node.run(async move |fs| {
+            begin_a_long_punch(fs, file).await;
+            fs.rename(fs.root(), b"file", dir, b"file", Rename::Replace).await.unwrap();
+            expect_hole_to_be_finished(fs, file).await;
+        });
+        calls.await;
+    });
+}
+
+#[test]
+fn the_blocks_of_a_hole_come_back_though_its_file_is_open_and_has_no_name() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let file = scattered_file(&node).await;
+        let calls = node.run(async move |fs| {
+            let _open = fs.open(file).await.unwrap();
+            fs.unlink(fs.root(), b"file").await.unwrap();
+            begin_a_long_punch(fs, file).await;
+            expect_hole_to_be_finished(fs, file).await;
+        });
+        calls.await;
+    });
+}
+
+#[test]
+fn the_blocks_of_a_hole_come_back_though_a_repair_makes_the_ledgers_anew() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let file = scattered_file(&node).await;
+        let punch = node.run(async move |fs| {
+            begin_a_long_punch(fs, file).await;
+            fs.sync().await.unwrap();
+        });
+        punch.await;
+        rig.kill(&node);
+        let disk = connect(&rig.disk).await;
+        let superblock = read_superblock(&disk).await.unwrap();
+        rig.disk.poke(superblock.ledger_page(Slot(3), 0).offset(), &[0xff; 512]);
+        let repair = allmend_fsck::Options { repair: true, ..Default::default() };
+        let report = allmend_fsck::check(&disk, repair).await.unwrap();
+        assert!(report.is_sound() && !report.is_clean(), "{report}");
+        rig.mount().await.run(async move |fs| expect_hole_to_be_finished(fs, file).await).await;
+    });
 }

@@ -19,7 +19,7 @@ pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut
     let orphans: Vec<_> = (survey.census.existing())
         .filter(|(number, file, _)| {
             let unlinked = file.links == 0 && survey.namespace.links(*number) == 0;
-            *number != FileNumber::ROOT && (unlinked || file.trimming)
+            *number != FileNumber::ROOT && (unlinked || file.trimming || file.has_unfinished_hole)
         })
         .map(|(_, file, _)| file.id)
         .collect();

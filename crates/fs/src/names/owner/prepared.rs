@@ -152,9 +152,9 @@ impl Fs {
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, file, &space).owed();
         edit.fields().set(Flag::PreparedLink, false);
-        if !edit.fields().has(Flag::Trimming) {
-            edit.fate = Fate::Unlisted;
-        }
+        // The sweep was not told of the listing for the link. If that is to stay, this tells it.
+        edit.fate = Fate::Listed;
+        edit.unlist_if_done();
         let is_moving = edit.fields().has(Flag::Moving);
         if !exists || is_moving {
             edit.lose_name(now())?;
