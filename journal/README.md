@@ -90,7 +90,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Open
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
-- [A hole whose edge cannot be written stops every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
@@ -98,7 +97,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
 - [A lease is believed after a pause that the clock did not see](bug-lease-outlives-a-hidden-pause.md)
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
-- [One slow write stops the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
 
@@ -106,6 +104,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
+- [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
@@ -194,6 +193,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
+- [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
 - [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bug-an-upgraded-node-asked-an-older-one-for-ever.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
@@ -238,6 +238,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
 - [In a failover, one node's reset led to a storm of them](bug-one-reset-led-to-a-storm-of-them.md)
+- [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)

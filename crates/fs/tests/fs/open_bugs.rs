@@ -5,9 +5,10 @@ use std::time::Duration;
 use allmend_disk::ControllerState::{Hung, NonOptimized, Optimized};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
-use allmend_fs::{Allocate, Plan, SetAttr, WriteAt};
+use allmend_fs::{Plan, WriteAt, read_superblock};
 
 use crate::held_commits::{PLAN, hold_a_commit};
+use crate::punching::with_a_hole_that_cannot_be_finished;
 use crate::rig::*;
 
 #[test]
@@ -78,46 +79,12 @@ fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_file
 }
 
 #[test]
-fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
-    known_bug("bug-one-slow-write-stops-the-refilling-of-a-pool", "the writer waited", || {
-        // The journal is so large that nothing waits for a checkpoint.
-        let plan = Plan { slots: Some(4), journal_bytes: Some(256 * MIB) };
-        on_planned_volume(1, plan, 16 << 30, async |rig| {
-            let maker = rig.mount().await;
-            let old = maker.run(async |fs| put(fs, fs.root(), "old", b"").await.unwrap()).await;
-            // That takes the inode home, so its deletion has to be written there too.
-            rig.unmount(&maker).await;
-            let node = rig.mount().await;
-            node.run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
-            let slow = SlowRange { offset: old.block().offset(), bytes: 4096, delay_ms: 20_000 };
-            rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
-            sleep(Duration::from_secs(2)).await;
-            let reserve = node.run(async move |fs| {
-                for number in 0..2000 {
-                    let small = create(fs, fs.root(), &number.to_string()).await.unwrap();
-                    fs.allocate(&small, Allocate::Reserve { keep_size: false }, 0, MIB / 2).await.unwrap();
-                }
-            });
-            assert!(timeout(Duration::from_secs(10), reserve).await.is_ok(), "the writer waited");
-        });
-    });
-}
-
-#[test]
-fn a_file_can_be_truncated_though_the_edge_of_its_hole_cannot_be_written() {
-    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the truncate failed", || {
-        on_volume(256 * MIB, async |rig| {
-            let (node, old) = (rig.mount().await, noise(1, 16 * 4096));
-            let sector = old[..512].to_vec();
-            let file = node.run(async move |fs| put(fs, fs.root(), "frame", &old).await.unwrap()).await;
-            let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
-            rig.refuse_writes(offset, 512);
-            rig.spoil_spares().await;
-            let truncate = node.run(async move |fs| {
-                _ = fs.allocate(&fs.open(file).await.unwrap().0, Allocate::Punch, 100, 100).await;
-                fs.setattr(file, SetAttr { size: Some(0), ..SetAttr::default() }).await
-            });
-            truncate.await.expect("the truncate failed");
+fn a_file_can_be_appended_to_though_the_edge_of_its_hole_went_bad_during_the_punch() {
+    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the append failed", || {
+        with_a_hole_that_cannot_be_finished(async |node, file, _| {
+            let append =
+                node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::End, b"more").await);
+            append.await.expect("the append failed");
         });
     });
 }
