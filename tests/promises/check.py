@@ -54,6 +54,12 @@ def mount_id(fd): return re.search(r"mnt_id:\s*(\d+)", open(f"/proc/self/fdinfo/
 def together(*tasks): [t.join() for t in [t for t in (threading.Thread(target=task) for task in tasks) if not t.start()]]
 
 
+def stacks(pid):
+    """Where in the kernel the threads of a process wait."""
+    try: return sorted({" ".join(re.findall(r"(\w+)[\w.]*\+0x", open(path).read())[:8]) for path in glob.glob(f"/proc/{pid}/task/*/stack")})
+    except OSError: return None
+
+
 class Node:
     def __init__(self, run, i):
         self.run, self.i, self.epoch, self.process, self.root, self.address = run, i, 0, None, None, f"10.9.0.{10 + i}"
@@ -67,7 +73,7 @@ class Node:
     def mount(self):
         start, root = now(), os.open(self.path, os.O_PATH)
         if not opts.local:
-            old, process = root, self.run.spawn(f"node{self.i}", *spaces[self.i], ALLMEND, "mount", URL, self.path, "--name", f"node{self.i}")
+            old, process = root, self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *SCENE.mount_options)
             def replaced():
                 if mount_id(fd := os.open(self.path, os.O_PATH)) != mount_id(old): return fd
                 return os.close(fd) or process.poll() is not None and -1
@@ -119,7 +125,7 @@ class Run:
     def client(self, node, uid, *job):
         prefix = f"{self.dir}/calls/{job[0]}.{node.name}"
         process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([prefix, node.root, uid, self.began, opts.pace, job]), pass_fds=[node.root])
-        process.record, process.mount, process.killed, process.born = f"{prefix}.{process.pid}", node.name, None, time.time()
+        process.record, process.mount, process.killed, process.where, process.born = f"{prefix}.{process.pid}", node.name, None, None, time.time()
         return process
 
     def idle(self, client): return time.time() - (os.path.getmtime(client.record) if os.path.exists(client.record) else client.born)
@@ -133,8 +139,9 @@ class Run:
         while self.loaded or self.clients or old:
             for key, client in [*self.clients.items(), *old]:
                 if client.poll() is not None:
-                    self.event("client", record=os.path.basename(client.record), killed=client.killed, code=client.returncode)
+                    self.event("client", record=os.path.basename(client.record), killed=client.killed, code=client.returncode, where=client.where)
                     self.clients.pop(key) if self.clients.get(key) is client else old.remove((key, client))
+                elif client.killed and not client.where and now() > client.killed + 1.2: client.where = stacks(client.pid)
                 elif not self.loaded or (key, client) in old and key < now(): kill(client)
                 elif self.clients.get(key) is client and client.mount != wanted[key][0].name: old.append((now() + 1.5, self.clients.pop(key)))
             for key, spec in enumerate(wanted):
@@ -203,7 +210,7 @@ class Run:
 
     def play(self):
         first, self.generations = self.nodes[0], (opts.seconds + 150) // jobs.PERIOD
-        if not opts.local: self.start_disk(), sh(ALLMEND, "mkfs", URL, "--slots", opts.nodes + 4, "--journal-size", SCENE.journal_size)
+        if not opts.local: self.start_disk(), sh(self.scene.program(first), "mkfs", URL, "--slots", opts.nodes + 4, "--journal-size", SCENE.journal_size)
         for node in self.nodes: node.mount()
         free = os.statvfs(first.path).f_bfree
         if not all(self.once(node, "setup") for node in self.nodes[:len(opts.local or "1")]): raise RuntimeError("the set-up failed")

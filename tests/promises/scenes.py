@@ -3,12 +3,13 @@
 The clients, the record and the judge are those of any round, so every other promise is checked too. What a script sees for itself, it adds
 to the record with `observe`. A scene that could not be set raises NotSet, and so never passes for one that held.
 """
-import contextlib, glob, json, os, random, re, shutil, signal, socket, subprocess, sys, time
+import contextlib, glob, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time
 import trials
+from initiator import CONFLICT, Initiator
 
 BLOCK, SECTOR, HEARTBEATS = 4096, 512, 161 * 4096  # docs/format.md
 ORDINARY_LOADS = "saves,logs,cells,names,publish,frames,attributes,locks"
-now = time.monotonic
+ALLMEND, now = os.environ.get("ALLMEND", "allmend"), time.monotonic
 
 
 class NotSet(Exception):
@@ -24,11 +25,15 @@ def wait_for(seconds, test):
 
 class Scene:
     """The round without a script: faults at random."""
-    size, journal_size, loads, disk_options = "1T", "16M", None, []
+    size, journal_size, loads, disk_options, mount_options = "1T", "16M", None, [], []
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
 
     def __init__(self, run, kinds):
         self.run, self.kinds, self.bad, self.slow = run, kinds, [], []
+
+    def program(self, node):
+        """Which build a node runs. The first node's makes the volume."""
+        return ALLMEND
 
     def prepare(self):
         """Before the load."""
@@ -57,9 +62,9 @@ class Scene:
     def slot(self, node):
         return next(s for s in self.run.slots() if s["name"] == f"node{node.i}" and s["state"] != "free")
 
-    def journal(self, slot):
+    def journal(self, slot, tool=None):
         """The offset and the bytes of a slot's journal."""
-        layout = self.run.tool("inspect", "volume").stdout
+        layout = (tool or self.run.tool)("inspect", "volume").stdout
         slots, blocks, groups, root = (int(re.search(it, layout)[1]) for it in (r"(\d+) slots,", r"journals of (\d+)", r"blocks, from block (\d+)", r"root inode (\d+)"))
         return (root + 1 + slot["slot"] * ((groups - root - 1) // slots)) * BLOCK, blocks * BLOCK
 
@@ -80,6 +85,16 @@ class Scene:
     def must(self, node, command):
         if (said := self.ask(node, f"({command}) && echo done")) != "done":
             raise NotSet(f"{command}: {said}")
+
+    @contextlib.contextmanager
+    def fault(self, kind, *victims, fatal=False):
+        start, facts = now(), dict(kind=kind, mounts=[v.name for v in victims], fatal=fatal)
+        self.run.event("strike", **facts)
+        yield
+        self.run.event("fault", start=start, **facts)
+
+    def stop_disk(self):
+        self.run.server.kill(), self.run.server.wait()
 
     def slay(self, victims, meanwhile=lambda is_recovered: None, bad=()):
         """Makes the ranges `bad`, kills nodes at once, and mounts them again only when the survivors have recovered them.
@@ -409,16 +424,6 @@ class Upkeep(Scene):
         if not self.has_been_set:
             raise NotSet("the time did not last for every act")
 
-    @contextlib.contextmanager
-    def fault(self, kind, *victims, fatal=False):
-        start, facts = now(), dict(kind=kind, mounts=[v.name for v in victims], fatal=fatal)
-        self.run.event("strike", **facts)
-        yield
-        self.run.event("fault", start=start, **facts)
-
-    def stop_disk(self):
-        self.run.server.kill(), self.run.server.wait()
-
     def sync_elsewhere(self, a, b, name):
         writer = self.begin(a, f"exec {sys.executable} -c 'import os, time; os.write(os.open(\"{name}\", os.O_WRONLY | os.O_CREAT), b\"frame\"); print(flush=True); time.sleep(60)'")
         writer.stdout.readline(), self.must(b, f"sync {name}")
@@ -523,5 +528,298 @@ class Upkeep(Scene):
         self.run.strike("kill", a)
 
 
-SCENES = {"unseen": Unseen, "no-resets": NoResets, "fine-print": FinePrint, "upkeep": Upkeep, "thin": Thin, "refused": Refused,
+class Model(Scene):
+    """The usual faults, and crashes of all nodes and the disk, beside programs that know every byte of their files: see `model.py`."""
+    loads, FILES = "frames", 16
+
+    def prepare(self):
+        run, self.programs = self.run, {}
+        for name in (f"model{k}" for k in range(self.FILES)):
+            self.must(run.nodes[0], f"touch {name} && ln {name} {name}.link && sync .")
+            self.programs[name] = run.spawn("scene", sys.executable, "-B", f"{os.path.dirname(trials.__file__)}/model.py", f"{run.dir}/{name}", name, *(node.path for node in run.nodes))
+
+    def step(self):
+        if not self.kinds or random.random() < 0.8:
+            return super().step()
+        with self.fault("disk-crash"), self.fault("kill", *self.run.nodes, fatal=True):
+            self.stop_disk(), [node.send(signal.SIGKILL) for node in self.run.nodes], [self.run.ended(node) for node in self.run.nodes]
+            self.run.start_disk(), [node.mount() for node in self.run.nodes]
+
+    def relent(self):
+        for program in self.programs.values(): program.terminate()
+
+    def mend(self):
+        for name, program in self.programs.items():
+            program.kill()
+            if program.wait() > 0:
+                raise NotSet(f"{name} failed: see scene.log")
+            for line in open(f"{self.run.dir}/{name}"): self.run.event(**json.loads(line))
+        self.programs = {}
+
+
+class Twin(Model):
+    """The same faults, beside programs that compare every answer with that of the file system under /var/tmp: see `twin.py`."""
+    FILES = 6
+
+    def prepare(self):
+        run, self.programs, self.twins = self.run, {}, tempfile.mkdtemp(dir="/var/tmp")
+        for name in (f"twin{k}" for k in range(self.FILES)):
+            self.must(run.nodes[0], f"mkdir {name} && cd {name} && mkdir -m 777 $(seq 0 999) && sync .")
+            self.programs[name] = run.spawn("scene", sys.executable, "-B", f"{os.path.dirname(trials.__file__)}/twin.py", f"{run.dir}/{name}", name, self.twins, *(node.path for node in run.nodes))
+
+    def mend(self):
+        shutil.rmtree(self.twins, ignore_errors=True), super().mend()
+
+
+class Cramped(Model):
+    """`model` with the smallest journals and caches, on a small disk that fails some commands and is late to unmap. Attributes make the files' trees deep."""
+    size, journal_size, mount_options = "1G", "4M", ["--cache-size", "1M"]
+    disk_options = [it for fault in ("read_error_rate=0.01", "write_error_rate=0.01", "unmap_delay_ms=500") for it in ("--fault", fault)]
+
+    def prepare(self):
+        super().prepare()
+        for name in random.sample(sorted(self.programs), self.FILES // 2): os.setxattr(f"{self.run.nodes[0].path}/{name}", "user.ballast", bytes(60000))
+
+
+class HeldWrites(Model):
+    """The same on a slow array that cannot abort a write, and holds it for as long as its controller hangs. No late write may undo another."""
+    also = {"B1": "P6"}
+    disk_options = [it for fault in ("unabortable_writes=true", "hangs_hold_writes=true", "late_writes_ms=3000", "latency_us=3000") for it in ("--fault", fault)]
+
+    def step(self):
+        run, number, victim = self.run, random.randrange(2), random.choice(self.run.nodes)
+        with self.fault("failover"):
+            run.disk("controller", number, random.choice(["hung", "hung", "dead"]))
+            mending = threading.Timer(random.uniform(1, 7), run.disk, ["controller", number, "optimized"])
+            mending.start(), time.sleep(random.uniform(0, 2))
+            if kind := random.choice([None, "kill", "long-pause"]): run.strike(kind, victim)
+            mending.join(), wait_for(30, lambda: all(s["paths"] == 2 for s in run.slots() if s["state"] == "active"))
+
+
+class Aside(Scene):
+    """A scene that plays on a disk of its own, beside the load. That disk is at PORT, and its nodes have no clients."""
+    loads, PORT, turn, server = "frames", 3270, 0, None
+    url = f"iscsi://10.9.0.1:{PORT}"
+
+    def serve(self, *options):
+        """Starts that disk, or crashes it and starts it again."""
+        if self.server: self.server.kill(), self.server.wait()
+        self.server = self.run.spawn("aside", ALLMEND, "disk", "serve", "--dir", f"{self.run.dir}/aside", "--size", "4G", "--listen", f"10.9.0.1:{self.PORT}", "--seed", str(random.randrange(1 << 30)), *options)
+        if not wait_for(30, lambda: not self.command(ALLMEND, "disk", "stats", "--dir", f"{self.run.dir}/aside").returncode): raise NotSet("the second disk did not start")
+
+    def command(self, *words, **options): return subprocess.run([*map(str, words)], capture_output=True, text=True, errors="replace", timeout=120, **options)
+    def tool(self, verb, *arguments): return self.command(ALLMEND, verb, self.url, *arguments)
+    def faults(self, *settings): self.run.disk("faults", *settings, directory="aside")
+
+    def mount(self, name, *options):
+        """A node and its directory. The node has ended if it could not mount."""
+        trials.refusal(os.mkdir, path := f"{self.run.dir}/mnt-{name}")
+        log = f"aside-{name}{len(self.run.processes)}"
+        node = self.run.spawn(log, ALLMEND, "mount", self.url, path, "--name", name, *options)
+        wait_for(60, lambda: node.poll() is not None or " mounted" in open(f"{self.run.dir}/{log}.log").read() and not trials.refusal(os.statvfs, path) and os.path.ismount(path))
+        return node, path
+
+    def relent(self):
+        if self.server: self.server.kill(), self.server.wait(), shutil.rmtree(f"{self.run.dir}/aside")
+
+
+class Sectors(Aside):
+    """Initiators of our own write, count by COMPARE AND WRITE and preempt each other, while the disk crashes."""
+    OPTIONS = "--preset nasty --fault latency_us=2000 --fault lost_answer_rate=0 --fault late_writes_ms=300".split()
+
+    def prepare(self):
+        self.serve(*self.OPTIONS)
+        for key in range(1, 8): Initiator(self.PORT, key).register(key)
+        if Initiator(self.PORT, 1).reserve(1): raise NotSet("no reservation")
+
+    def step(self):
+        self.crash(), self.late_write("preemption"), self.late_write("login")
+
+    def crash(self):
+        def sector(tag): return tag.to_bytes(8, "big") * 64
+        def number(data): return int.from_bytes(data[:8], "big")
+        first, durable, won = number(Initiator(self.PORT, 1).read(0, 1)), {}, []
+        def write(disk, key):
+            tag, fua = time.monotonic_ns(), random.random() < 0.5
+            if not disk.write(64 * key, sector(tag) * 64, fua) and (fua or random.random() < 0.5 and not disk.flush()): durable[key] = tag
+        def count(disk, key):
+            if not disk.swap(0, old := disk.read(0, 1), sector(number(old) + 1)): won.append(number(old) + 1)
+        def work(fn, key):
+            with contextlib.suppress(OSError):
+                disk = Initiator(self.PORT, key)
+                while True: fn(disk, key)
+        threads = [threading.Thread(target=work, args=(write if key < 4 else count, key)) for key in range(1, 7)]
+        [it.start() for it in threads], time.sleep(random.uniform(0.3, 1)), self.server.kill(), [it.join() for it in threads], self.serve(*self.OPTIONS)
+        disk = Initiator(self.PORT, 1)
+        last = number(disk.read(0, 1))
+        self.observe("T1 T2", len(set(won)) == len(won) and max(won, default=first) <= last <= first + len(won) + 3, "a count by COMPARE AND WRITE is taken twice, or lost", first=first, last=last, won=won[-9:])
+        for key, tag in durable.items():
+            sectors = re.findall(b".{512}", disk.read(64 * key, 64), re.S)
+            self.observe("T1", all(it == sector(number(it)) for it in sectors), "a sector is torn")
+            self.observe("T2", min(map(number, sectors)) >= tag, "a write that was flushed, or had FUA, is lost")
+
+    def late_write(self, ended_by):
+        victim, other, new = Initiator(self.PORT, 7), Initiator(self.PORT, 1), random.randbytes(64 * SECTOR)
+        self.faults("latency_us=100000", f"unabortable_writes={random.choice(['true', 'false'])}")
+        victim.begin(*victim.writing(1024, b"old!" * 8192)), time.sleep(random.uniform(0, 0.1)), self.faults("latency_us=2000")
+        if random.random() < 0.5: victim.socket.close()
+        if ended_by == "login": other = Initiator(self.PORT, 7)
+        elif other.preempt(1, 7): raise NotSet("a preemption failed")
+        if other.write(1024, new): raise NotSet("a write failed")
+        time.sleep(0.5)
+        if random.random() < 0.5: self.serve(*self.OPTIONS)
+        victim = Initiator(self.PORT, 7)
+        is_fenced = ended_by == "login" or victim.write(1024, bytes(SECTOR)) == CONFLICT
+        self.observe("T3", is_fenced and victim.read(1024, 64) == new, f"a write lands after a {ended_by}"), victim.register(7)
+
+
+class Repairs(Aside):
+    """A volume is damaged, and its repair is killed again and again, at times with the disk or with garbled reads. Some files hold copies of metadata."""
+
+    def step(self):
+        self.serve("--preset", "nasty")
+        if self.tool("mkfs", "--force", "--slots", 4, "--journal-size", "8M").returncode: raise NotSet("mkfs failed")
+        (node, top), disk, files = self.mount("a"), None, {}
+        for k in range(12): os.makedirs(f"{top}/{k}/inner")
+        for k in range(600): files[f"{k % 12}/{'inner/' * (k % 5 == 0)}{k}"] = b"%5d" % k + random.randbytes(random.choice([100, 5000, 70000]))
+        for name, data in files.items(): trials.write(f"{top}/{name}", data)
+        inodes = {name: os.stat(f"{top}/{name}").st_ino for name in [*files, *map(str, range(12))]}
+        node.terminate(), node.wait(60), self.faults("lost_answer_rate=0")
+        (node, top), disk = self.mount("a"), Initiator(self.PORT, "reader")
+        for name in random.sample(sorted(files), 40):  # True inodes, seals and all, of files that are then deleted.
+            trials.write(f"{top}/{(copied := f'copy{inodes[name]}')}", copy := disk.read(inodes[name] * 8, 8) * 2), os.unlink(f"{top}/{name}")
+            files[copied], inodes[copied] = copy, os.stat(f"{top}/{copied}").st_ino
+            del files[name]
+        node.terminate(), node.wait(60)
+        damaged = random.sample(sorted(files), 10) + [next(name for name in files if name.startswith("copy"))] + random.sample([*map(str, range(12))], 2)
+        for name in set(damaged): self.run.disk("flip", inodes[name] * BLOCK + random.randrange(BLOCK), 0, directory="aside")
+        self.serve("--preset", "nasty", "--fault", "latency_us=3000", "--fault", f"flip_rate={random.choice([0, 0.02])}")
+        for _ in range(6):
+            admitted = lambda: json.loads(self.run.disk("stats", "--json", directory="aside"))["total"]["admitted"]
+            enough, repair = admitted() + random.randrange(1, 80), self.run.spawn("repair", ALLMEND, "fsck", self.url, "--repair", "--no-digests")
+            while repair.poll() is None and admitted() < enough: pass
+            repair.kill(), self.run.event("repair", code=repair.wait())
+            self.observe("K4 X10", repair.returncode in (-9, 0, 1), "a repair that was cut short cannot be run again", code=repair.returncode)
+            if random.random() < 0.5: self.serve("--preset", "nasty", "--fault", "latency_us=3000", "--fault", "flip_rate=0.02")
+        self.faults("flip_rate=0", "latency_us=0")
+        codes = [self.tool("fsck", *options).returncode for options in (["--repair"], [])]
+        self.observe("K3 K4", codes in ([0, 0], [1, 0]), "a repair does not leave a clean volume", codes=codes)
+        node, top = self.mount("a")
+        found = {os.path.relpath(f"{path}/{name}", top): trials.read(f"{path}/{name}") for path, _, names in os.walk(top) for name in names}
+        for name, data in files.items():
+            if name not in damaged: self.observe("K3 K4", data in found.values() if name.split("/")[0] in damaged else found.get(name) == data, "a repair loses a sound file", name=name, damaged=damaged)
+        self.observe("X1", not (strange := [name for name, data in found.items() if data not in files.values()]), "a repair makes a file of a user's bytes", names=strange[:5])
+        node.terminate(), node.wait(60)
+
+
+class Salvage(Aside):
+    """A node hands files on, and another deletes them and reuses their blocks. Both die, and one bit of the first one's journal is wrong."""
+
+    def step(self):
+        self.serve()
+        if self.tool("mkfs", "--force", "--slots", 4, "--journal-size", "16M").returncode: raise NotSet("mkfs failed")
+        (first, a), (second, b), kept = self.mount("a"), self.mount("b"), {}
+        os.mkdir(f"{a}/old"), os.mkdir(f"{b}/new")
+        for k in range(40):
+            trials.write(f"{a}/old/{k}", random.randbytes(random.choice([100, 50000])))
+            if k % 4 == 0: trials.read(f"{b}/old/{k}"), os.unlink(f"{b}/old/{k}")
+            else: trials.write(f"{b}/old/{k}", kept.setdefault(f"old/{k}", random.randbytes(30000)))
+            for i in range(3): trials.write(f"{b}/new/{k}.{i}", kept.setdefault(f"new/{k}.{i}", random.randbytes(random.choice([100, 50000]))))
+        first.send_signal(signal.SIGSTOP), second.send_signal(signal.SIGSTOP), first.kill(), second.kill(), first.wait(), second.wait()
+        slot = next(s for s in json.loads(self.tool("status", "--json").stdout)["slots"] if s["name"] == "a" and s["state"] != "free")
+        (offset, _), disk = self.journal(slot, self.tool), Initiator(self.PORT, "reader")
+        ring = b"".join(disk.read(offset // SECTOR + k * 128, 128) for k in range(32))
+        commits = [at for at in range(0, len(ring), SECTOR) if ring[at + 8:at + 12] == b"AlJc" and ring[at + 12:at + 42] == ring[12:42]]
+        self.run.disk("flip", offset + random.choice(commits[1:-3]) + 72, 0, directory="aside")
+        codes = [self.tool("fsck", *options).returncode for options in (["--repair"], [])]
+        self.observe("K3", codes in ([0, 0], [1, 0]), "a salvage does not leave a clean volume", codes=codes)
+        node, top = self.mount("a")
+        found = {trials.read(f"{path}/{name}") for path, _, names in os.walk(top) for name in names}
+        if codes[0] == 1: self.observe("K5", not (lost := [name for name, data in kept.items() if data not in found]), "a salvage undoes what another node wrote later", lost=lost[:9])
+        node.terminate(), node.wait(60)
+
+
+class Secrets(Aside):
+    """What the tools print and whom they admit, and what they make of a superblock with other flags."""
+
+    def step(self):
+        run, secret, path = self.run, random.randbytes(12).hex(), f"{self.run.dir}/chap"
+        self.serve()
+        self.observe("X7", "CHAP" in self.tool("mkfs", "--force", "--slots", 4).stderr, "mkfs does not warn of a disk without a secret")
+        sound = Initiator(self.PORT, "reader").read(0, 1)
+        self.flags(sound)
+        os.makedirs(blind := f"{run.dir}/mnt-blind", exist_ok=True)
+        done = self.command("timeout", 20, "unshare", "--pid", "--fork", "--kill-child", ALLMEND, "mount", self.url, blind)
+        self.observe("X5", done.returncode == 1 and "/proc" in done.stderr, "a node mounts where it cannot see its callers", code=done.returncode, said=done.stderr[-300:])
+        trials.write(path, f"farm:{secret}\n".encode()), os.chmod(path, 0o644)
+        self.observe("X7", self.tool("status", "--chap-file", path).returncode, "a secret that others can read is taken"), os.chmod(path, 0o600)
+        self.serve("--chap-file", path)
+        self.observe("X7", self.tool("status").returncode and trials.refusal(Initiator, self.PORT, "stranger"), "the disk admits a caller without its secret")
+        node, top = self.mount("a", "--chap-file", path)
+        trials.write(f"{top}/frame", b"frame")
+        said = [os.getxattr(top, "user.allmend.stats").decode(), *(open(f"/proc/{it.pid}/cmdline").read() for it in (node, self.server))]
+        node.kill(), node.wait()
+        for verb, *rest in [["status"], ["status", "--json"], ["inspect", "volume"], ["inspect", "journal", 0], ["inspect", "inode", "/"], ["inspect", "block", 0], ["inspect", "block", (4 << 30) // BLOCK - 1], ["fsck", "--json"]]:
+            done = self.tool(verb, "--chap-file", path, *rest)
+            said.append(done.stdout + done.stderr)
+        said = "".join(said + [open(it).read() for it in glob.glob(f"{run.dir}/aside*.log")])
+        self.observe("X7", secret not in said, "the secret is printed")
+        for at in range(28, 92, 8):
+            self.observe("X1", sound[at:at + 8].hex() not in said.lower().replace(" ", "") and str([*sound[at:at + 8]])[1:-1] not in said, "a tool prints a key", offset=at)
+
+    def flags(self, sound):
+        def put(data):
+            (disk := Initiator(self.PORT, "forger")).register(1)
+            for sector in 0, (4 << 30) // SECTOR - 8: disk.write(sector, data)
+            disk.reserve_out(6, 0, 0)
+        def crc32c(data):
+            crc = 0xffffffff
+            for byte in data:
+                crc ^= byte
+                for _ in range(8): crc = crc >> 1 ^ 0x82f63b78 * (crc & 1)
+            return (crc ^ 0xffffffff).to_bytes(4, "little")
+        for what, at, byte, wanted in [("a compatible flag", 99, 0x80, "status inspect fsck mount"), ("a read-only flag", 107, 0x80, "status inspect"), ("an incompatible flag", 115, 0x80, ""), ("format 1", 8, 1, "")]:
+            body = sound[:at] + bytes([byte]) + sound[at + 1:-4]
+            put(body + crc32c(body + bytes(4)))
+            worked = [verb for verb, *rest in (["status"], ["inspect", "volume"], ["fsck"]) if not self.tool(verb, *rest).returncode]
+            node, _ = self.mount("a")
+            worked += ["mount"] * (node.poll() is None)
+            node.terminate(), node.wait(60)
+            self.observe("O7", worked == wanted.split() and Initiator(self.PORT, "reader").read(0, 1)[:-4] == body, f"{what} is not treated as the table says", worked=worked)
+        put(sound)
+
+
+class Limits(Scene):
+    """One user goes to the limits of a node's tables. Then that node dies."""
+    loads, journal_size = "frames,cells", "4M"
+
+    def step(self):
+        (a, b), name = random.sample(self.run.nodes, 2), f"limits{time.monotonic_ns()}"
+        for trial, promises in ("deleted_and_open", "S4"), ("many_ranges", "N7 X8"):
+            said = self.answer(self.begin(a, f"mkdir -pm 777 {name} && {sys.executable} -B {trials.__file__} {trial} {a.path} {b.path} {name}"), 200)
+            self.observe(promises, said == "", f"the trial `{trial}` fails", said=said and said[-600:])
+        self.run.strike("kill", a)
+
+
+class Upgrade(Scene):
+    """The build in ALLMEND_BEFORE makes the volume and runs every node. They are upgraded one at a time, with two faults after each."""
+    loads, upgraded = "frames,publish,attributes,locks", 0
+
+    def program(self, node):
+        return ALLMEND if node.i < self.upgraded else os.environ["ALLMEND_BEFORE"]
+
+    def step(self):
+        if self.upgraded < len(self.run.nodes):
+            node, other, self.upgraded = self.run.nodes[self.upgraded], self.run.nodes[self.upgraded - 1], self.upgraded + 1
+            self.must(node, f"echo frame > before{node.i}"), self.run.strike("restart", node), self.must(node, f"echo frame > after{node.i}")
+            said = self.ask(node, f"cat before{node.i}"), self.ask(other, f"cat after{node.i}")
+            self.observe("O6 O7", said == ("frame", "frame") and all(it.alive() for it in self.run.nodes), "an upgrade costs a file or a mount", said=said)
+        super().step(), self.run.settle(), super().step()
+
+    def mend(self):
+        if self.upgraded < len(self.run.nodes):
+            raise NotSet("the time did not last for every node")
+
+
+SCENES = {"upgrade": Upgrade, "sectors": Sectors, "repairs": Repairs, "salvage": Salvage, "secrets": Secrets, "limits": Limits, "model": Model, "twin": Twin, "cramped": Cramped, "held-writes": HeldWrites, "unseen": Unseen, "no-resets": NoResets, "fine-print": FinePrint, "upkeep": Upkeep, "thin": Thin, "refused": Refused,
           "slow": Slow, "lost-disk": LostDisk, "whole": Whole, "recoverer": Recoverer, "operator": Operator, "full": Full, "replay": Replay, "bad-sectors": BadSectors, "corrupt": Corrupt, "bad-recovery": BadRecovery}

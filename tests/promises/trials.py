@@ -4,7 +4,7 @@
 
 Each is given one new directory, as two nodes see it. It prints nothing unless a promise is broken.
 """
-import ctypes, errno, fcntl, mmap, os, shutil, signal, stat, struct, subprocess, sys, time
+import ctypes, errno, fcntl, mmap, os, resource, shutil, signal, stat, struct, subprocess, sys, time
 
 PROMISES, USER, MIB = {}, 7080, 1 << 20
 libc = ctypes.CDLL(None, use_errno=True)
@@ -129,6 +129,44 @@ def path_descriptor(a, b):
     os.unlink(f"{a}/file"), time.sleep(2), same(os.fstat(fd).st_size, 5)
 
 
+def refusal_to_user(fn, *arguments):
+    os.seteuid(USER)
+    try: return refusal(fn, *arguments)
+    finally: os.seteuid(0)
+
+
+@trial("F1 N4 N9")
+def removed_directory(a, b):
+    os.mkdir(f"{a}/gone")
+    fd = os.open(f"{a}/gone", os.O_RDONLY)
+    os.rmdir(f"{a}/gone"), time.sleep(4), same([refusal(os.fchmod, fd, 0o700), refusal(os.listxattr, fd)], [None, None])
+
+
+@trial("F1 N3")
+def removed_fifo(a, b):
+    os.mkfifo(f"{a}/fifo")
+    fd = os.open(f"{b}/fifo", os.O_RDWR)
+    os.unlink(f"{a}/fifo"), time.sleep(4), same(refusal(os.fchmod, fd, 0o600), None)
+
+
+@trial("C10 X3")
+def sticky_bit(a, b):
+    os.chmod(a, 0o1777)
+    fd = os.open(b, os.O_RDONLY)
+    os.chmod(a, 0o777), same(refusal_to_user(os.setxattr, fd, "user.tag", b"1"), None)
+
+
+@trial("N9")
+def same_owner(a, b):
+    write(f"{a}/file", b"program"), os.chown(f"{a}/file", USER, USER), os.chmod(f"{a}/file", 0o6755)
+    same(refusal_to_user(os.chown, f"{a}/file", -1, -1), None), same(oct(stat.S_IMODE(os.stat(f"{a}/file").st_mode)), "0o755")
+
+
+@trial("N9")
+def two_links(a, b):
+    os.chmod(a, 0o1777), write(f"{a}/one", b""), os.link(f"{a}/one", f"{a}/other"), same(refusal_to_user(os.rename, f"{a}/one", f"{a}/other"), None)
+
+
 @trial("X9")
 def counters(a, b):
     as_user(lambda: write(f"{a}/telltale", b"frame")), read(f"{b}/telltale")
@@ -147,6 +185,28 @@ def refused_store(a, b):
     pages = mmap.mmap(here, 2 * MIB)
     pages[:] = bytes(2 * MIB)
     same([refusal(pages.flush), refusal(os.close, os.dup(other)), refusal(os.fsync, other)], ["EIO"] * 3)
+
+
+def deleted_and_open(a, b):
+    """This and the next are for the scene `limits`."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    os.setegid(USER), os.seteuid(USER)
+    held = []
+    while len(held) < 4000:
+        held.append(create(f"{a}/held")), os.write(held[-1], b"%d" % len(held))
+        if answer := refusal(os.unlink, f"{a}/held"): break
+    same((answer, len(held) > 3000), ("ENOSPC", True))
+    for top in a, b: write(f"{top}/closed", bytes(MIB)), os.rename(f"{top}/closed", f"{top}/moved"), os.unlink(f"{top}/moved")
+    same([int(os.pread(fd, 9, 0)) for fd in held], [k + 1 for k in range(len(held))])
+    os.seteuid(0), os.seteuid(USER + 1), create(f"{a}/anothers"), os.unlink(f"{a}/anothers")
+
+
+def many_ranges(a, b):
+    here, there = create(f"{a}/locked"), create(f"{b}/locked")
+    os.setuid(USER)
+    for k in range(65536): fcntl.lockf(here, fcntl.LOCK_EX, 1, 2 * k)
+    same(refusal(fcntl.lockf, here, fcntl.LOCK_EX, 1, 1 << 20), "ENOLCK"), fcntl.lockf(there, fcntl.LOCK_EX, 1, 1)
+    same(refusal(fcntl.lockf, there, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 131070), "EAGAIN")
 
 
 if __name__ == "__main__":
