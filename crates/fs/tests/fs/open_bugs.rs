@@ -5,7 +5,7 @@ use std::time::Duration;
 use allmend_disk::ControllerState::{Hung, NonOptimized, Optimized};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
-use allmend_fs::{Plan, WriteAt, read_superblock};
+use allmend_fs::WriteAt;
 
 use crate::held_commits::{PLAN, hold_a_commit};
 use crate::punching::with_a_hole_that_cannot_be_finished;
