@@ -138,6 +138,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed
 
+- [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
@@ -170,6 +171,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
+- [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)

@@ -12,6 +12,7 @@ mod appends;
 mod attributes;
 mod crashes;
 mod fine_print;
+mod foreign;
 mod mappings;
 mod names;
 mod rig;

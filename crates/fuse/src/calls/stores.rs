@@ -29,6 +29,7 @@ impl Adapter {
             sleep(PAUSE).await;
             if self.handles.mappers().is_empty() {
                 self.cache.kernel.expect_no_dirty_pages();
+                self.cache.kernel.tell_neighbours(false);
             }
             self.collect_stores().await;
             let mappers = self.mappers_with_pages();

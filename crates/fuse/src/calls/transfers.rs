@@ -43,6 +43,9 @@ impl Adapter {
         }
         let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
         if !self.interrupts.is_abandoned(request) {
+            self.keep_for_neighbours(inode, offset, &data, request.header.thread).await?;
+        }
+        if !self.interrupts.is_abandoned(request) {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }
         Ok(Reply::Data(data))
@@ -97,6 +100,9 @@ impl Adapter {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !is_spoilt {
+                if to_modify {
+                    self.cache.kernel.tell_neighbours(true);
+                }
                 fill.finish();
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {

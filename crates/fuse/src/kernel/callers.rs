@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use super::dialects::{self, FOREIGN};
 use super::procfs::read;
 use super::submissions::{self, Operation, Submission, Submissions};
 use super::{Buffer, MappedPart};
@@ -27,27 +28,28 @@ const SYS_GETXATTRAT: libc::c_long = 464;
 const SEGMENTS_MAX: u64 = 1024;
 
 /// The number of a system call, and its arguments.
-type Call = (libc::c_long, [u64; 6]);
+pub(super) type Call = (libc::c_long, [u64; 6]);
 
-/// The call that `thread` is in. `None` for a worker of `io_uring` too.
+/// The call that `thread` is in, in our own numbers (see [`dialects`]). `None` for a worker of `io_uring` too.
 pub(super) fn registers(thread: u32) -> Option<Call> {
     for _ in 0..SLEEP_POLLS_MAX {
         let line = String::from_utf8(read(thread, "syscall")?).ok()?;
         if line.trim() != "running" {
-            return parse_registers(&line);
+            return parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
         }
         std::thread::sleep(SLEEP_POLL);
     }
     None
 }
 
-fn parse_registers(line: &str) -> Option<Call> {
+/// The call, and its place in the program.
+fn parse_registers(line: &str) -> Option<(Call, u64)> {
     let mut fields = line.split_ascii_whitespace();
     let number = fields.next()?.parse().ok()?;
     let words: Vec<_> = fields.map(hex).collect::<Option<_>>()?;
     // A worker has a copy of its maker's registers, but no place in the program.
     let [arguments @ .., _stack, place] = <[u64; 8]>::try_from(words).ok()?;
-    (place != 0).then_some((number, arguments))
+    (place != 0).then_some(((number, arguments), place))
 }
 
 pub(super) fn hex(word: &str) -> Option<u64> {
@@ -67,7 +69,7 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     let address = match registers(thread)? {
         (libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..]) => address,
         (SYS_GETXATTRAT, [_, _, _, address, ..]) => address,
-        (libc::SYS_io_uring_enter, _) => return None,
+        (libc::SYS_io_uring_enter | FOREIGN, _) => return None,
         _ => return Some(false),
     };
     let mut bytes = vec![0; name.len() + 1];
@@ -87,14 +89,31 @@ pub(super) fn maps(thread: u32) -> String {
 
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
 pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> Buffer {
-    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
+    find_buffer(thread, &|it| it == connection, true, ino, bytes)
+}
+
+/// The same among the mappings of the connections that are `chosen`. A ring is not looked at: its old entries would have
+/// bytes stored that nobody is reading.
+pub fn foreign_buffer_of(thread: u32, chosen: Chosen<'_>, ino: u64, bytes: Range<u64>) -> Buffer {
+    find_buffer(thread, chosen, false, ino, bytes)
+}
+
+/// Chooses among connections, by their numbers.
+type Chosen<'a> = &'a dyn Fn(u32) -> bool;
+
+fn find_buffer(thread: u32, chosen: Chosen<'_>, heeds_rings: bool, ino: u64, bytes: Range<u64>) -> Buffer {
+    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, chosen)).collect();
     if mappings.is_empty() {
         return Buffer::Elsewhere;
     }
     let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
     let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
-        let all = submissions(thread, call, &memory).unwrap_or_default().all;
+        let all = match call.map(|call| call.0) {
+            Some(FOREIGN) => return Buffer::PerhapsMapped,
+            number if !heeds_rings && number != Some(libc::SYS_io_submit) => return Buffer::Elsewhere,
+            _ => submissions(thread, call, &memory).unwrap_or_default().all,
+        };
         return buffer_among(&all, &memory, &mut descriptors, &mappings, ino, bytes);
     };
     let segments = memory.buffer(!matches!(number, libc::SYS_read | libc::SYS_pread64), address, count);
@@ -164,7 +183,12 @@ impl Memory {
         self.file()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
     }
 
+    /// So many numbers of the size of its pointers.
     pub fn words(&self, address: u64, count: usize) -> Option<Vec<u64>> {
+        if dialects::has_short_words(self.0) {
+            let bytes = self.read(address, count * size_of::<u32>())?;
+            return Some(bytes.as_chunks().0.iter().map(|word| u32::from_ne_bytes(*word).into()).collect());
+        }
         let bytes = self.read(address, count * size_of::<usize>())?;
         Some(bytes.as_chunks().0.iter().map(|word| usize::from_ne_bytes(*word) as u64).collect())
     }
@@ -214,20 +238,20 @@ impl Descriptors {
     }
 }
 
-/// A shared writable mapping of one of our files.
+/// A shared writable mapping of a file on a volume.
 struct Mapping {
     addresses: Range<u64>,
     ino: u64,
     offset: u64,
 }
 
-fn shared_mapping(line: &str, connection: u32) -> Option<Mapping> {
+fn shared_mapping(line: &str, chosen: Chosen<'_>) -> Option<Mapping> {
     let mut fields = line.split_ascii_whitespace();
     let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
     let (offset, (major, minor), ino) = (fields.next()?, fields.next()?.split_once(':')?, fields.next()?);
-    let is_ours = (hex(major)?, hex(minor)?) == (0, connection.into());
     let mapping = Mapping { addresses: hex(start)?..hex(end)?, ino: ino.parse().ok()?, offset: hex(offset)? };
-    (is_ours && rights.contains('w') && rights.ends_with('s')).then_some(mapping)
+    (rights.contains('w') && rights.ends_with('s') && hex(major)? == 0 && chosen(hex(minor)? as u32))
+        .then_some(mapping)
 }
 
 /// Where the `wanted` bytes of a buffer that is made of `segments` lie in `mappings`.
@@ -242,7 +266,12 @@ fn parts(segments: &[Range<u64>], mappings: &[Mapping], wanted: Range<u64>) -> V
             if start < end {
                 let index = |address: u64| (before + (address - segment.start) - wanted.start) as usize;
                 let offset = mapping.offset + (start - mapping.addresses.start);
-                parts.push(MappedPart { bytes: index(start)..index(end), ino: mapping.ino, offset });
+                parts.push(MappedPart {
+                    bytes: index(start)..index(end),
+                    address: start,
+                    ino: mapping.ino,
+                    offset,
+                });
             }
         }
         before = before.saturating_add(segment.end - segment.start);
@@ -261,15 +290,18 @@ mod tests {
             "3000-4000 rw-p 0 00:2a 7 /a",
             "9000-a000 rw-s 0 00:2b 7 /c",
         ];
-        let mappings = Vec::from_iter(lines.iter().filter_map(|line| shared_mapping(line, 0x2a)));
+        let mappings = Vec::from_iter(lines.iter().filter_map(|line| shared_mapping(line, &|it| it == 0x2a)));
         let found = parts(&[0x9000..0x9100, 0x2f00..0x3100, 0x1000..0x2000], &mappings, 0x180..0x400);
-        let part = |bytes, offset| MappedPart { bytes, ino: 7, offset };
-        assert_eq!(found, [part(0..0x80, 0x9f80), part(0x180..0x280, 0x8000)]);
+        let part = |bytes, address, offset| MappedPart { bytes, address, ino: 7, offset };
+        assert_eq!(found, [part(0..0x80, 0x2f80, 0x9f80), part(0x180..0x280, 0x1000, 0x8000)]);
     }
 
     #[test]
     fn a_worker_of_io_uring_is_in_no_call() {
-        assert_eq!(parse_registers("17 0x3 0x1 0x2 0x0 0x0 0x0 0x7f 0x40\n"), Some((17, [3, 1, 2, 0, 0, 0])));
+        assert_eq!(
+            parse_registers("17 0x3 0x1 0x2 0x0 0x0 0x0 0x7f 0x40\n"),
+            Some(((17, [3, 1, 2, 0, 0, 0]), 0x40))
+        );
         assert_eq!(parse_registers("17 0x3 0x1 0x2 0x0 0x0 0x0 0x0 0x0\n"), None);
         assert_eq!(parse_registers("-1 0x7f 0x40\n"), None);
     }

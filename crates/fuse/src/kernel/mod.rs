@@ -7,9 +7,11 @@ pub mod board;
 mod callers;
 mod combing;
 pub mod device;
+mod dialects;
 mod forced;
 pub mod handshake;
 pub mod mountpoint;
+mod neighbours;
 pub mod notification;
 mod notifier;
 pub mod own_calls;
@@ -108,6 +110,21 @@ pub trait Kernel {
     fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
         Box::pin(async { Buffer::Elsewhere })
     }
+
+    /// Stores `data`, which `thread` is waiting to read from `offset` in the file with the number `ino`, to those parts of its
+    /// buffer that map a file of another mount. The result is false if that fails. `None` if no mount has such mappings.
+    fn store_for_neighbours(
+        &self,
+        _thread: u32,
+        _ino: u64,
+        _offset: u64,
+        _data: &Bytes,
+    ) -> Option<LocalBoxFuture<'static, bool>> {
+        None
+    }
+
+    /// Tells the other mounts whether this one `has_mappings` that can be the buffer of a read.
+    fn tell_neighbours(&self, _has_mappings: bool) {}
 
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
@@ -271,7 +288,7 @@ pub enum Purpose {
         /// Whether it may have a path with `..` in it.
         climbs: bool,
     },
-    /// It has come through `io_uring`, or its thread may not be looked at.
+    /// It has come through `io_uring` or from a 32-bit program, or its thread may not be looked at.
     Unknown,
 }
 
@@ -292,6 +309,8 @@ pub enum Buffer {
 pub struct MappedPart {
     /// Which, counted from the first of the reply.
     pub bytes: Range<usize>,
+    /// Where they begin in the caller's memory.
+    pub address: u64,
     /// The file's number.
     pub ino: u64,
     /// Where in it they begin.

@@ -8,12 +8,13 @@ use rustc_hash::FxBuildHasher;
 
 use super::Purpose;
 use super::callers::registers;
+use super::dialects::{FOREIGN, OTHER};
 use super::procfs::read;
 
 /// No page is smaller.
 const PIECE_BYTES: u64 = 4096;
 
-/// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of a 32-bit program's `open`.
+/// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of an `open` by `int 0x80`.
 const ADDRESS_MIN: u64 = 4096;
 
 /// From Linux 6.6.
@@ -62,7 +63,7 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_link => other(&[0, 1]),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_symlink => other(&[1]),
-        libc::SYS_io_uring_enter => Purpose::Unknown,
+        libc::SYS_io_uring_enter | OTHER | FOREIGN => Purpose::Unknown,
         _ => Purpose::Other { climbs: true },
     }
 }

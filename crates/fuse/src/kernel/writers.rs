@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::abi::TRANSFER_BYTES_MAX;
 use super::callers::{Descriptors, Memory, registers, submissions};
+use super::dialects::FOREIGN;
 use super::procfs::read;
 use super::submissions::{Operation, Submission, Submissions};
 use super::{Place, Write, WriteCall};
@@ -27,6 +28,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
         Some((libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _)) => {
             return placed(place_by(write, 0));
         }
+        Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
         _ if !needs_place => {
             return WriteCall { place: Place::Unknown, whole: None, is_last: call.is_some() };
         }
@@ -127,6 +129,7 @@ fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Byte
 pub fn asks_to_truncate(thread: u32, size: u64) -> Option<bool> {
     match registers(thread) {
         Some((libc::SYS_ftruncate, _)) => Some(true),
+        Some((FOREIGN, _)) => None,
         // A ring's own truncate is always left to a worker.
         Some((libc::SYS_io_submit | libc::SYS_io_uring_enter, _)) => Some(false),
         call => match submissions(thread, call, &Memory::of(thread)) {
