@@ -18,5 +18,6 @@ mod names;
 mod rig;
 mod rights;
 mod sizes;
+mod strays;
 mod syncing;
 mod unasked;

@@ -133,7 +133,7 @@ impl Adapter {
             .into_iter()
             .find(|(inode, _)| inode.file.id.block().0 == ino)
             .ok_or(Errno::IO)?;
-        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
+        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64), 0).await?;
         self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
         drop(changing);
         self.cache.expire_attributes(&inode.file).await;

@@ -120,10 +120,12 @@ impl Adapter {
     }
 
     /// For a call that changes `bytes` of a file, or appends to it: those pages are absent while the result lives.
+    /// So is the last page, if the call `reaches` past the end: what has been stored there must not enter the file.
     pub(super) async fn changing<'a>(
         &self,
         file: &'a File,
         bytes: Option<Range<u64>>,
+        reaches: u64,
     ) -> Result<impl Sized + use<'a>, Errno> {
         loop {
             if file.has_truncators() {
@@ -137,6 +139,12 @@ impl Adapter {
                     None => self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX,
                 };
                 self.cache.drop_pages(file, bytes, |_| true).await;
+                if file.is_mapped() && file.has_pages() && reaches > 0 {
+                    let size = self.fs.getattr(file.id).await.map_err(errno)?.size;
+                    if size < reaches {
+                        self.cache.drop_pages(file, size..size, |_| true).await;
+                    }
+                }
             }
             if let Some(alone) = self.cache.try_resizing(file).await {
                 return Ok((turn, alone));
@@ -227,7 +235,7 @@ impl Adapter {
             let whole = call.as_ref().and_then(|it| it.whole.clone()).filter(|_| piece == Piece::First);
             let data = whole.unwrap_or_else(|| write.data.clone());
             let bytes = offset..offset + data.len() as u64;
-            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
+            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes), offset).await?;
             match self.fs.write_for(&open.handle, at, &data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
                 outcome => break (changing, data, outcome),
@@ -284,6 +292,7 @@ impl Adapter {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Errno> {
+        let data = inode.filled.without_strays(offset, data, self.cache.kernel.page_bytes());
         failpoint("fuse.write_mapped.before_write").await;
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
@@ -313,7 +322,8 @@ impl Adapter {
         let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
         let punches = !matches!(how, Allocate::Reserve { .. });
-        let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
+        let bytes = offset..if punches { end } else { offset };
+        let _changing = self.changing(file, Some(bytes), if keep_size { 0 } else { end }).await?;
         let _punching = punches.then(|| file.punching());
         let is_stuck = async || {
             if !punches || keep_size || !inode.size.may_be_above(end) {

@@ -212,6 +212,10 @@ impl Kernel for Device {
         self.own_calls.syncfs().boxed_local()
     }
 
+    fn seize_page(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
+        self.notifier.seize(Notification::DropPages(inode, bytes)).boxed_local()
+    }
+
     fn note_waiter(&self, thread: u32) {
         self.own_calls.note_waiter(thread);
     }

@@ -153,6 +153,12 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Starts to drop the page with these `bytes`. True once it has gone, or can take no store until it has.
+    fn seize_page(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
+        let drop = self.notify(Notification::DropPages(inode, bytes));
+        Box::pin(async move { allmend_env::timeout(GRACE, drop).await.is_ok() })
+    }
+
     /// Names a caller that has a file open or mapped, and is about to wait for such calls.
     fn note_waiter(&self, _thread: u32) {}
 
