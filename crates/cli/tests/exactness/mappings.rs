@@ -394,3 +394,20 @@ fn a_store_to_a_hole_that_has_been_seen_outlasts_the_punch() {
         }
     });
 }
+
+#[test]
+fn the_write_back_of_a_store_undoes_no_time_that_was_set_after_it() {
+    let time = std::time::UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+    judge_mapped(2, |rig| {
+        for (number, setter) in [FIRST, OTHER_NAME, OTHER_NODE].into_iter().enumerate() {
+            let file = Shared::new(rig, number, PAGE);
+            let mapping = file.map(FIRST, PAGE);
+            mapping.set(0, 1);
+            File::open(file.path(setter)).unwrap().set_modified(time).unwrap();
+            mapping.sync();
+            let found = fs::metadata(file.path(OTHER_NODE)).unwrap().modified().unwrap();
+            rig.check_eq(found, time, format_args!("the time that was set at {setter:?}"));
+            rig.check_eq(fs::read(file.path(OTHER_NODE)).unwrap()[0], 1, "the store");
+        }
+    });
+}
