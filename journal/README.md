@@ -194,6 +194,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
 - [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
+- [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)

@@ -10,6 +10,7 @@ mod common;
 mod access;
 mod appends;
 mod attributes;
+mod closing;
 mod crashes;
 mod fine_print;
 mod foreign;

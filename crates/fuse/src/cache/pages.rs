@@ -222,7 +222,7 @@ impl Pages {
         self.change.notify_waiters();
     }
 
-    pub(super) fn has_fills(&self, inode: &Inode) -> bool {
+    pub fn has_fills(&self, inode: &Inode) -> bool {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 

@@ -1,0 +1,50 @@
+//! A descriptor that has been closed keeps nobody from its file, though its read-ahead is still under way.
+
+use std::fs;
+
+use allmend_disk::control::Control;
+
+use crate::common::Farm;
+
+/// It reads through so many of its pages that the kernel reads ahead: half a MiB for each argument.
+const TOOL: &str = "
+    const volatile char table[24 << 20] = {1};
+    int main(int count, char **words) {
+        for (int at = 0; at < (count - 1) << 19; at += 4096) table[at];
+    }";
+
+/// Runs `script` in Python on a slow disk, beside a `tool` of which `link` is another name.
+fn on_a_slow_disk(script: &str) {
+    let farm = Farm::new(1);
+    fs::write(farm.dir().join("tool.c"), TOOL).unwrap();
+    farm.shell("gcc -o ../tool ../tool.c; cp ../tool 0/; ln 0/tool 0/link; sync 0/tool");
+    let disk = Control::new(farm.dir().join("disk"));
+    let delay = |microseconds: u32| {
+        disk.change_faults([("latency_us".to_owned(), microseconds.into())].into_iter().collect()).unwrap();
+    };
+    delay(30_000);
+    farm.shell(&format!("cd 0; python3 -c 'import os, subprocess\n{script}'"));
+    delay(0);
+    farm.finish();
+}
+
+#[test]
+fn a_program_that_has_ended_can_be_written_by_another_name() {
+    on_a_slow_disk(
+        r#"
+for words in 1, 2, 3:
+    subprocess.run(["./tool"] + ["on"] * words, check=True)
+    os.close(os.open("link", os.O_WRONLY))"#,
+    );
+}
+
+#[test]
+fn a_program_can_be_started_by_another_name_once_its_writer_has_closed_it() {
+    on_a_slow_disk(
+        r#"
+fd = os.open("tool", os.O_RDWR)
+os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_WILLNEED)
+os.close(fd)
+subprocess.run(["./link"], check=True)"#,
+    );
+}
