@@ -125,6 +125,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
 - [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
 - [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
+- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bug-one-path-had-two-inodes.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bug-reads-gave-zeros-past-the-end.md)

@@ -16,6 +16,7 @@ mod fine_print;
 mod foreign;
 mod mappings;
 mod names;
+mod one_inode;
 mod rig;
 mod rights;
 mod sizes;

@@ -82,6 +82,7 @@ impl Adapter {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
         let obstacle = self.retries.obstacle(request, name);
         let (thread, mut finds, mut may_fetch) = (request.header.thread, 0, None);
+        let mut minds_owner = None;
         let (mut source, mut compared) = (self.source_before(name, request), Vec::new());
         // A move that is announced before its directory has an inode finds nothing to put right.
         let (Found { mut entry, handle }, is_private, missed) = loop {
@@ -90,6 +91,11 @@ impl Adapter {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
+            if minds_owner.is_none() && self.would_meet_guess(name, &found.entry, &sender) {
+                let purpose = self.cache.kernel.purpose(thread).await;
+                minds_owner = Some(matches!(purpose, Purpose::Change { .. } | Purpose::Unknown));
+                continue;
+            }
             if self.interrupts.is_abandoned(request) {
                 // The kernel will not hear of this, so no inode may gain or lose a name by it.
                 return Err(Errno::INTR);
@@ -137,7 +143,7 @@ impl Adapter {
                 self.cache.inodes.borrow().repeat(&fetched);
                 fetched
             }
-            None => self.inode_for(name, &entry, request, is_private),
+            None => self.inode_for(name, &entry, request, is_private, minds_owner == Some(true)),
         };
         missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
         if let Some(handle) = handle {
@@ -271,22 +277,35 @@ impl Adapter {
         Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle })
     }
 
+    /// Whether `sender` would be given a placeholder that has another caller for its owner, and no better attributes.
+    fn would_meet_guess(&self, name: &Name, found: &allmend_fs::Entry, sender: &Sender<'_>) -> bool {
+        let known = || self.cache.inodes.borrow().find(name, found.file);
+        found.attr.is_none() && known().is_some_and(|inode| is_anothers_guess(&inode, sender.ids()))
+    }
+
     /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
     /// given one that `is_private`.
+    ///
+    /// Watches and futexes belong to an inode, and the node hears of neither. So a placeholder is replaced only where the
+    /// kernel would judge by its made-up owner: in a sticky directory, and for a call that `minds_owner`.
     fn inode_for(
         &self,
         name: &Name,
         found: &allmend_fs::Entry,
         request: &Request,
         is_private: bool,
+        minds_owner: bool,
     ) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
         let (uid, gid) = (request.header.uid, request.header.gid);
+        let is_sticky =
+            || inodes.get(name.0).is_some_and(|dir| dir.attributes.told().mode & libc::S_ISVTX != 0);
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
         let is_outgrown = |inode: &Inode| {
             inode.attributes.is_placeholder
                 && found.kind == FileKind::Regular
                 && (found.attr.is_some() || is_anothers_guess(inode, (uid, gid)))
+                && (is_sticky() || minds_owner && found.attr.is_none())
                 && inode.opens.get() == 0
         };
         let will_do = |inode: &Inode| !is_private && !is_outgrown(inode) && !self.following.is_adrift(inode);
