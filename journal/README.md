@@ -168,6 +168,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
 - [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
+- [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)

@@ -63,6 +63,11 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// The same for a handle with locks on `file` whose last holder was a mapping, and whose read-ahead still keeps it.
+    fn unmappings_heard(&self, _file: FileId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Has the calls under way wait `until` then even if this node dies. False if they have all failed already.
     fn keep_callers(&self, _until: Instant) -> bool {
         true

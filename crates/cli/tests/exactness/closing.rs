@@ -15,7 +15,7 @@ const TOOL: &str = "
 
 /// Runs `script` in Python on a slow disk, beside a `tool` of which `link` is another name.
 fn on_a_slow_disk(script: &str) {
-    let farm = Farm::new(1);
+    let farm = Farm::new(2);
     fs::write(farm.dir().join("tool.c"), TOOL).unwrap();
     farm.shell("gcc -o ../tool ../tool.c; cp ../tool 0/; ln 0/tool 0/link; sync 0/tool");
     let disk = Control::new(farm.dir().join("disk"));
@@ -46,5 +46,23 @@ fd = os.open("tool", os.O_RDWR)
 os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_WILLNEED)
 os.close(fd)
 subprocess.run(["./link"], check=True)"#,
+    );
+}
+
+#[test]
+fn a_flock_that_only_a_mapping_has_kept_ends_with_that() {
+    on_a_slow_disk(
+        r#"
+import ctypes, fcntl
+libc = ctypes.CDLL(None)
+libc.mmap.restype, length = ctypes.c_void_p, ctypes.c_size_t(8 << 20)
+for index, node in enumerate("01"):
+    prober, fd = os.open(f"../{node}/tool", os.O_RDONLY), os.open("tool", os.O_RDONLY)
+    fcntl.flock(fd, fcntl.LOCK_SH)
+    mapping = ctypes.c_void_p(libc.mmap(None, length, 1, 1, fd, ctypes.c_long(index * length.value)))
+    os.close(fd)
+    assert libc.madvise(mapping, length, 3) == 0 and libc.munmap(mapping, length) == 0  # MADV_WILLNEED
+    fcntl.flock(prober, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(prober)"#,
     );
 }

@@ -183,6 +183,9 @@ impl Fs {
     /// the file's turn, and this node's lease is valid at that moment.
     async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
         let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
+        if let Some(kernel) = self.kernel_cache().filter(|_| here().is_some()) {
+            kernel.unmappings_heard(file).await;
+        }
         self.cluster.lease().await?;
         if let Some(obstacle) = here() {
             return Ok(Err(obstacle));
@@ -220,6 +223,7 @@ impl Fs {
             // kernel reports a close a little later, so wait for that and look again.
             if let Some(kernel) = fs.kernel_cache() {
                 kernel.closes_heard().await;
+                kernel.unmappings_heard(file).await;
             }
             fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
         });

@@ -41,11 +41,17 @@ const HOLD_MIN: Duration = Duration::from_millis(1);
 /// How long a recall waits for a hole to be punched. That may itself wait for other nodes, if the volume is full.
 const PUNCH_MAX: Duration = Duration::from_secs(3);
 
+/// How long a read-ahead is waited for, because it may be holding back a `RELEASE`. That wait must end: the read-ahead
+/// may be waiting for a silent node, or for a write-back that the caller's truncate holds up.
+pub const READING_AHEAD_MAX: Duration = Duration::from_secs(5);
+
 /// The state of one file's pages.
 #[derive(Default)]
 pub struct Pages {
     /// The open descriptors that allow a shared writable mapping.
     mappers: Cell<u32>,
+    /// The descriptors that have taken a lock and have been closed, so that only a mapping may be keeping them.
+    closed_lockers: Cell<u32>,
     /// Whether any have been dropped since there was none.
     pub were_dropped: Cell<bool>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
@@ -159,6 +165,22 @@ impl Drop for Mapper {
     }
 }
 
+/// Held from the first close of a descriptor that has taken a lock until its `RELEASE`.
+pub struct ClosedLocker(Rc<File>);
+
+impl ClosedLocker {
+    pub fn new(file: &Rc<File>) -> Self {
+        file.pages().closed_lockers.update(|count| count + 1);
+        Self(file.clone())
+    }
+}
+
+impl Drop for ClosedLocker {
+    fn drop(&mut self) {
+        self.0.pages().closed_lockers.update(|count| count - 1);
+    }
+}
+
 /// Keeps the lock from a punch until its reply, or the kernel would clear what another node has written since.
 pub struct Punching<'a>(&'a Pages);
 
@@ -187,6 +209,10 @@ impl File {
     /// Whether it is open in a way that allows a shared writable mapping.
     pub fn is_mapped(&self) -> bool {
         self.pages.get().is_some_and(|pages| pages.mappers.get() > 0)
+    }
+
+    pub(super) fn has_closed_lockers(&self) -> bool {
+        self.pages.get().is_some_and(|pages| pages.closed_lockers.get() > 0)
     }
 
     pub fn has_pages(&self) -> bool {
