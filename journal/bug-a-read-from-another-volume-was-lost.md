@@ -12,7 +12,8 @@ Every descriptor bypasses the page cache, so a plain `read` pins its buffer as `
 
 ## Fix
 
-Before it replies, the second of those stores the bytes through the caller's mapping, by `process_vm_writev` (`kernel/neighbours.rs`). To the first that is a store like any other.
+Before it replies, the second of those stores the bytes through the caller's mapping, by `/proc/TID/mem` (`kernel/neighbours.rs`). To the first that is a store like any other.
+It pins its page too, so each piece is read back, and stored again if it has gone. `process_vm_writev` would not do: it names its target by an id, which a set-user-ID program can take over once the caller has been killed.
 A node that has filled a page which can be pinned says so by a lock on a byte of `/dev/fuse`, and the others look at their readers only while there is such a lock.
 To say it only when pages are dropped would cost less, but a drop could then come between the other node's check and its reply.
 
@@ -20,7 +21,7 @@ It does not cover io_uring, whose [old entries](bug-an-ended-read-was-made-again
 
 ## Test
 
-`exactness::foreign::a_read_from_another_volume_into_a_mapping_is_kept`.
+`exactness::foreign::a_read_from_another_volume_into_a_mapping_is_kept`, and `long_reads_from_another_volume_…` there.
 
 ## Cost
 

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::Duration;
 
 use allmend_torture::calls::Way;
 
-use crate::common::{Farm, Mapping, Node, Process, wait_until};
-use crate::rig::{PAGE, read_write};
+use crate::common::{Farm, Mapping, Node, Process, contents, wait_until};
+use crate::rig::{PAGE, beside, read_write, tries};
 
 /// Builds `foreign.c` for so many `bits`, as `job` on node 1. False if this machine cannot run it.
 fn build(farm: &Farm, bits: u32, call: &str) -> bool {
@@ -112,6 +114,35 @@ fn a_read_from_another_volume_into_a_mapping_is_kept() {
         assert!(target() == [page as u8 + 1; PAGE], "read {page} was lost");
     }
     drop((mapping, source));
+    sources.finish();
+    targets.finish();
+}
+
+#[test]
+fn long_reads_from_another_volume_are_kept_while_another_node_keeps_taking_the_mapped_file() {
+    const LEN: usize = 64 * PAGE;
+    let (sources, targets) = (Farm::new(1), Farm::new(2));
+    let bytes = contents(1, 3 * LEN);
+    fs::write(sources.path(0, "source"), &bytes).unwrap();
+    fs::write(targets.path(0, "target"), vec![0; LEN]).unwrap();
+    let source = File::open(sources.path(0, "source")).unwrap();
+    let watched = File::open(targets.path(1, "target")).unwrap();
+    let mapping = Mapping::new(&read_write(&targets.path(0, "target")), LEN, true);
+    let look = |_| {
+        watched.read_at(&mut [0], 0).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+    };
+    beside(1, look, || {
+        for offset in (0..tries(30, 3000)).map(|round| round % 3 * LEN) {
+            mapping.read_from(&source, offset as u64, false);
+            mapping.sync();
+            assert!(
+                fs::read(targets.path(0, "target")).unwrap() == bytes[offset..][..LEN],
+                "a read was lost"
+            );
+        }
+    });
+    drop((mapping, source, watched));
     sources.finish();
     targets.finish();
 }

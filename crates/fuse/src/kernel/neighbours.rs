@@ -10,11 +10,12 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ops::Range;
+use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::io::{pread, pwrite};
 use tokio::sync::oneshot;
 
 use super::apart::apart;
@@ -22,6 +23,10 @@ use super::{Buffer, MappedPart, callers};
 
 /// The length of a lock that reaches as far as any can.
 const TO_THE_END: u32 = 0;
+
+/// How much is stored at once, and how often that is tried.
+const PIECE_BYTES: usize = 4096;
+const TRIES_MAX: usize = 100;
 
 /// What this node tells its neighbours, and learns of them.
 pub struct Neighbours {
@@ -58,33 +63,53 @@ impl Neighbours {
         }
         let (device, data) = (self.device.clone(), data.clone());
         let bytes = offset..offset + data.len() as u64;
-        let look = move || callers::foreign_buffer_of(thread, &|it| is_locked(&device, it, 1), ino, bytes);
+        let look = move || {
+            let find =
+                || callers::foreign_buffer_of(thread, &|it| is_locked(&device, it, 1), ino, bytes.clone());
+            if is_elsewhere(&find()) {
+                return (Buffer::Elsewhere, None);
+            }
+            // A killed caller's id can pass to a set-user-ID program. This descriptor stays with the memory that it has
+            // now, so only what is found from here on is stored.
+            let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"));
+            (find(), memory.ok().map(OwnedFd::from))
+        };
         Some(async move {
-            let parts = match tokio::task::spawn_blocking(look).await {
-                Ok(Buffer::Elsewhere) => return true,
-                Ok(Buffer::Mapped(parts)) if parts.is_empty() => return true,
-                Ok(Buffer::Mapped(parts)) => parts,
+            let (parts, memory) = match tokio::task::spawn_blocking(look).await {
+                Ok((buffer, _)) if is_elsewhere(&buffer) => return true,
+                Ok((Buffer::Mapped(parts), Some(memory))) => (parts, memory),
                 _ => return false,
             };
             // It waits for as long as the neighbour does, and so must not be among the threads that an exit waits for.
             let (done, stored) = oneshot::channel();
             let store = move || {
-                let store_all = || parts.iter().try_for_each(|part| store_part(thread, part, &data));
-                // SAFETY: it uses no descriptor.
-                _ = done.send(unsafe { apart(None, || Some(()), store_all) }.is_some());
+                let store_all = || parts.iter().try_for_each(|part| store_part(&memory, part, &data));
+                // SAFETY: it uses no other descriptor.
+                _ = done.send(unsafe { apart(Some(&memory), || Some(()), store_all) }.is_some());
             };
             std::thread::Builder::new().spawn(store).is_ok() && stored.await == Ok(true)
         })
     }
 }
 
-fn store_part(thread: u32, part: &MappedPart, data: &[u8]) -> Option<()> {
-    let Range { start, end } = part.bytes;
-    let ours = libc::iovec { iov_base: data[start..end].as_ptr().cast_mut().cast(), iov_len: end - start };
-    let theirs = libc::iovec { iov_base: part.address as _, iov_len: end - start };
-    // SAFETY: the kernel only reads `data`, and the other address is not ours.
-    let count = unsafe { libc::process_vm_writev(thread as _, &ours, 1, &theirs, 1, 0) };
-    (count == ours.iov_len as isize).then_some(())
+fn is_elsewhere(buffer: &Buffer) -> bool {
+    matches!(buffer, Buffer::Elsewhere) || matches!(buffer, Buffer::Mapped(parts) if parts.is_empty())
+}
+
+/// The kernel pins a page for this store too, and so can lose it in the same way. But it marks the page dirty
+/// afterwards, so bytes that can then be read back are safe.
+fn store_part(memory: &OwnedFd, part: &MappedPart, data: &[u8]) -> Option<()> {
+    let mut pieces = data[part.bytes.clone()].chunks(PIECE_BYTES).zip((part.address..).step_by(PIECE_BYTES));
+    pieces.try_for_each(|(piece, address)| {
+        let found = &mut [0; PIECE_BYTES][..piece.len()];
+        for _ in 0..TRIES_MAX {
+            let counts = [pwrite(memory, piece, address).ok()?, pread(memory, &mut *found, address).ok()?];
+            if counts == [piece.len(); 2] && found == piece {
+                return Some(());
+            }
+        }
+        None
+    })
 }
 
 /// Whether another node has announced any of so many connections, from the `first` on.
