@@ -26,3 +26,4 @@ It does not cover io_uring, whose [old entries](bug-an-ended-read-was-made-again
 ## Cost
 
 One `fcntl` for each read. From when a mount maps a file that is open for reading and writing, until it has no such descriptor left, each read on the machine's other mounts costs a look at `/proc/TID/maps`.
+In a build for tests, Python's read of a tiny file then took 245 µs, where it had taken 14.
