@@ -107,6 +107,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
+- [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
 - [A walk waited for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
@@ -123,6 +124,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
 - [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
 - [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
+- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bug-one-path-had-two-inodes.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bug-reads-gave-zeros-past-the-end.md)
@@ -137,6 +139,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed
 
+- [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
@@ -165,11 +168,13 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
 - [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
+- [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
+- [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
@@ -188,9 +193,11 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A test killed a job that was already exiting](bug-a-test-killed-a-job-that-was-already-exiting.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
+- [The write-back of an earlier store undid `utimes`](bug-a-write-back-undid-utimes.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
 - [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
+- [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)

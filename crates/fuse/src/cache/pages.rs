@@ -41,11 +41,17 @@ const HOLD_MIN: Duration = Duration::from_millis(1);
 /// How long a recall waits for a hole to be punched. That may itself wait for other nodes, if the volume is full.
 const PUNCH_MAX: Duration = Duration::from_secs(3);
 
+/// How long a read-ahead is waited for, because it may be holding back a `RELEASE`. That wait must end: the read-ahead
+/// may be waiting for a silent node, or for a write-back that the caller's truncate holds up.
+pub const READING_AHEAD_MAX: Duration = Duration::from_secs(5);
+
 /// The state of one file's pages.
 #[derive(Default)]
 pub struct Pages {
     /// The open descriptors that allow a shared writable mapping.
     mappers: Cell<u32>,
+    /// The descriptors that have taken a lock and have been closed, so that only a mapping may be keeping them.
+    closed_lockers: Cell<u32>,
     /// Whether any have been dropped since there was none.
     pub were_dropped: Cell<bool>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
@@ -85,6 +91,8 @@ struct Locked {
 pub struct Filled {
     bytes: Cell<(u64, u64)>,
     fills: Cell<u32>,
+    /// Where the file ended before a truncate extended it, until the page with that end is filled again.
+    old_end: Cell<Option<u64>>,
 }
 
 impl Filled {
@@ -97,7 +105,19 @@ impl Filled {
         start.max(bytes.start) < end.min(bytes.end)
     }
 
+    /// What belongs in the file of a write-back of `data` at `offset`. See [`Cache::shut_out_strays`].
+    pub fn without_strays<'a>(&self, offset: u64, data: &'a [u8], page_bytes: u64) -> &'a [u8] {
+        let end = offset + data.len() as u64;
+        match self.old_end.get() {
+            Some(old) if (offset..end).contains(&old) && end <= old.next_multiple_of(page_bytes) => {
+                &data[..(old - offset) as usize]
+            }
+            _ => data,
+        }
+    }
+
     fn add(&self, bytes: &Range<u64>) {
+        self.old_end.update(|end| end.filter(|end| !bytes.contains(end)));
         let (start, end) = if self.is_empty() { (bytes.start, bytes.end) } else { self.bytes.get() };
         self.bytes.set((start.min(bytes.start), end.max(bytes.end)));
         self.fills.update(|fills| fills.wrapping_add(1));
@@ -145,6 +165,22 @@ impl Drop for Mapper {
     }
 }
 
+/// Held from the first close of a descriptor that has taken a lock until its `RELEASE`.
+pub struct ClosedLocker(Rc<File>);
+
+impl ClosedLocker {
+    pub fn new(file: &Rc<File>) -> Self {
+        file.pages().closed_lockers.update(|count| count + 1);
+        Self(file.clone())
+    }
+}
+
+impl Drop for ClosedLocker {
+    fn drop(&mut self) {
+        self.0.pages().closed_lockers.update(|count| count - 1);
+    }
+}
+
 /// Keeps the lock from a punch until its reply, or the kernel would clear what another node has written since.
 pub struct Punching<'a>(&'a Pages);
 
@@ -173,6 +209,10 @@ impl File {
     /// Whether it is open in a way that allows a shared writable mapping.
     pub fn is_mapped(&self) -> bool {
         self.pages.get().is_some_and(|pages| pages.mappers.get() > 0)
+    }
+
+    pub(super) fn has_closed_lockers(&self) -> bool {
+        self.pages.get().is_some_and(|pages| pages.closed_lockers.get() > 0)
     }
 
     pub fn has_pages(&self) -> bool {
@@ -208,7 +248,7 @@ impl Pages {
         self.change.notify_waiters();
     }
 
-    pub(super) fn has_fills(&self, inode: &Inode) -> bool {
+    pub fn has_fills(&self, inode: &Inode) -> bool {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
@@ -335,6 +375,22 @@ impl Cache {
         if file.any_inode(has_some) {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
             Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
+        }
+    }
+
+    /// For a truncate that extends a mapped file from `size`. A program may have stored past that end, in the last page.
+    ///
+    /// The page cannot be written back until the truncate has been answered (`fuse_set_nowrite`), and so cannot be
+    /// waited for. But a drop that is waiting for that keeps every store out. So the write-back has only stores from
+    /// before the file grew, and is cut short. If the drop is not seen to have got so far, nothing is cut.
+    pub async fn shut_out_strays(&self, inode: &Inode, size: u64) {
+        let (page, pages) = (self.pages_of(size..size), inode.file.pages());
+        if inode.filled.touches(&page) && !pages.is_filling(inode, size) {
+            pages.were_dropped.set(true);
+            inode.filled.old_end.set(Some(size));
+            if !self.kernel.seize_page(inode.id, page).await {
+                inode.filled.old_end.take();
+            }
         }
     }
 
