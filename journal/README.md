@@ -166,6 +166,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
+- [A new guardian waited all over again for a node whose fence had begun](bug-a-new-guardian-waited-all-over-again.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)

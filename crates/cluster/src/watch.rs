@@ -10,17 +10,20 @@
 //! | silent         | beating                 | a survey, for `partition` to judge     |
 //! | any            | still beyond its lease  | void, by its guardian (see `void`)     |
 //! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
+//! | any            | void, its fence begun   | the same, at once                      |
 //! | answers        | still, hearing nothing  | the same, sooner (see `stranded`)      |
 //! | any            | far slower than ours    | the same, in the end (see `lag`)       |
 //!
 //! Suspicion is cheap and harmless: a suspect that lives clears itself.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Alarm, Instant, Task, now, reached, spawn};
 use allmend_format::NodeId;
+use allmend_format::slot::Fencers;
 use allmend_format::view::{Roster, State};
 
 use crate::cluster::Node;
@@ -30,6 +33,7 @@ use crate::lag::Lag;
 use crate::registrant::Pace;
 use crate::ring::Ring;
 use crate::silence::{Port, Silence};
+use crate::slots::Reading;
 use crate::stranded::Stranding;
 use crate::{Result, Stopped, Timing, void};
 
@@ -49,6 +53,8 @@ struct Case {
     beats_unanswered: u32,
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
+    /// Whether somebody had begun to fence it, once this node, as its guardian, has set out to look.
+    has_fencer: Option<Rc<Cell<bool>>>,
     darkness: Rc<Darkness>,
     stranding: Rc<Stranding>,
 }
@@ -111,6 +117,7 @@ impl Watch {
         dark::tell_guardians(&self.node);
         for ward in &ring.wards {
             self.void_if_silent(*ward);
+            self.look_for_fencer(*ward);
             self.recover_if_dead(*ward);
         }
         let next_tick = self.node.me.next_at(if is_idle { Pace::Idle } else { Pace::Busy });
@@ -190,7 +197,7 @@ impl Watch {
                 silence.observe(me, &pulses[&node.slot]);
                 peers.heartbeat_heard(node).into_iter().for_each(|heard| silence.backdate(heard));
                 let (darkness, stranding) = Default::default();
-                Case { silence, beats_unanswered: 0, voiding: None, darkness, stranding }
+                Case { silence, beats_unanswered: 0, voiding: None, has_fencer: None, darkness, stranding }
             });
             let has_beaten = case.silence.observe(me, &pulses[&node.slot]);
             case.silence.lasted_until(began);
@@ -264,10 +271,24 @@ impl Watch {
         }
     }
 
+    /// Reads the slot of a void `ward`, once. If an earlier guardian has left its note there, the ward has had all
+    /// its time, and would stop if it woke.
+    fn look_for_fencer(&mut self, ward: NodeId) {
+        let (me, case) = (&self.node.me, self.cases.get_mut(&ward).expect("every ward has a case"));
+        if me.views.roster().state(ward) == Some(State::Void) && case.has_fencer.is_none() {
+            let has_fencer = case.has_fencer.insert(Rc::default()).clone();
+            me.spawn(Rc::clone(me), async move |me| {
+                if let Ok(control) = me.control(ward.slot, Reading::Hint).await {
+                    has_fencer.set(control.tenant_if(ward).is_some_and(|it| it.fencers != Fencers::None));
+                }
+            });
+        }
+    }
+
     /// Starts the recovery of `ward` if it has been silent for long enough, or has been evicted.
     fn recover_if_dead(&self, ward: NodeId) {
         let Node { me, peers, .. } = &*self.node;
-        let Case { silence, darkness, stranding, .. } = &self.cases[&ward];
+        let Case { silence, has_fencer, darkness, stranding, .. } = &self.cases[&ward];
         if peers.port(ward) == Port::Answers && stranding.is_due(me, silence) {
             me.spawn((stranding.clone(), self.node.clone()), async move |(stranding, node)| {
                 stranding.ask(&node.me, ward, Some(node.peers.ip)).await;
@@ -276,6 +297,7 @@ impl Watch {
         let is_stranded = stranding.is_hopeless(me);
         let lags = self.lags.get(&ward).is_some_and(|lag| lag.is_hopeless(&me.timing));
         let is_dead = match me.views.roster().state(ward) {
+            Some(State::Void) if has_fencer.as_ref().is_some_and(|it| it.get()) => true,
             Some(State::Void)
                 if darkness.is_dark(&self.node, ward)
                     && self.node.waits.is_awaited(ward)

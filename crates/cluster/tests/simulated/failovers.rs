@@ -229,6 +229,19 @@ fn so_it_does_on_lio_whose_preemption_waits_for_nothing() {
 }
 
 #[test]
+fn a_new_guardian_does_not_wait_again_for_a_node_whose_fence_has_begun() {
+    simulate(8, async || {
+        let farm = Farm::start(4, 2).await;
+        let (victim, fencer) = (farm.node(0).me(), trap("cluster.fence.before_record", Fault::Kill));
+        farm.host(0).pause();
+        until("its fencer has died", || fencer.get().is_some()).await;
+        farm.mount(2).joined().await.unwrap();
+        let took = until("it is gone", || farm.all_see(victim, None)).await;
+        assert!(took < ms(3000), "it took {took:?}");
+    });
+}
+
+#[test]
 fn a_write_on_the_wire_does_not_land_after_the_replay_though_the_fencer_dies_and_the_reservation_goes() {
     simulate(8, async || {
         let farm = Farm::format_array(8, pick(&[1, 2])).await;

@@ -1,0 +1,21 @@
+# A new guardian waited all over again for a node whose fence had begun
+
+## How it showed
+
+Found by the simulator, in one seed of 150 of `so_it_does_on_lio_whose_preemption_waits_for_nothing`. A node was paused, and its fencer died in the midst of the fence. The recovery took 7.5 s, where 4.5 s is usual.
+
+## Cause
+
+The next guardian counts the silence from the last heartbeat that it has heard of. If it has not heard of the last one, it starts from zero and waits `--fence-after` once more, though the slot already has the first fencer's note.
+
+## Fix
+
+A guardian reads the slot of a void ward once. If a fence has begun, it finishes that at once. This costs no node its mount: one that wakes reads the note, and stops.
+
+## Test
+
+`a_new_guardian_does_not_wait_again_for_a_node_whose_fence_has_begun`, in `crates/cluster/tests/simulated/failovers.rs`.
+
+## Cost
+
+One read for each node whose lease is declared void.
