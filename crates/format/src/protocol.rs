@@ -59,6 +59,9 @@ impl Protocols {
     /// The first in which members are told that a recovery or a takeover cannot go on.
     pub const BLOCKAGES: u16 = 5;
 
+    /// The first in which two peers make sure that they have the same disk, and not a copy of it.
+    pub const SAME_DISK: u16 = 7;
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

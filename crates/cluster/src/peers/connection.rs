@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Peers;
 use super::frame::{Frame, Item, Malformed};
-use super::handshake::{self, Failure, Hello};
+use super::handshake::{self, Answered, Failure, Hello, Keys};
 use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
@@ -54,25 +54,32 @@ impl Peers {
 
     /// Finds out who has called, and gives the connection to a task of its own or drops it.
     async fn greet(self: &Rc<Self>, mut stream: Stream, from: SocketAddr) {
-        let shake = handshake::answer(&mut stream, &self.me.superblock, self.hello());
+        let shake = handshake::answer(&mut stream, &self.me.superblock, self.hello(), self.me.key);
         match timeout(HANDSHAKE_TIMEOUT, shake).await {
-            Ok(Ok((VISITOR, _))) => {
+            Ok(Ok(Answered { peer: VISITOR, .. })) => {
                 self.me.spawn(self.clone(), async move |peers| drop(peers.receive_visitor(stream).await));
             }
-            Ok(Ok((peer, protocol))) => {
+            Ok(Ok(Answered { peer, key, protocol })) => {
+                if let Some(key) = key
+                    && !self.has_same_disk(&mut stream, from, peer, key).await
+                {
+                    return;
+                }
                 if let Some(link) = self.link(peer) {
                     link.borrow_mut().protocol = Some(protocol);
                     self.adopt(peer, link, stream, peer);
                 }
             }
             Ok(Err(Failure::Io(_))) | Err(_) => {}
-            Ok(Err(failure)) => {
-                self.me.count(|stats| stats.strangers += 1);
-                // A scanner must not be able to fill the log.
-                if self.me.stats.borrow().strangers.is_power_of_two() {
-                    tracing::warn!("dropped a connection from {from}: {failure}");
-                }
-            }
+            Ok(Err(failure)) => self.note_stranger(from, &failure),
+        }
+    }
+
+    pub(super) fn note_stranger(&self, from: SocketAddr, failure: &Failure) {
+        self.me.count(|stats| stats.strangers += 1);
+        // A scanner must not be able to fill the log.
+        if self.me.stats.borrow().strangers.is_power_of_two() {
+            tracing::warn!("dropped a connection from {from}: {failure}");
         }
     }
 
@@ -102,19 +109,21 @@ impl Peers {
 
     /// Makes one attempt to call `peer`, whose address is read from its slot the first time.
     async fn connect(&self, peer: NodeId, link: &RefCell<Link>) -> Result<Stream, Failure> {
-        let known = link.borrow().address;
-        let address = match known {
-            Some(address) => address,
+        let known = link.borrow().tenant;
+        let (address, key) = match known {
+            Some(known) => known,
             None => {
                 let control = self.me.control(peer.slot, Reading::Hint).await.map_err(io::Error::other)?;
-                control.tenant_if(peer).ok_or(Failure::AnotherNode)?.address
+                let tenant = control.tenant_if(peer).ok_or(Failure::AnotherNode)?;
+                (tenant.address, tenant.key)
             }
         };
-        link.borrow_mut().address = Some(address);
+        link.borrow_mut().tenant = Some((address, key));
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
         let mut stream =
             timeout(STALL, net::connect(address, self.source_for(address))).await.map_err(timed_out)??;
-        let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer);
+        let keys = Keys { caller: self.me.key, answerer: key };
+        let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer, Some(keys));
         let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
         link.borrow_mut().protocol = Some(protocol);
         Ok(stream)

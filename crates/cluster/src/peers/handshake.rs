@@ -3,16 +3,22 @@
 //! Each sends a greeting with a fresh nonce, and then an HMAC of both greetings, so nothing that
 //! was overheard is of use later or in the other direction. What follows is neither encrypted nor
 //! signed: whoever can alter packets here can alter those to the disk as well.
+//!
+//! A copy of the disk has the same secret and gives out the same ids. So two peers also go by each other's
+//! reservation keys: the answerer's is part of its proof, and the caller sends its own (see `same_disk`).
 
 use std::io;
 
 use allmend_env::net::Stream;
 use allmend_env::random;
+use allmend_format::slot::ReservationKey;
 use allmend_format::{NodeId, Protocols, Slot, Superblock};
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::visitor::VISITOR;
 
 const MAGIC: [u8; 8] = *b"AllmendP";
 
@@ -36,6 +42,21 @@ impl Hello {
     }
 }
 
+/// The keys of two peers, as the caller's disk has them. A visitor has none.
+#[derive(Clone, Copy)]
+pub(super) struct Keys {
+    pub caller: ReservationKey,
+    pub answerer: ReservationKey,
+}
+
+/// Who has called, and the version agreed on.
+pub(super) struct Answered {
+    pub peer: NodeId,
+    /// `None` for a visitor, and for a release that sends none.
+    pub key: Option<ReservationKey>,
+    pub protocol: u16,
+}
+
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
@@ -49,6 +70,8 @@ pub(super) enum Failure {
     WrongSecret,
     #[error("another node listens there now")]
     AnotherNode,
+    #[error("this disk does not list its key, so it is fenced, or has mounted a copy of the disk")]
+    AnotherDisk,
 }
 
 /// Shakes hands as the one who called, expecting to find `peer`. Gives the version agreed on.
@@ -57,16 +80,20 @@ pub(super) async fn call(
     volume: &Superblock,
     me: Hello,
     peer: NodeId,
+    keys: Option<Keys>,
 ) -> Result<u16, Failure> {
     let ours = greeting(me);
     stream.write_all(&ours).await?;
     let (theirs, found) = read_greeting(stream).await?;
     let version = me.agree(found)?;
-    check_proof(stream, proof(volume, b"answerer", &ours, &theirs)).await?;
+    let keys = keys.filter(|_| version >= Protocols::SAME_DISK);
+    let expected = proof(volume, b"answerer", &ours, &theirs);
+    check_proof(stream, expected.chain_update(key_bytes(keys.map(|keys| keys.answerer)))).await?;
     if found.node != peer {
         return Err(Failure::AnotherNode);
     }
-    stream.write_all(&proof(volume, b"caller", &ours, &theirs).finalize().into_bytes()).await?;
+    let our_proof = proof(volume, b"caller", &ours, &theirs).finalize().into_bytes();
+    stream.write_all(&[&our_proof[..], &key_bytes(keys.map(|keys| keys.caller))].concat()).await?;
     Ok(version)
 }
 
@@ -76,12 +103,13 @@ pub(super) async fn hail(stream: &mut Stream, me: Hello, peer: NodeId) -> Result
     if read_greeting(stream).await?.1.node == peer { Ok(()) } else { Err(Failure::AnotherNode) }
 }
 
-/// Shakes hands as the one who was called, and gives the caller and the version agreed on.
+/// Shakes hands as the one who was called, whose reservation key is `key`.
 pub(super) async fn answer(
     stream: &mut Stream,
     volume: &Superblock,
     me: Hello,
-) -> Result<(NodeId, u16), Failure> {
+    key: ReservationKey,
+) -> Result<Answered, Failure> {
     let (theirs, peer) = read_greeting(stream).await?;
     let ours = greeting(me);
     let version = me.agree(peer);
@@ -90,10 +118,17 @@ pub(super) async fn answer(
         let _ = stream.write_all(&ours).await;
     }
     let version = version?;
-    let our_proof = proof(volume, b"answerer", &theirs, &ours).finalize().into_bytes();
-    stream.write_all(&[&ours[..], &our_proof].concat()).await?;
+    let has_keys = version >= Protocols::SAME_DISK && peer.node != VISITOR;
+    let our_proof =
+        proof(volume, b"answerer", &theirs, &ours).chain_update(key_bytes(has_keys.then_some(key)));
+    stream.write_all(&[&ours[..], &our_proof.finalize().into_bytes()].concat()).await?;
     check_proof(stream, proof(volume, b"caller", &theirs, &ours)).await?;
-    Ok((peer.node, version))
+    let key = if has_keys { Some(ReservationKey(stream.read_u64_le().await?)) } else { None };
+    Ok(Answered { peer: peer.node, key, protocol: version })
+}
+
+fn key_bytes(key: Option<ReservationKey>) -> Vec<u8> {
+    key.into_iter().flat_map(|key| key.0.to_le_bytes()).collect()
 }
 
 fn greeting(Hello { node, protocols }: Hello) -> Greeting {

@@ -11,6 +11,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use allmend_env::{Instant, now};
+use allmend_format::slot::ReservationKey;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -63,7 +64,8 @@ pub(super) struct Link {
     pub calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, Gone>>>,
     /// The critical path of the item that comes next, if the peer counts those.
     pub next_path: Option<Bytes>,
-    pub address: Option<SocketAddr>,
+    /// Where the peer listens, and its key, once they have been read from its slot.
+    pub tenant: Option<(SocketAddr, ReservationKey)>,
     /// The version agreed on in the first handshake. Neither incarnation ever offers another range.
     pub protocol: Option<u16>,
     pub is_dialling: bool,

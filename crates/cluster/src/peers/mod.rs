@@ -12,6 +12,7 @@ mod link;
 mod liveness;
 mod outlet;
 mod router;
+mod same_disk;
 mod sequence;
 mod visitor;
 
@@ -21,11 +22,12 @@ use std::rc::Rc;
 
 use allmend_env::net::Listener;
 use allmend_env::{critical_path, reached};
+use allmend_format::slot::ReservationKey;
 use allmend_format::{NodeId, Protocols};
 use bytes::Bytes;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Mutex, Notify, oneshot};
 
 use self::frame::{Item, PAYLOAD_BYTES_MAX};
 pub use self::fuzz::fuzz_peer_bytes;
@@ -60,6 +62,10 @@ pub(crate) struct Peers {
     links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,
+    /// The keys that the disk listed when it was last asked.
+    listed_keys: RefCell<Vec<ReservationKey>>,
+    /// Held while it is asked, so that many callers share one answer.
+    listing: Mutex<()>,
     pub router: Router,
     ring: RefCell<Rc<Ring>>,
     /// The id of the last call that was sent.
@@ -91,6 +97,8 @@ impl Peers {
             ip,
             links: RefCell::default(),
             loopback: RefCell::default(),
+            listed_keys: RefCell::default(),
+            listing: Mutex::default(),
             router: Router::default(),
             ring: RefCell::default(),
             last_call: Cell::default(),

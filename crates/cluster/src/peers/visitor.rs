@@ -36,7 +36,7 @@ impl Visit {
 
     pub(crate) async fn begin(mut stream: Stream, volume: &Superblock, node: NodeId) -> io::Result<Self> {
         let hello = handshake::Hello { node: VISITOR, protocols: Protocols::SPOKEN };
-        handshake::call(&mut stream, volume, hello, node).await.map_err(io::Error::other)?;
+        handshake::call(&mut stream, volume, hello, node, None).await.map_err(io::Error::other)?;
         Ok(Self(stream))
     }
 

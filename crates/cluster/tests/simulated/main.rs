@@ -4,6 +4,7 @@
 //! `ALLMEND_SIM_LOG=info` prints the nodes' logs.
 
 mod chaos;
+mod copies;
 mod exclusive;
 mod failovers;
 mod farm;

@@ -1,0 +1,110 @@
+//! A copy of the disk has the volume's secret, its keys and its nodes' addresses, and is still another disk.
+
+use std::net::IpAddr;
+use std::ops::Range;
+use std::rc::Rc;
+
+use allmend_cluster::{Cluster, Config, Standing};
+use allmend_disk::simulated::SimDisk;
+use allmend_env::sim::{self, Host};
+use allmend_env::sleep;
+use allmend_format::Slot;
+use futures::FutureExt;
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+/// The sectors through which the nodes coordinate, and the reservations, at one moment.
+struct Snapshot {
+    pieces: Vec<(u64, Vec<u8>)>,
+    reservations: Vec<u8>,
+}
+
+impl Snapshot {
+    fn of(farm: &Farm) -> Self {
+        let volume = &farm.superblock;
+        let table = |start: u64| start..start + volume.sector_table_bytes() as u64;
+        let areas = [
+            volume.view_area(),
+            table(volume.control_offset(Slot(0))),
+            table(volume.heartbeat_offset(Slot(0))),
+        ];
+        let read =
+            |area: Range<u64>| (area.start, farm.disk.peek(area.start, (area.end - area.start) as usize));
+        Self { pieces: areas.map(read).into(), reservations: farm.disk.saved_reservations() }
+    }
+
+    fn put_on(&self, disk: &SimDisk) {
+        self.pieces.iter().for_each(|(offset, bytes)| disk.poke(*offset, bytes));
+    }
+
+    fn restart_from(&self, disk: &SimDisk) {
+        disk.crash();
+        self.put_on(disk);
+        disk.restart_with_reservations(&self.reservations);
+    }
+}
+
+/// Serves a copy of the farm's disk as it is now.
+fn serve_copy(farm: &Farm) -> SimDisk {
+    let copy = SimDisk::start(Host::new("copy", IpAddr::from([10, 9, 0, 2])), 1 << 40);
+    Snapshot::of(farm).restart_from(&copy);
+    copy
+}
+
+async fn join_copy(farm: &Farm, copy: &SimDisk, host: Host, config: Config) -> Cluster {
+    let (url, superblock) = (copy.url(), farm.superblock.clone());
+    let join = async move {
+        let disk = allmend_iscsi::connect(&url, Default::default()).await.unwrap();
+        Cluster::join(disk, superblock, config, Rc::new(|_| async { Ok(()) }.boxed_local())).await.unwrap()
+    };
+    host.spawn(join).await
+}
+
+#[test]
+fn a_node_on_a_copy_recovers_the_originals_nodes_there_and_disturbs_none_of_them() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 3).await;
+        let stranger = join_copy(&farm, &serve_copy(&farm), farm.host(9), Config::default()).await;
+        sleep(ms(pick(&[0, 1000]))).await;
+        farm.mount_all([3]).await;
+        assert_eq!(farm.node(3).me(), stranger.me());
+        until("it has the copy to itself", || stranger.view().members.len() == 1).await;
+        assert_eq!(stranger.stats().messages_received, 0);
+        farm.check_nothing_leaks().await;
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn a_node_on_a_copy_is_not_taken_for_the_one_that_had_its_id_and_its_address() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 1).await;
+        let copy = serve_copy(&farm);
+        farm.mount_all([1]).await;
+        let dead = farm.node(1).me();
+        let listen = Some(farm.control(dead.slot).tenant.unwrap().address);
+        farm.host(0).pause();
+        farm.host(1).kill();
+        let connections = farm.node(0).stats().connections;
+        let stranger = join_copy(&farm, &copy, farm.host(1), Config { listen, ..Config::default() }).await;
+        assert_eq!(stranger.me(), dead);
+        farm.host(0).resume();
+        until("the dead node is recovered", || farm.all_see(dead, None)).await;
+        assert_eq!(farm.node(0).stats().connections, connections);
+    });
+}
+
+#[test]
+fn a_node_without_its_disk_still_shows_a_new_member_that_it_lives() {
+    simulate(8, async || {
+        let farm = Farm::format_array(4, 2).await;
+        farm.mount_all([0]).await;
+        sim::cut(farm.host(0), farm.disk.host());
+        farm.mount(1).joined().await.unwrap();
+        sleep(ms(10_000)).await;
+        sim::mend_all();
+        farm.settle().await;
+        until("it is back", || farm.all_see(farm.node(0).me(), Some(Standing::Active))).await;
+        assert_eq!(farm.members(), [0, 1]);
+    });
+}
