@@ -158,8 +158,14 @@ pub(crate) async fn fence_key(disk: &Disk, key: ReservationKey) -> Result<()> {
 
 /// The same, for all of Allmend's keys but the `spared`.
 pub(crate) async fn fence_all_but(disk: &Disk, spared: &[ReservationKey]) -> Result<()> {
-    let keys = our_keys(disk).await?.into_iter().filter(|key| !spared.contains(key));
-    let were_proved = try_join_all(keys.map(|key| shut_out(disk, key))).await?;
+    let mut keys = our_keys(disk).await?;
+    keys.retain(|key| !spared.contains(key));
+    fence_keys(disk, &keys).await
+}
+
+/// The same, for these `keys`.
+pub(crate) async fn fence_keys(disk: &Disk, keys: &[ReservationKey]) -> Result<()> {
+    let were_proved = try_join_all(keys.iter().map(|key| shut_out(disk, *key))).await?;
     if !were_proved.is_empty() {
         disk.drain().await?;
     }

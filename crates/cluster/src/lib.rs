@@ -54,7 +54,7 @@ pub use exclusive::Exclusive;
 pub use fence::{Fenced, fence_by_order};
 pub use latest::Follower;
 pub use mend::{Mended, Mending};
-pub use mkfs::{check_can_fence, check_nobody_beats, format_disk};
+pub use mkfs::{check_can_fence, format_disk, take_blank_disk};
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use read_errors::{
     Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,

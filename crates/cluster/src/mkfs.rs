@@ -9,7 +9,7 @@ use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 
-use crate::fence::fence_all_but;
+use crate::fence::{fence_all_but, fence_keys};
 use crate::mounted::refuse_if_anybody_lives;
 use crate::registrant::{our_keys, register_key, withdraw};
 use crate::{Error, Result, Timing, view_store};
@@ -25,10 +25,34 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
     needs.into_iter().find(|(has, _)| !has).map_or(Ok(()), |(_, what)| Err(Error::CannotFence(what)))
 }
 
+/// Makes sure that a disk without a superblock gets none but from this session. Call it before [`format_disk`].
+///
+/// Another `mkfs` may end, and nodes may mount, between any two steps here. But each registers before it lists the
+/// keys, and fences those before it writes. So whoever is not in our list fences us first, and whoever is in it has
+/// written all that it ever will once we have fenced it. `look` fails if a volume has appeared. It is asked before
+/// the fence, which so never hits a node of that volume, and again afterwards.
+pub async fn take_blank_disk<E: From<Error>>(
+    disk: &Disk,
+    layout: &Superblock,
+    look: impl AsyncFn() -> Result<(), E>,
+) -> Result<(), E> {
+    check_nobody_beats(disk, layout).await?;
+    let own = register_and_reserve(disk).await?;
+    let mut others = our_keys(disk).await?;
+    others.retain(|key| *key != own);
+    if let Err(error) = look().await {
+        let _ = disk.unregister().await;
+        return Err(error);
+    }
+    // From here on our key must stay whatever fails, since one of those may be a sentinel.
+    fence_keys(disk, &others).await?;
+    look().await
+}
+
 /// Fails if nodes are running on a volume whose superblock cannot be read.
 ///
 /// The tables that they keep writing have the same place on every volume, so any `layout` will do.
-pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
+async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
     // One is the sentinel. Further ones may only be those of nodes that died.
     if our_keys(disk).await?.len() <= 1 {
         return Ok(());
@@ -44,16 +68,7 @@ pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> 
 ///
 /// [`Exclusive`]: crate::Exclusive
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
-    let sentinel = match disk.registered_key() {
-        Some(key) => ReservationKey(key),
-        None => register_key(disk, Timing::default()).await?,
-    };
-    if let Err(error) = reserve(disk).await {
-        return Err(withdraw(disk, error).await);
-    }
-    if let Err(error) = check_can_preempt(disk).await {
-        return Err(withdraw(disk, error).await);
-    }
+    let sentinel = register_and_reserve(disk).await?;
     fence_all_but(disk, &[sentinel]).await?;
 
     // On a thin disk that has filled, these could not be written for the first time.
@@ -79,6 +94,21 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     // Until those writes, a node of the old volume could take the loss of its key for the array's doing.
     fence_all_but(disk, &[sentinel]).await?;
     view_store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
+}
+
+/// Gives the session's key, which is registered first if there is none yet.
+async fn register_and_reserve(disk: &Disk) -> Result<ReservationKey> {
+    let key = match disk.registered_key() {
+        Some(key) => ReservationKey(key),
+        None => register_key(disk, Timing::default()).await?,
+    };
+    if let Err(error) = reserve(disk).await {
+        return Err(withdraw(disk, error).await);
+    }
+    if let Err(error) = check_can_preempt(disk).await {
+        return Err(withdraw(disk, error).await);
+    }
+    Ok(key)
 }
 
 /// How far the table of control sectors has been written, by any volume. A thin disk has no storage for the rest.

@@ -146,6 +146,10 @@ impl From<allmend_journal::Error> for Error {
 pub enum VolumeError {
     #[error("the disk already holds {0}; pass --force to destroy it")]
     Occupied(&'static str),
+    #[error(
+        "a volume has appeared on the disk meanwhile, and is left as it is; was `allmend mkfs` run twice?"
+    )]
+    Overtaken,
     #[error("the disk is smaller than the volume on it; check that the URL names the right one")]
     Truncated,
     #[error("the growth did not finish: {0}; nothing is harmed, and `allmend grow` can be run again")]

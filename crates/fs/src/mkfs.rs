@@ -67,14 +67,15 @@ pub async fn mkfs_for(
 ) -> Result<Superblock, VolumeError> {
     allmend_cluster::check_can_fence(disk).await?;
     let superblock = Superblock::plan(disk.capacity_bytes(), plan, env::random)?;
-    if !force && let Some(occupant) = occupant::find(disk).await? {
-        return Err(VolumeError::Occupied(occupant));
-    }
-    match Superblock::decode(&read_sector(disk, 0, READ_PATIENCE).await?.ok_or_else(unreadable_first_sector)?)
-    {
+    let is_still_blank = async || match find_old(disk, force).await {
+        Ok(Some(_)) => Err(VolumeError::Overtaken),
+        found => found.map(drop),
+    };
+    match find_old(disk, force).await? {
+        Some(_) if !force => return Err(VolumeError::Overtaken),
         // Its key stays registered, and becomes the new volume's sentinel.
-        Ok(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
-        Err(_) => allmend_cluster::check_nobody_beats(disk, &superblock).await?,
+        Some(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
+        None => allmend_cluster::take_blank_disk(disk, &superblock, is_still_blank).await?,
     }
     allmend_cluster::format_disk(disk, &superblock).await?;
     disk.write(0, vec![0; BLOCK_BYTES].into()).await?;
@@ -89,6 +90,15 @@ pub async fn mkfs_for(
         .await?;
     write_superblock(disk, &superblock).await?;
     Ok(superblock)
+}
+
+/// The superblock in sector 0, if there is one. Without `force`, it fails if the disk holds anything that is known.
+async fn find_old(disk: &Disk, force: bool) -> Result<Option<Superblock>, VolumeError> {
+    if !force && let Some(occupant) = occupant::find(disk).await? {
+        return Err(VolumeError::Occupied(occupant));
+    }
+    let first = read_sector(disk, 0, READ_PATIENCE).await?.ok_or_else(unreadable_first_sector)?;
+    Ok(Superblock::decode(&first).ok())
 }
 
 /// Writes an empty ledger for each slot from `slot` on, and an empty header for each group from `group` on.

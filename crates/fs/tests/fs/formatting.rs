@@ -186,3 +186,45 @@ fn a_snapshot_can_be_checked_while_the_original_is_mounted() {
         });
     }
 }
+
+/// Each of two is paused at every point in turn. The first goes on, a node mounts, and only then the second goes on.
+#[test]
+fn a_mkfs_that_is_late_spares_the_volume_that_another_has_made_meanwhile() {
+    const STEP: Duration = Duration::from_millis(2);
+    let race = async |force: bool, steps: [u32; 2]| {
+        let disk = disk_that_starts_with(&[0]);
+        disk.set_faults(Faults { latency_us: STEP.as_micros() as u32, ..Faults::default() });
+        let host = |number| Host::new(format!("host{number}"), Ipv4Addr::new(10, 0, 2, number).into());
+        let start = async |number, force, steps| {
+            let (host, disk) = (host(number), disk.clone());
+            let task = host.spawn(async move { mkfs(&disk, force).await });
+            sleep(STEP * steps).await;
+            host.pause();
+            (host, task)
+        };
+        let (first, second) = (start(1, false, steps[0]).await, start(2, force, steps[1]).await);
+        let had_ended = [first.1.is_finished(), second.1.is_finished()];
+        first.0.resume();
+        if first.1.await.is_ok() && had_ended == [false; 2] {
+            let (node, its_disk) = (host(3), disk.clone());
+            let mount =
+                async move { allmend_fs::Fs::mount(connect(&its_disk).await, Config::default()).await };
+            let fs = node.spawn(mount).await.unwrap();
+            second.0.resume();
+            assert!(second.1.await.is_err(), "with force: {force}, after {steps:?} steps");
+            node.spawn(async move {
+                put(&fs, fs.root(), "file", b"kept").await.unwrap();
+                fs.unmount().await.unwrap();
+            })
+            .await;
+            assert!(connect(&disk).await.is_reserved().await.unwrap());
+        }
+        had_ended[0]
+    };
+    for first in (0..).step_by(3) {
+        let run = |second| Sim::new(1).block_on(race(second % 2 == 0, [first, second]));
+        if Vec::from_iter((0..30).map(run)).contains(&true) {
+            break;
+        }
+    }
+}
